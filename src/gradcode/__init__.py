@@ -1,0 +1,1 @@
+"""Fault-tolerant, verified, compressed data-parallel training."""

@@ -1,0 +1,1 @@
+"""The polynomial gradient code over a prime field."""

@@ -1,0 +1,1 @@
+"""Rotation, quantization, scales and the quantized update."""

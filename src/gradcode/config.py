@@ -1,0 +1,78 @@
+"""The job configuration as users write it. docs/configuration.md describes each key."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, field
+
+Count = Annotated[int, Meta(ge=0)]
+PositiveCount = Annotated[int, Meta(ge=1)]
+PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class ModelConfig(Section):
+    parameters: Annotated[int, Meta(ge=10_000, le=1_000_000_000)] = 2_000_000
+    # "FILE.py:FUNCTION" selects a PyTorch model in place of the built-in forecaster.
+    factory: str | None = None
+    arguments: dict[str, Any] = field(default_factory=dict)
+    warm_start: str | None = None
+
+
+class TrainingConfig(Section):
+    steps: PositiveCount = 200
+    batch_size: Annotated[int, Meta(ge=2, le=100_000_000)] = 2048
+    optimizer: Literal["adam", "sgd"] = "adam"
+    learning_rate: PositiveFloat = 1e-3
+    # The learning rate never depends on `steps`, so a longer run extends a shorter one.
+    warmup_steps: Count = 20
+    decay_steps: PositiveCount = 100
+    fixed_batches: bool = False
+    # An ISO 8601 time, a local time of day ("06:00") or a duration ("6h").
+    deadline: str | None = None
+    quality_gate: bool = False
+
+
+class CodingConfig(Section):
+    max_stragglers: Count = 2
+    max_liars: Count = 2
+    audits: Count = 1
+    schedule: Literal["static", "adaptive"] = "adaptive"
+    placement: Literal["declustered", "repetition"] = "declustered"
+    # None: chosen from the shape of the job; `gradcode plan` prints the choice.
+    stripes: Annotated[int, Meta(ge=1, le=16)] | None = None
+    copies: PositiveCount | None = None
+    group_size: PositiveCount | None = None
+    shards_per_group: Annotated[int, Meta(ge=2, le=1024, multiple_of=2)] | None = None
+
+
+class CompressionConfig(Section):
+    bit_budget: PositiveFloat = 8.5
+    prime: Annotated[int, Meta(ge=61, le=4093)] | None = None
+    reference: Literal["none", "diana"] = "none"
+
+
+class DataConfig(Section):
+    path: str | None = None
+    id_column: str = "unique_id"
+    time_column: str = "ds"
+    target_column: str = "y"
+    horizon: PositiveCount = 14
+
+
+class StorageConfig(Section):
+    snapshot_interval: PositiveCount = 100
+    # None keeps the payload of every version.
+    keep_versions: PositiveCount | None = None
+
+
+class JobConfig(Section):
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    model: ModelConfig = ModelConfig()
+    training: TrainingConfig = TrainingConfig()
+    coding: CodingConfig = CodingConfig()
+    compression: CompressionConfig = CompressionConfig()
+    data: DataConfig = DataConfig()
+    storage: StorageConfig = StorageConfig()

@@ -1,0 +1,1 @@
+"""Tables to content-addressed blocks."""

@@ -1,0 +1,1 @@
+"""Coordinator, worker and relay processes."""

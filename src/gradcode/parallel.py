@@ -1,0 +1,70 @@
+"""Thread count and cooperative interruption for numerical kernels."""
+
+import os
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import cache
+
+_thread_count = 1
+_local = threading.local()
+
+
+class ComputationCancelled(BaseException):
+    """The result of the current computation is no longer needed."""
+
+
+def get_core_count() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def set_thread_count(thread_count: int) -> None:
+    """Set the number of threads that kernels use. Results do not depend on it."""
+    global _thread_count
+    _thread_count = thread_count
+
+
+def get_thread_count() -> int:
+    return _thread_count
+
+
+@cache
+def _get_executor(thread_count: int, process_id: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(thread_count - 1, thread_name_prefix="kernel")
+
+
+def run_in_ranges(function: Callable[[int, int], object], item_count: int) -> None:
+    """Call function(start, stop) on disjoint ranges that cover range(item_count), in parallel.
+
+    function must not call run_in_ranges.
+    """
+    raise_if_cancelled()
+    range_count = min(_thread_count, item_count)
+    if range_count <= 1:
+        function(0, item_count)
+        return
+    bounds = [item_count * index // range_count for index in range(range_count + 1)]
+    executor = _get_executor(_thread_count, os.getpid())
+    futures = [executor.submit(function, *bounds[i : i + 2]) for i in range(1, range_count)]
+    try:
+        function(*bounds[:2])
+    finally:
+        for future in futures:
+            future.result()
+
+
+@contextmanager
+def cancel_on(event: threading.Event) -> Iterator[None]:
+    """Make this thread's kernels raise ComputationCancelled once event is set."""
+    _local.event = event
+    try:
+        yield
+    finally:
+        _local.event = None
+
+
+def raise_if_cancelled() -> None:
+    event = getattr(_local, "event", None)
+    if event is not None and event.is_set():
+        raise ComputationCancelled

@@ -1,0 +1,1 @@
+"""The replicated, hash-chained log and its payloads."""

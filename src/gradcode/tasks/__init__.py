@@ -1,0 +1,1 @@
+"""Models that the cluster can train."""

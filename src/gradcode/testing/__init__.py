@@ -1,0 +1,1 @@
+"""Fault injection, simulation and the history checker."""

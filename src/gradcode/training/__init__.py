@@ -1,0 +1,1 @@
+"""The deterministic function from one version to the next."""

@@ -1,0 +1,1 @@
+"""Fingerprints and the rules that decide whether a sum may be saved."""
