@@ -29,6 +29,7 @@ class JobInputs(Struct, frozen=True):
     manifest: str  # Digest of the blob from which a task finds every other blob.
     regions: tuple[Region, ...]
     location: str  # Directory or URL that holds each blob at blobs/<digest>.
+    dataset_location: str | None = None  # A prepared dataset whose blobs are not in location.
 
     @property
     def parameter_count(self) -> int:

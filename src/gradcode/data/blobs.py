@@ -1,0 +1,85 @@
+"""Content-addressed blobs at LOCATION/blobs/DIGEST, in a directory or at an fsspec URL."""
+
+import re
+import uuid
+
+from gradcode.hashing import Buffer, compute_digest
+from gradcode.job import JobInputs
+from gradcode.tasks.base import BlobReader
+
+MAX_BLOB_SIZE = 8 << 20
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+
+
+def open_blob_reader(location: str) -> BlobReader:
+    """Return a reader that raises FileNotFoundError for a missing blob, OSError for a bad one."""
+
+    def read_blob(digest: str) -> bytes:
+        from fsspec.core import url_to_fs
+
+        if not _DIGEST_PATTERN.fullmatch(digest):
+            raise FileNotFoundError(f"{digest!r} is not a blob digest")
+        filesystem, root = url_to_fs(location)
+        path = f"{root.rstrip('/')}/blobs/{digest}"
+        data: bytes = filesystem.cat_file(path, start=0, end=MAX_BLOB_SIZE)
+        if compute_digest(data) != digest:
+            raise OSError(f"blob {path} does not match its digest")
+        return data
+
+    return read_blob
+
+
+def open_input_reader(inputs: JobInputs) -> BlobReader:
+    """Return a reader of a job's blobs that tries inputs.dataset_location, then inputs.location."""
+    read_job_blob = open_blob_reader(inputs.location)
+    if inputs.dataset_location is None:
+        return read_job_blob
+    read_dataset_blob = open_blob_reader(inputs.dataset_location)
+
+    def read_blob(digest: str) -> Buffer:
+        try:
+            return read_dataset_blob(digest)
+        except FileNotFoundError:
+            return read_job_blob(digest)
+
+    return read_blob
+
+
+def write_file(location: str, relative_path: str, data: Buffer) -> None:
+    """Write a file that readers see either whole or not at all."""
+    from fsspec.core import url_to_fs
+    from fsspec.implementations.local import LocalFileSystem
+
+    filesystem, root = url_to_fs(location)
+    path = f"{root.rstrip('/')}/{relative_path}"
+    if isinstance(filesystem, LocalFileSystem):
+        temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
+        filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
+        filesystem.pipe_file(temporary_path, bytes(data))
+        filesystem.mv(temporary_path, path)
+    else:  # An object store's PUT is atomic.
+        filesystem.pipe_file(path, bytes(data))
+
+
+def write_blob(location: str, data: Buffer) -> str:
+    """Store data under its digest and return the digest."""
+    size = memoryview(data).nbytes
+    if size > MAX_BLOB_SIZE:
+        raise ValueError(f"blob of {size} bytes exceeds MAX_BLOB_SIZE = {MAX_BLOB_SIZE}")
+    digest = compute_digest(data)
+    write_file(location, f"blobs/{digest}", data)
+    return digest
+
+
+def write_chunks(location: str, data: Buffer) -> list[str]:
+    """Store data of any size as consecutive blobs and return their digests."""
+    view = memoryview(data).cast("B")
+    return [
+        write_blob(location, view[start : start + MAX_BLOB_SIZE])
+        for start in range(0, len(view), MAX_BLOB_SIZE)
+    ]
+
+
+def read_chunks(read_blob: BlobReader, digests: list[str]) -> bytes:
+    """Return the data that write_chunks stored."""
+    return b"".join(map(read_blob, digests))
