@@ -1,0 +1,129 @@
+"""Loading of job files and of KEY=VALUE overrides."""
+
+import difflib
+import re
+import tomllib
+from collections.abc import Iterable, Iterator
+from datetime import date, time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import FieldInfo
+
+from gradcode.config import JobConfig, Section
+from gradcode.deadline import parse_deadline
+from gradcode.errors import InputError
+
+PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
+ARGUMENTS_KEY = "model.arguments"  # A table whose keys are the user's own.
+
+
+def load_job_config(path: str | Path | None, overrides: Iterable[str] = ()) -> JobConfig:
+    """Return the configuration of the TOML file at path (None: the defaults) with overrides.
+
+    Each override is "KEY=VALUE". A relative path is resolved against the directory of the job
+    file if the file contains it, and against the working directory if an override does.
+    """
+    document: dict[str, Any] = {}
+    if path is not None:
+        for key, value in _flatten_table(_read_toml(Path(path))):
+            _set_value(document, key, value, Path(path).parent, f"{path}: ")
+    for override in overrides:
+        key, separator, text = override.partition("=")
+        if not separator:
+            raise InputError(f"--set {override} is not of the form KEY=VALUE")
+        key = key.strip()
+        _set_value(document, key, _parse_value(key, text.strip()), Path(), "")
+    config = msgspec.convert(document, JobConfig)
+    if config.training.deadline is not None:
+        parse_deadline(config.training.deadline)
+    return config
+
+
+def flatten_config(config: JobConfig) -> dict[str, Any]:
+    """Return the value of every dotted key of config."""
+    return dict(_flatten_table(msgspec.to_builtins(config)))
+
+
+def _list_fields(section: type[Section], prefix: str = "") -> Iterator[tuple[str, FieldInfo]]:
+    for field in msgspec.structs.fields(section):
+        if isinstance(field.default, Section):
+            yield from _list_fields(field.type, f"{prefix}{field.name}.")
+        else:
+            yield prefix + field.name, field
+
+
+KEY_TYPES = {key: field.type for key, field in _list_fields(JobConfig)}
+
+
+def _read_toml(path: Path) -> dict[str, Any]:
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise InputError(f"cannot read the job file {path}: {error.strerror}") from error
+    except ValueError as error:
+        raise InputError(f"{path} is not valid TOML: {error}") from error
+
+
+def _flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for name, value in table.items():
+        key = prefix + name
+        if isinstance(value, dict) and key not in KEY_TYPES:
+            yield from _flatten_table(value, f"{key}.")
+        else:
+            yield key, value
+
+
+def _parse_value(key: str, text: str) -> Any:
+    """Return text as a TOML value, or as a bare string if it is none or key takes strings."""
+    try:
+        value = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        return text
+    takes_string = KEY_TYPES.get(key) in (str, str | None)
+    return text if takes_string and not isinstance(value, str) else value
+
+
+def _set_value(
+    document: dict[str, Any], key: str, value: Any, base_directory: Path, origin: str
+) -> None:
+    if not key.startswith(f"{ARGUMENTS_KEY}."):
+        value = _validate_value(key, value, origin)
+    if key in PATH_KEYS:
+        value = _resolve_path(key, value, base_directory)
+    *sections, name = key.split(".", 2)
+    for section in sections:
+        document = document.setdefault(section, {})
+    document[name] = value
+
+
+def _validate_value(key: str, value: Any, origin: str) -> Any:
+    if key not in KEY_TYPES:
+        raise InputError(f"{origin}unknown key {key}{_suggest_key(key)}")
+    if isinstance(value, date | time):
+        value = value.isoformat()
+    if isinstance(value, float) and value.is_integer() and key != "seed":
+        value = int(value)  # Accepts model.parameters = 2e6.
+    try:
+        return msgspec.convert(value, KEY_TYPES[key])
+    except msgspec.ValidationError as error:
+        choices = getattr(msgspec.inspect.type_info(KEY_TYPES[key]), "values", None)
+        reason = f"expected one of {', '.join(choices)}" if choices else str(error)
+        reason = re.sub(r"`| \| null", "", reason[0].lower() + reason[1:])
+        raise InputError(f"{origin}{key} = {value!r} is invalid: {reason}") from error
+
+
+def _suggest_key(key: str) -> str:
+    same_name = [known for known in KEY_TYPES if known.split(".")[-1] == key.split(".")[-1]]
+    matches = same_name or difflib.get_close_matches(key, KEY_TYPES, n=1)
+    return f"; did you mean {matches[0]}?" if matches else ""
+
+
+def _resolve_path(key: str, value: str, base_directory: Path) -> str:
+    if not value:
+        raise InputError(f"{key} is empty")
+    if "://" in value:
+        return value
+    # The ":FUNCTION" suffix of model.factory stays part of the last path component.
+    return str((base_directory / Path(value).expanduser()).absolute())
