@@ -1,0 +1,56 @@
+"""Builds the C extension. All other metadata is in pyproject.toml."""
+
+import os
+import platform
+import shutil
+from glob import glob
+
+from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+
+SOURCE_DIRECTORY = "src/gradcode/_native"
+# Contraction into fused multiply-adds would make results depend on the instruction set.
+COMMON_FLAGS = ["-O3", "-std=gnu11", "-ffp-contract=off", "-fno-math-errno", "-fwrapv", "-g0"]
+INSTRUCTION_SET_FLAGS = {"scalar": []}
+if platform.machine() == "x86_64":
+    INSTRUCTION_SET_FLAGS["avx2"] = ["-mavx2", "-mfma", "-mbmi2"]
+    INSTRUCTION_SET_FLAGS["avx512"] = ["-march=skylake-avx512", "-mprefer-vector-width=512"]
+
+
+class BuildKernels(build_ext):
+    def build_extension(self, extension):
+        """Compile kernels.c once per instruction set; module.c selects one at run time."""
+        extension.extra_objects = [
+            self.compiler.compile(
+                [f"{SOURCE_DIRECTORY}/kernels.c"],
+                output_dir=os.path.join(self.build_temp, name),
+                macros=[("KERNEL_TABLE", f"{name}_kernels")],
+                extra_postargs=COMMON_FLAGS + flags,
+            )[0]
+            for name, flags in INSTRUCTION_SET_FLAGS.items()
+        ]
+        super().build_extension(extension)
+
+    def copy_file(self, source, destination, *args, **kwargs):
+        """Replace the library atomically, since running processes may be importing it."""
+        temporary_path = f"{destination}.{os.getpid()}"
+        shutil.copy(source, temporary_path)
+        os.replace(temporary_path, destination)
+        return destination, True
+
+
+setup(
+    ext_modules=[
+        Extension(
+            "gradcode._native.kernels",
+            sources=[f"{SOURCE_DIRECTORY}/module.c"],
+            depends=sorted(glob(f"{SOURCE_DIRECTORY}/*.[ch]")),
+            define_macros=[("Py_LIMITED_API", "0x030B0000")],
+            extra_compile_args=COMMON_FLAGS,
+            libraries=["m"],
+            py_limited_api=True,
+        )
+    ],
+    cmdclass={"build_ext": BuildKernels},
+    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+)

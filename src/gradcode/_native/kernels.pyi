@@ -1,0 +1,6 @@
+from typing import Any
+
+def get_instruction_set() -> str: ...
+def multiply_matrices(
+    a: Any, b: Any, out: Any, bias: Any, relu: bool, accumulate: bool, /
+) -> None: ...

@@ -1,0 +1,130 @@
+/* The matrix product. Each output is sum = fma(a, b, sum) in order of increasing depth, so it
+   depends on neither the vector width nor the block sizes. */
+#include "kernels.h"
+#include "vector.h"
+
+enum {
+  TILE_ROWS = 6,
+  TILE_VECTORS = LANES == 16 ? 4 : 2,
+  TILE_COLUMNS = TILE_VECTORS * LANES,
+  BLOCK_DEPTH = 256,
+  BLOCK_COLUMNS = 512,
+};
+
+typedef struct {
+  const float *bias;
+  int load_output, relu;
+} TileOptions;
+
+/* Copy depth x column_count values of b into panels of TILE_COLUMNS columns, zero-padded. */
+static void pack_columns(float *restrict packed, const float *b, long row_stride,
+                         long column_stride, long depth, long column_count) {
+  long full_count = column_count / TILE_COLUMNS * TILE_COLUMNS, full_depth = 0;
+  if (column_stride == 1) {
+    full_depth = depth;
+    for (long k = 0; k < depth; k++)
+      for (long j = 0; j < full_count; j += TILE_COLUMNS)
+        UNROLL for (int v = 0; v < TILE_COLUMNS; v += LANES)
+          AT(f32v, packed + j * depth + k * TILE_COLUMNS + v) = AT(f32v, b + k * row_stride + j + v);
+  } else if (row_stride == 1) {
+    full_depth = depth / LANES * LANES;
+    for (long j = 0; j < full_count; j += LANES) {
+      float *panel = packed + j / TILE_COLUMNS * TILE_COLUMNS * depth + j % TILE_COLUMNS;
+      for (long k = 0; k < full_depth; k += LANES) {
+        f32v rows[LANES];
+        UNROLL for (int i = 0; i < LANES; i++) rows[i] = AT(f32v, b + (j + i) * column_stride + k);
+        transpose_vectors(rows);
+        UNROLL for (int i = 0; i < LANES; i++) AT(f32v, panel + (k + i) * TILE_COLUMNS) = rows[i];
+      }
+    }
+  }
+  for (long j = 0; j < column_count; j += TILE_COLUMNS)
+    for (long k = j < full_count ? full_depth : 0; k < depth; k++) {
+      float *row = packed + j * depth + k * TILE_COLUMNS;
+      memset(row, 0, TILE_COLUMNS * sizeof(float));
+      for (long i = 0; i < MIN(TILE_COLUMNS, column_count - j); i++)
+        row[i] = b[k * row_stride + (j + i) * column_stride];
+    }
+}
+
+INLINE void multiply_rows(const int row_count, long depth, const float *a, long row_stride,
+                          long depth_stride, const float *b, float *output, long output_stride,
+                          TileOptions options) {
+  f32v sums[TILE_ROWS][TILE_VECTORS];
+  UNROLL for (int i = 0; i < row_count; i++)
+    UNROLL for (int v = 0; v < TILE_VECTORS; v++)
+      sums[i][v] = options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
+  for (long k = 0; k < depth; k++, a += depth_stride, b += TILE_COLUMNS)
+    UNROLL for (int i = 0; i < row_count; i++)
+      UNROLL for (int v = 0; v < TILE_VECTORS; v++)
+        sums[i][v] = multiply_add(broadcast(a[i * row_stride]), AT(f32v, b + v * LANES), sums[i][v]);
+  UNROLL for (int i = 0; i < row_count; i++)
+    UNROLL for (int v = 0; v < TILE_VECTORS; v++) {
+      f32v sum = sums[i][v];
+      if (options.bias) sum += AT(f32v, options.bias + v * LANES);
+      if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
+      AT(f32v, output + i * output_stride + v * LANES) = sum;
+    }
+}
+
+static void multiply_tile(long row_count, long depth, const float *a, long row_stride,
+                          long depth_stride, const float *b, float *output, long output_stride,
+                          TileOptions options) {
+#define ROW_CASE(count) case count: \
+  multiply_rows(count, depth, a, row_stride, depth_stride, b, output, output_stride, options); break
+  switch (row_count) { ROW_CASE(1); ROW_CASE(2); ROW_CASE(3); ROW_CASE(4); ROW_CASE(5); ROW_CASE(6); }
+}
+
+/* Multiply row_count rows of a by one packed block of b. */
+static void multiply_panel(long row_count, long depth, const float *a, long row_stride,
+                           long depth_stride, const float *packed, long column_count, float *output,
+                           long output_stride, TileOptions options) {
+  float rows[BLOCK_DEPTH * 8] ALIGNED;
+  if (depth_stride != 1) {
+    for (long k = 0; k < depth; k++)
+      if (row_stride == 1 && row_count == TILE_ROWS)
+        memcpy(rows + 8 * k, a + k * depth_stride, TILE_ROWS * sizeof(float));
+      else
+        for (long i = 0; i < row_count; i++) rows[8 * k + i] = a[i * row_stride + k * depth_stride];
+    a = rows, row_stride = 1, depth_stride = 8;
+  }
+  long j = 0;
+  for (; j + TILE_COLUMNS <= column_count; j += TILE_COLUMNS) {
+    multiply_tile(row_count, depth, a, row_stride, depth_stride, packed + j * depth, output + j,
+                  output_stride, options);
+    if (options.bias) options.bias += TILE_COLUMNS;
+  }
+  if (j == column_count) return;
+  float edge[TILE_ROWS][TILE_COLUMNS] = {0}, bias[TILE_COLUMNS] = {0};
+  size_t size = (column_count - j) * sizeof(float);
+  if (options.bias) options.bias = memcpy(bias, options.bias, size);
+  for (long i = 0; options.load_output && i < row_count; i++)
+    memcpy(edge[i], output + i * output_stride + j, size);
+  multiply_tile(row_count, depth, a, row_stride, depth_stride, packed + j * depth, edge[0],
+                TILE_COLUMNS, options);
+  for (long i = 0; i < row_count; i++) memcpy(output + i * output_stride + j, edge[i], size);
+}
+
+/* Return -1 if memory is exhausted. */
+static int multiply_matrices(const Product *product) {
+  Matrix a = product->a, b = product->b, output = product->output;
+  float *packed = aligned_alloc(64, BLOCK_DEPTH * BLOCK_COLUMNS * sizeof(float));
+  if (!packed) return -1;
+  for (long j = 0; j < b.column_count; j += BLOCK_COLUMNS)
+    for (long k = 0; k == 0 || k < b.row_count; k += BLOCK_DEPTH) {
+      long column_count = MIN(BLOCK_COLUMNS, b.column_count - j);
+      long depth = MIN(BLOCK_DEPTH, b.row_count - k);
+      int is_last = k + depth == b.row_count;
+      TileOptions options = {is_last && product->bias ? product->bias + j : NULL,
+                             k > 0 || product->accumulate, is_last && product->relu};
+      pack_columns(packed, b.data + k * b.row_stride + j * b.column_stride, b.row_stride,
+                   b.column_stride, depth, column_count);
+      for (long i = 0; i < a.row_count; i += TILE_ROWS)
+        multiply_panel(MIN(TILE_ROWS, a.row_count - i), depth,
+                       a.data + i * a.row_stride + k * a.column_stride, a.row_stride,
+                       a.column_stride, packed, column_count,
+                       output.data + i * output.row_stride + j, output.row_stride, options);
+    }
+  free(packed);
+  return 0;
+}

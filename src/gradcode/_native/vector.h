@@ -1,0 +1,69 @@
+/* Vector types of the target's native width. Kernels must give the same bits at every width. */
+#pragma once
+#include <math.h>
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+#define UNROLL _Pragma("GCC unroll 32")
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+#define ALIGNED __attribute__((aligned(64)))
+
+#if defined(__AVX512F__)
+#include <immintrin.h>
+#define LANES 16
+#define EACH_LANE(f, x) f(0, x), f(1, x), f(2, x), f(3, x), f(4, x), f(5, x), f(6, x), f(7, x), \
+    f(8, x), f(9, x), f(10, x), f(11, x), f(12, x), f(13, x), f(14, x), f(15, x)
+#define INTRINSIC(name) _mm512_##name
+typedef __m512i integer_register;
+#elif defined(__AVX2__) && defined(__FMA__)
+#include <immintrin.h>
+#define LANES 8
+#define EACH_LANE(f, x) f(0, x), f(1, x), f(2, x), f(3, x), f(4, x), f(5, x), f(6, x), f(7, x)
+#define INTRINSIC(name) _mm256_##name
+typedef __m256i integer_register;
+#else
+#define LANES 4
+#define EACH_LANE(f, x) f(0, x), f(1, x), f(2, x), f(3, x)
+#endif
+
+/* Every vector type may be unaligned and may alias its element type. */
+#define VECTOR_OF(bytes) __attribute__((vector_size(bytes), aligned(1), may_alias))
+typedef float f32v VECTOR_OF(4 * LANES);
+typedef int32_t i32v VECTOR_OF(4 * LANES);
+typedef uint32_t u32v VECTOR_OF(4 * LANES);
+typedef int16_t i16v VECTOR_OF(4 * LANES);
+typedef uint16_t u16v VECTOR_OF(4 * LANES);
+typedef int16_t i16half VECTOR_OF(2 * LANES);
+#define AT(type, pointer) (*(type *)(pointer))
+
+#define CONSTANT_LANE(lane, x) (x)
+#define LANE_INDEX(lane, x) (lane)
+#define SHUFFLE(a, b, index, x) __builtin_shufflevector(a, b, EACH_LANE(index, x))
+
+INLINE f32v broadcast(float value) { return (f32v){EACH_LANE(CONSTANT_LANE, value)}; }
+
+INLINE f32v multiply_add(f32v a, f32v b, f32v c) {
+#ifdef INTRINSIC
+  return INTRINSIC(fmadd_ps)(a, b, c);
+#else
+  UNROLL for (int lane = 0; lane < LANES; lane++) c[lane] = fmaf(a[lane], b[lane], c[lane]);
+  return c;
+#endif
+}
+
+#define ZIP_LOW(lane, x) ((lane) / 2 + (lane) % 2 * LANES)
+#define ZIP_HIGH(lane, x) (ZIP_LOW(lane, x) + LANES / 2)
+
+INLINE void transpose_vectors(f32v rows[LANES]) {
+  UNROLL for (int stage = 1; stage < LANES; stage *= 2) {
+    f32v zipped[LANES];
+    UNROLL for (int i = 0; i < LANES / 2; i++) {
+      zipped[2 * i] = SHUFFLE(rows[i], rows[i + LANES / 2], ZIP_LOW, 0);
+      zipped[2 * i + 1] = SHUFFLE(rows[i], rows[i + LANES / 2], ZIP_HIGH, 0);
+    }
+    UNROLL for (int i = 0; i < LANES; i++) rows[i] = zipped[i];
+  }
+}
