@@ -1,0 +1,1 @@
+"""Structured logs, the status page, the HTML report and Prometheus metrics."""

@@ -1,0 +1,37 @@
+"""Human-readable quantities."""
+
+import math
+from datetime import UTC, datetime
+
+MISSING = "n/a"
+
+
+def format_number(value: float | None) -> str:
+    """Return value with four significant digits, or as a grouped integer if it has more."""
+    if value is None:
+        return MISSING
+    return f"{value:,.0f}" if 1000 <= abs(value) < 1e15 else f"{value:.4g}"
+
+
+def format_bytes(byte_count: float) -> str:
+    exponent = min(int(math.log10(max(byte_count, 1))) // 3, 4)
+    value = byte_count / 1000**exponent
+    digit_count = 1 if exponent and value < 100 else 0
+    return f"{value:.{digit_count}f} {('B', 'kB', 'MB', 'GB', 'TB')[exponent]}"
+
+
+def format_duration(seconds: float | None) -> str:
+    if seconds is None or not math.isfinite(seconds):
+        return MISSING
+    if seconds < 0.9995:
+        return f"{seconds * 1000:.3g} ms"
+    if seconds < 120:
+        return f"{seconds:.3g} s"
+    hours, minutes = divmod(round(seconds / 60), 60)
+    return f"{hours} h {minutes} min" if hours else f"{minutes} min"
+
+
+def format_time(unix_time: float | None) -> str:
+    if unix_time is None:
+        return MISSING
+    return datetime.fromtimestamp(unix_time, UTC).strftime("%Y-%m-%d %H:%M:%S UTC")

@@ -1,0 +1,45 @@
+"""Structured logs: one JSON object per line on standard error."""
+
+import logging
+from datetime import UTC, datetime
+
+import msgspec
+
+_STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
+
+
+def _escape_surrogates(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
+
+
+class JsonFormatter(logging.Formatter):
+    """Formats a record as a JSON object in which each `extra` field is a key."""
+
+    def __init__(self, node_name: str) -> None:
+        super().__init__()
+        self._node_name = node_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        timestamp = datetime.fromtimestamp(record.created, UTC)
+        fields: dict[str, object] = {
+            "time": timestamp.isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "node": self._node_name,
+            "logger": record.name,
+            "message": _escape_surrogates(record.getMessage()),
+        }
+        if record.exc_info:
+            fields["exception"] = _escape_surrogates(self.formatException(record.exc_info))
+        for key, value in vars(record).items():
+            if key not in _STANDARD_ATTRIBUTES:
+                fields[f"extra_{key}" if key in fields else key] = value
+        return msgspec.json.encode(fields, enc_hook=str).decode()
+
+
+def configure_logging(node_name: str, level: int = logging.INFO) -> None:
+    """Send gradcode's records from level up, and other libraries' warnings, to standard error."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonFormatter(node_name))
+    logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
+    logging.getLogger("gradcode").setLevel(level)
+    logging.captureWarnings(True)

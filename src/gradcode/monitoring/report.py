@@ -1,0 +1,92 @@
+"""Renders the status page and the run report from one template."""
+
+import re
+import time
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from functools import cache
+from pathlib import Path
+from typing import Any, get_args
+
+import jinja2
+
+from gradcode.monitoring import charts, formatting
+from gradcode.monitoring.history import History
+from gradcode.records import VersionRecord
+from gradcode.status import ClusterStatus, NodeState, NodeStatus
+
+
+@cache
+def _load_template() -> jinja2.Template:
+    environment = jinja2.Environment(
+        loader=jinja2.PackageLoader("gradcode.monitoring"),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
+    )
+    environment.filters.update(
+        number=formatting.format_number,
+        duration=formatting.format_duration,
+        time=formatting.format_time,
+    )
+    environment.globals["geometry"] = charts
+    return environment.get_template("page.html")
+
+
+def _compute_sort_key(node: NodeStatus) -> tuple[object, ...]:
+    """Order nodes by site, role, group and name, with worker-2 before worker-10."""
+    padded_name = re.sub(r"\d+", lambda match: match[0].zfill(12), node.name)
+    return node.site, node.role == "relay", node.group is None, node.group, padded_name
+
+
+def _group_nodes(nodes: Sequence[NodeStatus]) -> dict[str, dict[str, list[NodeStatus]]]:
+    sites: dict[str, dict[str, list[NodeStatus]]] = defaultdict(lambda: defaultdict(list))
+    for node in nodes:
+        group = "No group" if node.group is None else f"Group {node.group}"
+        sites[node.site]["Relays" if node.role == "relay" else group].append(node)
+    return sites
+
+
+def render_page(
+    status: ClusterStatus | None,
+    history: History,
+    *,
+    served_by: str | None = None,
+    error: str | None = None,
+    summary: Mapping[str, Any] | None = None,
+    examples: Sequence[Mapping[str, Any]] = (),
+) -> str:
+    """Return a self-contained HTML page, which refreshes itself if served_by is given."""
+    job = status.job if status else None
+    nodes = sorted(status.nodes, key=_compute_sort_key) if status else []
+    state_counts = Counter(node.state for node in nodes if node.role == "worker")
+    bit_budget = job.spec.config.compression.bit_budget if job else None
+    return _load_template().render(
+        status=status,
+        job=job,
+        history=history,
+        served_by=served_by,
+        error=error,
+        summary=summary,
+        now=time.time(),
+        bit_budget=bit_budget,
+        intervals=history.compute_interval_quantiles(),
+        history_charts=charts.create_history_charts(history, bit_budget),
+        forecast_charts=[charts.create_forecast_chart(example) for example in examples],
+        sites=_group_nodes(nodes),
+        inactive_nodes=[node for node in nodes if node.state != "active"],
+        state_counts={state: state_counts[state] for state in get_args(NodeState)},
+    )
+
+
+def write_report(
+    path: Path,
+    status: ClusterStatus,
+    records: Sequence[VersionRecord],
+    summary: Mapping[str, Any],
+    examples: Sequence[Mapping[str, Any]],
+) -> None:
+    """Write the HTML report of a run to path. records are in version order."""
+    page = render_page(status, History(records), summary=summary, examples=examples)
+    path.write_text(page, encoding="utf-8")

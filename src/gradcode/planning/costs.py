@@ -1,0 +1,48 @@
+"""Every constant of the time and memory models. docs/planning.md says how to measure them."""
+
+from msgspec import Struct
+
+
+class Costs(Struct, frozen=True, forbid_unknown_fields=True):
+    # Nanoseconds of one core per parameter.
+    gradient_ns_per_sample: float = 0.045
+    gradient_ns_per_shard: float = 0.5  # Reading the weights and writing the gradient.
+    quantize_ns: float = 1.0  # Per shard.
+    fingerprint_ns: float = 0.2  # Per shard.
+    encode_ns: float = 0.15  # Per shard.
+    apply_update_ns: float = 0.6
+    decode_ns: float = 0.1  # Per message.
+    sum_ns: float = 0.6  # Per site: pack a sum at its relays, or unpack and add it at the leader.
+    optimizer_ns: float = 5.0  # Includes the inverse rotation and the quantized update.
+    save_ns: float = 2.5  # Packing and hashing.
+
+    # Nanoseconds of a node's event loop, which uses one core whatever the machine has.
+    transfer_ns_per_byte: float = 1.0
+    frame_ns: float = 45_000
+    signature_ns: float = 130_000
+
+    # Speedup per additional core.
+    thread_efficiency: float = 0.8
+    optimizer_max_speedup: float = 12.0  # Memory bandwidth limits the leader's passes.
+    # Time until the cut, divided by the time of a perfectly balanced schedule.
+    schedule_overhead: float = 1.1
+    round_trips_per_step: float = 3.0  # Between the leader and a worker.
+    local_round_trip_seconds: float = 0.001
+    commit_seconds: float = 0.02  # The etcd transaction and the fsync calls of one save.
+
+    # Bytes per parameter.
+    update_bytes: float = 0.516  # 4 bits, and a float32 scale per 256 values.
+    site_sum_bytes: float = 1.2
+    state_bytes: float = 16  # Weights, two optimizer moments and error feedback.
+    # Bits per value by which a packed sum exceeds log2(prime * sqrt(group_count)).
+    payload_extra_bits: float = -0.5
+
+    # Resident bytes that do not depend on the model.
+    worker_base_bytes: float = 25e6
+    torch_base_bytes: float = 250e6
+    relay_base_bytes: float = 25e6
+    coordinator_base_bytes: float = 200e6  # Includes etcd.
+    etcd_disk_bytes: float = 200e6
+
+
+COSTS = Costs()

@@ -1,0 +1,42 @@
+"""The machines that run a job."""
+
+from math import ceil
+
+from msgspec import Struct
+
+from gradcode.planning.costs import COSTS
+
+COORDINATOR_COUNT = 3
+MIN_WORKERS_FOR_RELAYS = 24
+WORKERS_PER_RELAY = 8
+RELAYS_PER_SITE = 8  # Exceeded only to keep a relay's traffic under MAX_RELAY_BYTES_PER_STEP.
+MAX_RELAY_BYTES_PER_STEP = 256e6
+MAX_RELAY_COUNT = 80
+
+
+class Fleet(Struct, frozen=True):
+    """Each node has its own machine. Workers and relays are spread evenly over the sites."""
+
+    worker_count: int
+    relay_count: int = 0
+    site_count: int = 1
+    worker_cores: int = 1
+    relay_cores: int = 1
+    coordinator_cores: int = 4
+    link_gbit_per_second: float = 10.0
+    disk_megabytes_per_second: float = 500.0
+    site_round_trip_milliseconds: float = 20.0
+    straggler_fraction: float = 0.02
+    straggler_factor: float = 5.0
+
+
+def choose_relay_count(worker_count: int, site_count: int, parameter_count: int) -> int:
+    """Return the default total number of relays, a multiple of site_count."""
+    if worker_count < MIN_WORKERS_FOR_RELAYS:
+        return 0
+    site_worker_count = worker_count / site_count
+    site_bytes = site_worker_count * parameter_count * COSTS.update_bytes
+    count_for_workers = min(round(site_worker_count / WORKERS_PER_RELAY), RELAYS_PER_SITE)
+    count_for_bytes = min(ceil(site_bytes / MAX_RELAY_BYTES_PER_STEP), int(site_worker_count / 2))
+    relays_per_site = max(1, count_for_workers, count_for_bytes)
+    return site_count * min(relays_per_site, MAX_RELAY_COUNT // site_count)
