@@ -32,7 +32,9 @@ class TrainingConfig(Section):
     fixed_batches: bool = False
     # An ISO 8601 time, a local time of day ("06:00") or a duration ("6h").
     deadline: str | None = None
-    quality_gate: bool = False
+    # Fail a model that is worse than seasonal naive. None: only from version 200, because the
+    # model of a short trial run is not expected to pass.
+    quality_gate: bool | None = None
 
 
 class CodingConfig(Section):

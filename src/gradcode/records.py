@@ -54,6 +54,8 @@ class JobRecord(Struct, frozen=True):
     deadline: float | None = None  # Unix time.
     state: JobState = "running"
     message: str = ""  # Why the job is no longer running.
+    # From the warm-start model. submit_job adds them to ControlState.exclusions.
+    inherited_exclusions: tuple[Exclusion, ...] = ()
 
 
 class ControlState(Struct, frozen=True):
