@@ -1,0 +1,163 @@
+"""TCP connections and TLS handshakes on non-blocking sockets."""
+
+import asyncio
+import contextlib
+import errno
+import logging
+import os
+import socket
+import ssl
+from collections.abc import Callable
+
+from gradcode.transport.credentials import Identity, get_peer_identity
+
+BACKLOG = 4096
+HANDSHAKE_TIMEOUT = 30.0
+MAX_PENDING_HANDSHAKES = 4096
+ACCEPT_RETRY_DELAY = 0.5
+_SOCKET_OPTIONS = [
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+    # An idle connection to a machine that has vanished closes after 30 s.
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, 4),
+]
+
+logger = logging.getLogger(__name__)
+
+
+async def _wait_for_socket(descriptor: int, is_write: bool) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    (loop.add_writer if is_write else loop.add_reader)(descriptor, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        (loop.remove_writer if is_write else loop.remove_reader)(descriptor)
+
+
+async def perform_handshake(
+    tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None
+) -> tuple[ssl.SSLSocket, Identity]:
+    """Authenticate the peer, as the server if server_name is None. Takes over tcp_socket."""
+    with tcp_socket:
+        for option in _SOCKET_OPTIONS:
+            tcp_socket.setsockopt(*option)
+        tls_socket = context.wrap_socket(
+            tcp_socket,
+            server_side=server_name is None,
+            server_hostname=server_name,
+            do_handshake_on_connect=False,
+        )
+    try:
+        while True:
+            try:
+                tls_socket.do_handshake()
+                break
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                is_write = isinstance(error, ssl.SSLWantWriteError)
+            await _wait_for_socket(tls_socket.fileno(), is_write)
+        peer = get_peer_identity(tls_socket)
+        if server_name not in (None, peer.name):
+            raise ConnectionError(f"the server is {peer.name}, not {server_name}")
+    except BaseException:
+        tls_socket.close()
+        raise
+    return tls_socket, peer
+
+
+async def connect_socket(host: str, port: int) -> socket.socket:
+    """Return a TCP socket connected to the first address of host that accepts."""
+    addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    error_number = errno.EHOSTUNREACH
+    for family, _, _, _, address in addresses:
+        with contextlib.ExitStack() as cleanup:
+            tcp_socket = cleanup.enter_context(socket.socket(family))
+            tcp_socket.setblocking(False)
+            error_number = tcp_socket.connect_ex(address)
+            if error_number == errno.EINPROGRESS:
+                await _wait_for_socket(tcp_socket.fileno(), is_write=True)
+                error_number = tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            if not error_number:
+                cleanup.pop_all()
+                return tcp_socket
+    raise OSError(error_number, f"cannot connect to {host}:{port}: {os.strerror(error_number)}")
+
+
+class Listener:
+    """Calls handle_peer(socket, identity, remote_host) for each authenticated client."""
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        host: str,
+        port: int,
+        handle_peer: Callable[[ssl.SSLSocket, Identity, str], object],
+    ) -> None:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        self._socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
+        self._socket.setblocking(False)
+        self.sockets = (self._socket,)
+        self.port: int = self._socket.getsockname()[1]
+        self._context = context
+        self._handle_peer = handle_peer
+        self._loop = asyncio.get_running_loop()
+        self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._closed = asyncio.Event()
+        self._start_accepting()
+
+    async def __aenter__(self) -> "Listener":
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+        await self.wait_closed()
+
+    def close(self) -> None:
+        """Stop accepting. Established connections stay open."""
+        if self.is_serving():
+            self._closed.set()
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+            for task in self._handshakes:
+                task.cancel()
+
+    async def wait_closed(self) -> None:
+        await self._closed.wait()
+        await asyncio.gather(*self._handshakes, return_exceptions=True)
+
+    def is_serving(self) -> bool:
+        return not self._closed.is_set()
+
+    def _start_accepting(self) -> None:
+        if self.is_serving():
+            self._loop.add_reader(self._socket.fileno(), self._accept_clients)
+
+    def _accept_clients(self) -> None:
+        for _ in range(64):
+            try:
+                tcp_socket, address = self._socket.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:  # Usually the limit on open files.
+                logger.warning("cannot accept a connection on port %d: %s", self.port, error)
+                self._loop.remove_reader(self._socket.fileno())
+                self._loop.call_later(ACCEPT_RETRY_DELAY, self._start_accepting)
+                return
+            tcp_socket.setblocking(False)
+            if len(self._handshakes) >= MAX_PENDING_HANDSHAKES:
+                oldest_task = next(iter(self._handshakes))
+                del self._handshakes[oldest_task]
+                oldest_task.cancel()
+            task = self._loop.create_task(self._authenticate_client(tcp_socket, address[0]))
+            self._handshakes[task] = None
+            task.add_done_callback(lambda task: self._handshakes.pop(task, None))
+
+    async def _authenticate_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT):
+                tls_socket, peer = await perform_handshake(tcp_socket, self._context, None)
+        except OSError as error:
+            logger.debug("handshake with %s failed: %r", remote_host, error)
+        else:
+            self._handle_peer(tls_socket, peer, remote_host)

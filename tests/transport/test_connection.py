@@ -1,0 +1,275 @@
+import asyncio
+import contextlib
+import functools
+import random
+import socket
+import ssl
+import struct
+
+import msgspec
+import numpy as np
+import pytest
+import uvloop
+
+from gradcode.transport import handshake
+from gradcode.transport.connection import FrameLimits, connect, get_wire_size, listen, traffic
+from gradcode.transport.frames import CHUNK_SIZE, PREFIX, RECORD_SIZE
+
+HOST = "127.0.0.1"
+LIMITS = FrameLimits()
+TCP_INFO_BYTES_RECEIVED_OFFSET = 128
+
+
+class Note(msgspec.Struct, tag=True):
+    index: int
+    text: str = ""
+
+
+class Recorder:
+    def __init__(self):
+        self.connections, self.frames, self.closed = asyncio.Queue(), asyncio.Queue(), []
+
+    def handle_open(self, connection):
+        self.connections.put_nowait(connection)
+
+    def handle_frame(self, connection, message, payload, wire_size):
+        self.frames.put_nowait((message, payload, wire_size))
+
+    def handle_close(self, connection):
+        self.closed.append(connection)
+
+
+def run_on_uvloop(test):
+    @functools.wraps(test)
+    def run_test(**arguments):
+        uvloop.run(asyncio.wait_for(test(**arguments), 60))
+
+    return run_test
+
+
+def listen_locally(credentials, recorder, limits=LIMITS):
+    return listen(credentials, HOST, 0, Note, recorder, limits)
+
+
+def connect_locally(credentials, port, peer_name="coordinator", timeout=30):
+    return connect(credentials, HOST, port, peer_name, Note, Recorder(), LIMITS, timeout)
+
+
+@contextlib.asynccontextmanager
+async def open_pair(credentials, limits=LIMITS):
+    recorder = Recorder()
+    async with await listen_locally(credentials["coordinator"], recorder, limits) as listener:
+        client = await connect_locally(credentials["worker"], listener.port)
+        server = await recorder.connections.get()
+    with contextlib.closing(client), contextlib.closing(server):
+        yield client, server, recorder
+
+
+def get_kernel_received_bytes(connection):
+    info = connection._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)
+    return struct.unpack_from("Q", info, TCP_INFO_BYTES_RECEIVED_OFFSET)[0]
+
+
+@run_on_uvloop
+async def test_both_sides_learn_the_identity_of_the_peer(credentials):
+    async with open_pair(credentials) as (client, server, _):
+        assert client.peer == credentials["coordinator"].identity
+        assert server.peer == credentials["worker"].identity
+        assert server.remote_host == HOST
+
+
+@run_on_uvloop
+async def test_wire_size_equals_the_kernel_counter(credentials):
+    sizes = [0, 1, 16_350, RECORD_SIZE, CHUNK_SIZE, CHUNK_SIZE + 1, 2 * CHUNK_SIZE, 5_000_000]
+    async with open_pair(credentials) as (client, server, recorder):
+        for message in [Note(1), Note(2, "x" * 40_000)]:
+            for size in sizes:
+                payload = random.Random(size).randbytes(size)
+                before = get_kernel_received_bytes(server)
+                sent_bytes, received_bytes = traffic.sent_bytes, traffic.received_bytes
+                client.send(message, payload)
+                wire_size = get_wire_size(message, size)
+                assert await recorder.frames.get() == (message, payload, wire_size)
+                assert get_kernel_received_bytes(server) - before == wire_size
+                assert traffic.sent_bytes - sent_bytes == wire_size
+                assert traffic.received_bytes - received_bytes == wire_size
+
+
+@run_on_uvloop
+async def test_small_frames_share_one_record(credentials):
+    async with open_pair(credentials) as (client, server, recorder):
+        before = get_kernel_received_bytes(server)
+        for index in range(100):
+            client.send(Note(index))
+        wire_size = sum([(await recorder.frames.get())[2] for _ in range(100)])
+        assert get_kernel_received_bytes(server) - before == wire_size - 99 * 22
+
+
+@run_on_uvloop
+async def test_mixed_frames_keep_their_documented_order(credentials):
+    generator = random.Random(1)
+    sizes = [generator.choice([0, 0, 5, 9000, 20_000, 600_000]) for _ in range(300)]
+    payloads = [generator.randbytes(size) for size in sizes]
+    async with open_pair(credentials) as (client, _, recorder):
+        for index, payload in enumerate(payloads):
+            client.send(Note(index), payload)
+            if generator.random() < 0.3:
+                await asyncio.sleep(0)
+        frames = [await recorder.frames.get() for _ in payloads]
+        assert client.queued_bytes == 0
+    pending_indices = list(range(len(sizes)))
+    for message, payload, _ in frames:
+        assert payload == payloads[message.index]
+        overtaken = pending_indices[: pending_indices.index(message.index)]
+        assert not overtaken or (not payload and all(sizes[index] for index in overtaken))
+        pending_indices.remove(message.index)
+
+
+@run_on_uvloop
+async def test_frame_without_payload_overtakes_a_partly_sent_payload(credentials):
+    values = np.arange(4_000_000, dtype=np.int32)
+    async with open_pair(credentials) as (client, _, recorder):
+        client.send(Note(0), values)
+        await asyncio.sleep(0)
+        assert 0 < client.queued_bytes < values.nbytes
+        client.send(Note(1))
+        assert (await recorder.frames.get())[0] == Note(1)
+        assert np.array_equal(np.frombuffer((await recorder.frames.get())[1], np.int32), values)
+
+
+@run_on_uvloop
+async def test_flush_then_close_delivers_every_frame(credentials):
+    async with open_pair(credentials) as (client, server, recorder):
+        client.send(Note(0), bytes(10_000_000))
+        await client.flush()
+        client.close()
+        client.send(Note(1))
+        await server.wait_closed()
+        assert recorder.frames.qsize() == 1
+        assert recorder.closed == [server]
+
+
+@run_on_uvloop
+async def test_reset_with_unread_data_closes_the_connection(credentials, monkeypatch):
+    monkeypatch.setattr("gradcode.transport.connection.RECORDS_PER_CALLBACK", 1)
+    async with open_pair(credentials) as (client, server, recorder):
+        for index in range(10):
+            client.send(Note(index))
+            client._write_records()
+        client._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        client.close()
+        await server.wait_closed()
+        assert recorder.closed == [server]
+
+
+@run_on_uvloop
+async def test_full_send_queue_closes_the_connection(credentials):
+    async with open_pair(credentials) as (client, server, _):
+        client.max_queued_bytes = 1_000_000
+        client.send(Note(0), bytes(600_000))
+        assert not client.is_closed
+        client.send(Note(1), bytes(600_000))
+        assert "max_queued_bytes" in client.close_reason
+        await server.wait_closed()
+
+
+@pytest.mark.parametrize(
+    ("data", "reason"),
+    [
+        (PREFIX.pack(2**32 - 1, 0), "header size"),
+        (PREFIX.pack(1, 2**32 - 1), "payload size"),
+        (PREFIX.pack(1, 0) + b"\xc1", "malformed header"),
+    ],
+)
+@run_on_uvloop
+async def test_invalid_frame_closes_the_connection(credentials, data, reason):
+    async with open_pair(credentials) as (client, server, recorder):
+        client._socket.write(data)
+        await server.wait_closed()
+        await client.wait_closed()
+        assert reason in server.close_reason
+        assert recorder.frames.empty()
+
+
+@run_on_uvloop
+async def test_flooding_peer_is_throttled_and_loses_no_frame(credentials):
+    frame_rate, frame_count = 20_000, 30_000
+    frames_per_record = RECORD_SIZE // 20
+    loop = asyncio.get_running_loop()
+    start_time = loop.time()
+    limits = FrameLimits(max_frames_per_second=frame_rate)
+    async with open_pair(credentials, limits) as (client, _, recorder):
+        for index in range(frame_count):
+            client.send(Note(index))
+        for index in range(frame_count):
+            assert (await recorder.frames.get())[0].index == index
+            assert index <= frame_rate * (1 + loop.time() - start_time) + frames_per_record
+
+
+@run_on_uvloop
+async def test_handler_exception_is_reported_and_closes_the_connection(credentials):
+    reports = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, report: reports.append(report))
+    async with open_pair(credentials) as (client, server, recorder):
+        recorder.handle_frame = lambda *_: 1 / 0
+        client.send(Note(0))
+        client.send(Note(1))
+        await server.wait_closed()
+    assert [type(report["exception"]) for report in reports] == [ZeroDivisionError]
+
+
+@run_on_uvloop
+async def test_client_refuses_a_foreign_server(credentials, foreign_credentials):
+    async with await listen_locally(foreign_credentials["coordinator"], Recorder()) as listener:
+        with pytest.raises(ssl.SSLCertVerificationError):
+            await connect_locally(credentials["worker"], listener.port)
+
+
+@run_on_uvloop
+async def test_server_refuses_a_foreign_client(credentials, foreign_credentials):
+    recorder, client_credentials = Recorder(), foreign_credentials["worker"]
+    client_credentials.client_context.load_verify_locations(
+        credentials["worker"].directory / "ca.pem"
+    )
+    async with await listen_locally(credentials["coordinator"], recorder) as listener:
+        # In TLS 1.3 the client's handshake ends before the server checks its certificate.
+        client = await connect_locally(client_credentials, listener.port)
+        await client.wait_closed()
+    assert recorder.connections.empty()
+
+
+@pytest.mark.parametrize(
+    ("server_name", "expected_name"),
+    [("worker", "coordinator"), ("relay", "coordinator"), ("worker", "worker")],
+)
+@run_on_uvloop
+async def test_server_cannot_assume_another_name_or_role(credentials, server_name, expected_name):
+    async with await listen_locally(credentials[server_name], Recorder()) as listener:
+        with pytest.raises(ssl.SSLCertVerificationError):
+            await connect_locally(credentials["worker"], listener.port, expected_name)
+
+
+@pytest.mark.parametrize(
+    ("setting", "value"), [("HANDSHAKE_TIMEOUT", 0.01), ("MAX_PENDING_HANDSHAKES", 1)]
+)
+@run_on_uvloop
+async def test_silent_client_is_dropped(credentials, monkeypatch, setting, value):
+    monkeypatch.setattr(handshake, "HANDSHAKE_TIMEOUT", 1000)
+    monkeypatch.setattr(handshake, setting, value)
+    async with await listen_locally(credentials["coordinator"], Recorder()) as listener:
+        streams = [await asyncio.open_connection(HOST, listener.port) for _ in range(2)]
+        assert await streams[0][0].read() == b""
+        for _, writer in streams:
+            writer.close()
+
+
+@run_on_uvloop
+async def test_connect_raises_os_error(credentials):
+    with socket.socket() as server_socket:
+        server_socket.bind((HOST, 0))
+        port = server_socket.getsockname()[1]
+        with pytest.raises(ConnectionRefusedError):
+            await connect_locally(credentials["worker"], port)
+        server_socket.listen()
+        with pytest.raises(TimeoutError):
+            await connect_locally(credentials["worker"], port, timeout=0.01)
