@@ -30,7 +30,7 @@ class Series(NamedTuple):
 
 class Chart(NamedTuple):
     title: str
-    paths: list[tuple[str, str, str]]  # Label, style and SVG path data.
+    paths: Sequence[tuple[str, str, str]]  # Label, style and SVG path data.
     x_ticks: list[Tick]
     y_ticks: list[Tick]
 

@@ -71,9 +71,16 @@ class StatusEndpoints:
 
     async def handle_page(self, request: web.Request) -> web.Response:
         await self._refresh_cache()
-        if self._page is None:
-            name = self._coordinator.credentials.identity.name
-            self._page = render_page(self._status, self._history, served_by=name, error=self._error)
+        async with self._lock:
+            if self._page is None:
+                # A large fleet takes tens of milliseconds, which would delay the leader's steps.
+                self._page = await asyncio.to_thread(
+                    render_page,
+                    self._status,
+                    self._history,
+                    served_by=self._coordinator.credentials.identity.name,
+                    error=self._error,
+                )
         return web.Response(
             text=self._page,
             content_type="text/html",

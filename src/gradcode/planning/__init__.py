@@ -1,6 +1,7 @@
 """Predictions for a job on a fleet: bits, collusion risk, resources and step time."""
 
+from gradcode.planning.collusion import compute_collusion_risk
 from gradcode.planning.fleet import Fleet, choose_relay_count
 from gradcode.planning.resources import check_resources
 
-__all__ = ["Fleet", "check_resources", "choose_relay_count"]
+__all__ = ["Fleet", "check_resources", "choose_relay_count", "compute_collusion_risk"]

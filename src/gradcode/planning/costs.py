@@ -26,6 +26,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     optimizer_max_speedup: float = 12.0  # Memory bandwidth limits the leader's passes.
     # Time until the cut, divided by the time of a perfectly balanced schedule.
     schedule_overhead: float = 1.1
+    frames_per_worker: float = 6.0  # At the leader, besides one progress report per shard.
+    signatures_per_worker: float = 2.0  # Checked by the leader: the vouch and the audit.
     round_trips_per_step: float = 3.0  # Between the leader and a worker.
     local_round_trip_seconds: float = 0.001
     commit_seconds: float = 0.02  # The etcd transaction and the fsync calls of one save.
@@ -36,6 +38,11 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     state_bytes: float = 16  # Weights, two optimizer moments and error feedback.
     # Bits per value by which a packed sum exceeds log2(prime * sqrt(group_count)).
     payload_extra_bits: float = -0.5
+
+    # Bytes that a worker sends per step besides its coded message.
+    control_bytes: float = 1500
+    vouch_bytes_per_parameter: float = 12 / 65536  # Per shard: a fingerprint and an energy.
+    framing_overhead: float = 1.003  # TLS records and padding, as a factor.
 
     # Resident bytes that do not depend on the model.
     worker_base_bytes: float = 25e6

@@ -40,3 +40,17 @@ def choose_relay_count(worker_count: int, site_count: int, parameter_count: int)
     count_for_bytes = min(ceil(site_bytes / MAX_RELAY_BYTES_PER_STEP), int(site_worker_count / 2))
     relays_per_site = max(1, count_for_workers, count_for_bytes)
     return site_count * min(relays_per_site, MAX_RELAY_COUNT // site_count)
+
+
+def split_evenly(total: int, part_count: int) -> list[int]:
+    return [total // part_count + (index < total % part_count) for index in range(part_count)]
+
+
+def list_group_sizes(group_count: int, fleet: Fleet) -> list[list[int]]:
+    """Return the sizes of each site's groups.
+
+    With fewer groups than sites, groups span sites, and the fleet counts as a single site.
+    """
+    site_count = fleet.site_count if group_count >= fleet.site_count else 1
+    site_sizes = split_evenly(fleet.worker_count, site_count)
+    return list(map(split_evenly, site_sizes, split_evenly(group_count, site_count)))

@@ -29,16 +29,16 @@ class Resources(Struct, frozen=True):
     coordinator_disk_bytes: int  # Without the dataset.
 
 
-def get_group_size(spec: JobSpec, worker_count: int) -> int:
-    """Return the number of workers in the smallest group."""
-    return worker_count // spec.group_count
-
-
-def get_computed_copy_count(spec: JobSpec, worker_count: int) -> int:
+def get_copy_count(spec: JobSpec, fleet: Fleet) -> int:
     """Return how many holders compute each shard in a step without faults, before the audit."""
     code = spec.code
     copy_count = code.holder_count if spec.config.coding.schedule == "static" else code.copy_count
-    return min(copy_count, get_group_size(spec, worker_count))
+    return min(copy_count, fleet.worker_count // spec.group_count)
+
+
+def compute_shards_per_worker(spec: JobSpec, fleet: Fleet) -> float:
+    """Return the mean number of shards that a worker computes per step, before the audit."""
+    return spec.shard_count * get_copy_count(spec, fleet) / fleet.worker_count
 
 
 def compute_message_bytes(spec: JobSpec) -> float:
@@ -65,8 +65,7 @@ def estimate_resources(spec: JobSpec, fleet: Fleet, steps: int, costs: Costs = C
     state_bytes = costs.state_bytes * parameter_count + _count_references(spec) * vector_bytes
     framework_bytes = costs.torch_base_bytes if config.model.factory else 0
 
-    copy_count = get_computed_copy_count(spec, fleet.worker_count)
-    shards_per_worker = ceil(spec.shard_count * copy_count / fleet.worker_count)
+    shards_per_worker = ceil(compute_shards_per_worker(spec, fleet))
     # Weights, int16 shard gradients and the message of each step; a gradient and an audited shard.
     step_bytes = vector_bytes + shards_per_worker * vector_bytes / 2 + message_bytes
     worker_bytes = STEPS_IN_FLIGHT * step_bytes + 1.5 * vector_bytes

@@ -1,0 +1,103 @@
+"""The plan command."""
+
+import argparse
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from gradcode.config import JobConfig
+from gradcode.errors import InputError
+from gradcode.job import JobInputs, Region, create_job_spec
+from gradcode.job_file import load_job_config
+from gradcode.planning.costs import COSTS, Costs
+from gradcode.planning.fleet import Fleet, choose_relay_count
+from gradcode.planning.plan import create_plan, format_plan
+
+DEFAULT_WORKER_COUNT = 16
+DEFAULT_COLLUDER_COUNT = 10
+# Option: the field of Fleet, its inclusive range and the help text.
+FLEET_OPTIONS = {
+    "--workers": ("worker_count", 1, 20_000, "number of workers"),
+    "--relays": ("relay_count", 0, 20_000, "number of relays (default: as `train` chooses)"),
+    "--sites": ("site_count", 1, 16, "number of sites"),
+    "--worker-cores": ("worker_cores", 1, 1024, "cores per worker"),
+    "--relay-cores": ("relay_cores", 1, 1024, "cores per relay"),
+    "--coordinator-cores": ("coordinator_cores", 1, 1024, "cores per coordinator"),
+    "--link-gbit": ("link_gbit_per_second", 0.001, 10_000, "link speed of each node, in Gbit/s"),
+    "--disk-mb": ("disk_megabytes_per_second", 1, 1e6, "coordinator write speed, in MB/s"),
+    "--round-trip-ms": ("site_round_trip_milliseconds", 0, 10_000, "round trip between sites"),
+    "--straggler-fraction": ("straggler_fraction", 0, 0.5, "fraction of workers that are slow"),
+    "--straggler-factor": ("straggler_factor", 1, 1000, "slowdown of a straggler"),
+}
+
+
+def add_commands(subparsers: Any) -> None:
+    description = "Show the code, bits, collusion risk, resources and step time of a job."
+    parser = subparsers.add_parser("plan", help=description, description=description)
+    parser.add_argument("job", nargs="?", type=Path, metavar="JOB.toml")
+    parser.add_argument(
+        "--set", action="append", default=[], metavar="KEY=VALUE", help="override a job key"
+    )
+    parser.add_argument("--steps", type=int, metavar="N", help="same as --set training.steps=N")
+    defaults = Fleet(DEFAULT_WORKER_COUNT)
+    for option, (field, _, _, text) in FLEET_OPTIONS.items():
+        default = getattr(defaults, field)
+        parser.add_argument(
+            option,
+            dest=field,
+            type=type(default),
+            metavar="N",
+            default=None if option == "--relays" else default,
+            help=text if option == "--relays" else f"{text} (default: {default:g})",
+        )
+    parser.add_argument("--colluders", type=int, metavar="N", help="coalition size (default: 10)")
+    parser.add_argument("--costs", type=Path, metavar="FILE", help="TOML file of measured costs")
+    parser.add_argument("--json", action="store_true", help="print JSON")
+    parser.set_defaults(run=run_plan)
+
+
+def _create_fleet(arguments: argparse.Namespace, parameter_count: int) -> Fleet:
+    values = {}
+    for option, (field, minimum, maximum, _) in FLEET_OPTIONS.items():
+        value = values[field] = getattr(arguments, field)
+        if value is not None and not minimum <= value <= maximum:
+            raise InputError(f"{option} {value} is not between {minimum:g} and {maximum:g}")
+    worker_count, site_count = values["worker_count"], values["site_count"]
+    if site_count > worker_count:
+        raise InputError(f"--sites {site_count} exceeds --workers {worker_count}")
+    if values["relay_count"] is None:
+        values["relay_count"] = choose_relay_count(worker_count, site_count, parameter_count)
+    return Fleet(**values)
+
+
+def _load_costs(path: Path | None) -> Costs:
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=Costs) if path else COSTS
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise InputError(f"--costs {path}: {error}") from error
+
+
+def _describe_inputs(config: JobConfig) -> JobInputs:
+    """Return inputs that have the model's size. Only a PyTorch model is built to measure it."""
+    if config.model.factory is None:
+        return JobInputs("", (Region("weights", config.model.parameters),), "")
+    from gradcode.tasks.registry import prepare_inputs
+
+    with tempfile.TemporaryDirectory() as work_directory:
+        return prepare_inputs(config, Path(work_directory))
+
+
+def run_plan(arguments: argparse.Namespace) -> int:
+    steps = [] if arguments.steps is None else [f"training.steps={arguments.steps}"]
+    config = load_job_config(arguments.job, arguments.set + steps)
+    costs, inputs = _load_costs(arguments.costs), _describe_inputs(config)
+    fleet = _create_fleet(arguments, inputs.parameter_count)
+    spec = create_job_spec("plan", config, inputs, fleet.worker_count)
+    colluder_count = arguments.colluders
+    if colluder_count is None:
+        colluder_count = min(DEFAULT_COLLUDER_COUNT, fleet.worker_count)
+    plan = create_plan(spec, fleet, colluder_count, costs)
+    print(msgspec.json.encode(plan).decode() if arguments.json else format_plan(plan))
+    return 0

@@ -1,0 +1,179 @@
+"""Everything that `gradcode plan` prints."""
+
+from msgspec import Struct
+
+from gradcode.job import CodeParameters, JobSpec, compute_required_bits
+from gradcode.monitoring.formatting import format_bytes, format_duration, format_number
+from gradcode.planning.collusion import CollusionRisk, compute_collusion_risk
+from gradcode.planning.costs import COSTS, Costs
+from gradcode.planning.fleet import Fleet, list_group_sizes
+from gradcode.planning.resources import (
+    Resources,
+    compute_message_bytes,
+    compute_shards_per_worker,
+    estimate_resources,
+    get_copy_count,
+)
+from gradcode.planning.step_time import StepTime, predict_step_time
+
+
+class Bits(Struct, frozen=True):
+    """Bits per parameter that one worker sends for one step."""
+
+    mean: float  # In a step that needs only the first message.
+    with_terminal_message: float
+    worst_case: float  # The enforced budget.
+
+
+class Placement(Struct, frozen=True):
+    kind: str
+    group_sizes: list[list[int]]  # Per site.
+    shard_count: int
+    samples_per_shard: float
+    shards_per_worker: float  # Computed per step, before the audit.
+
+
+class Plan(Struct, frozen=True):
+    parameter_count: int
+    batch_size: int
+    steps: int
+    fleet: Fleet
+    placement: Placement
+    schedule: str
+    code: CodeParameters
+    max_stragglers: int
+    max_liars: int
+    audits: int
+    computed_copies: int  # Of the batch, including audits.
+    bits: Bits
+    collusion_risk: CollusionRisk
+    resources: Resources
+    step_time: StepTime
+    steps_per_hour: float
+    total_seconds: float
+
+
+def _estimate_bits(spec: JobSpec, fleet: Fleet, costs: Costs) -> Bits:
+    coding, parameter_count = spec.config.coding, spec.inputs.parameter_count
+    vouch_count = compute_shards_per_worker(spec, fleet)
+    vouch_count += coding.audits * spec.shard_count / fleet.worker_count
+    sent_bytes = (
+        compute_message_bytes(spec) * costs.framing_overhead
+        + vouch_count * costs.vouch_bytes_per_parameter * parameter_count
+        + costs.control_bytes
+    )
+    return Bits(
+        mean=8 * sent_bytes / parameter_count,
+        with_terminal_message=compute_required_bits(spec.code),
+        worst_case=8 * spec.byte_budget / parameter_count,
+    )
+
+
+def create_plan(spec: JobSpec, fleet: Fleet, colluder_count: int, costs: Costs = COSTS) -> Plan:
+    coding, training = spec.config.coding, spec.config.training
+    group_sizes = list_group_sizes(spec.group_count, fleet)
+    step_time = predict_step_time(spec, fleet, costs)
+    return Plan(
+        parameter_count=spec.inputs.parameter_count,
+        batch_size=training.batch_size,
+        steps=training.steps,
+        fleet=fleet,
+        placement=Placement(
+            coding.placement,
+            group_sizes,
+            spec.shard_count,
+            training.batch_size / spec.shard_count,
+            compute_shards_per_worker(spec, fleet),
+        ),
+        schedule=coding.schedule,
+        code=spec.code,
+        max_stragglers=coding.max_stragglers,
+        max_liars=coding.max_liars,
+        audits=coding.audits,
+        computed_copies=get_copy_count(spec, fleet) + coding.audits,
+        bits=_estimate_bits(spec, fleet, costs),
+        collusion_risk=compute_collusion_risk(
+            group_sizes, colluder_count, coding.max_liars, coding.audits
+        ),
+        resources=estimate_resources(spec, fleet, training.steps, costs),
+        step_time=step_time,
+        steps_per_hour=3600 / step_time.seconds,
+        total_seconds=training.steps * step_time.seconds,
+    )
+
+
+def _format_risk(probability: float) -> str:
+    return f"{probability * 100:.3g}%"
+
+
+def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
+    fleet, placement, code, bits = plan.fleet, plan.placement, plan.code, plan.bits
+    risk, resources, step_time = plan.collusion_risk, plan.resources, plan.step_time
+    sizes = [size for site in placement.group_sizes for size in site]
+    size_range = " to ".join(map(str, sorted({min(sizes), max(sizes)})))
+    return {
+        "Job": {
+            "parameters": f"{plan.parameter_count:,}",
+            "batch size": f"{plan.batch_size:,}",
+            "steps": f"{plan.steps:,}",
+        },
+        "Fleet (one machine per node)": {
+            "sites": str(fleet.site_count),
+            "workers": f"{fleet.worker_count:,} x {fleet.worker_cores}-core",
+            "relays": f"{fleet.relay_count} x {fleet.relay_cores}-core",
+            "coordinators": f"3 x {fleet.coordinator_cores}-core, "
+            f"{fleet.disk_megabytes_per_second:g} MB/s disks",
+            "links": f"{fleet.link_gbit_per_second:g} Gbit/s",
+            "stragglers": f"{fleet.straggler_fraction * 100:g}% at {fleet.straggler_factor:g}x",
+        },
+        f"Placement ({placement.kind})": {
+            "groups": f"{len(sizes)} of {size_range} workers",
+            "shards": f"{placement.shard_count:,} of {placement.samples_per_shard:.0f} samples",
+            "shards per worker": f"{placement.shards_per_worker:.1f} per step, before the audit",
+            "holders per shard (d)": str(min(code.holder_count, max(sizes))),
+        },
+        f"Code ({plan.schedule} schedule)": {
+            "tolerated per group": f"{plan.max_stragglers} stragglers, {plan.max_liars} liars",
+            "prime (p)": str(code.prime),
+            "stripes (m)": f"{code.stripe_count}, terminal message {code.terminal_stripe_count}",
+            "copies computed": f"{plan.computed_copies - plan.audits} + {plan.audits} for audits",
+        },
+        "Bits per parameter per worker per step": {
+            "mean": f"{bits.mean:.2f}",
+            "with terminal message": f"{bits.with_terminal_message:.2f}",
+            "worst case": f"{bits.worst_case:.2f} (the enforced budget)",
+        },
+        f"Risk that {risk.colluder_count} colluders get one forged step saved in the run": {
+            "auditors from": risk.audit_pool if plan.audits else "no audits",
+            "random placement": _format_risk(risk.random_placement),
+            "worst placement": _format_risk(risk.worst_placement),
+            "all in one site": _format_risk(risk.single_site),
+        },
+        "Memory and disk per node (estimates)": {
+            "worker memory": format_bytes(resources.worker_memory_bytes),
+            "relay memory": format_bytes(resources.relay_memory_bytes),
+            "coordinator memory": f"{format_bytes(resources.leader_memory_bytes)} as leader, "
+            f"{format_bytes(resources.follower_memory_bytes)} as follower",
+            "coordinator disk": f"{format_bytes(resources.coordinator_disk_bytes)} + the dataset",
+        },
+        "Critical path of a step (projection)": {
+            name: f"{format_duration(phase.seconds):9}{phase.resource}"
+            for name, phase in step_time.phases.items()
+        },
+        "Busy time per step, with the overlapped audit and save (projection)": {
+            name: format_duration(seconds) for name, seconds in step_time.busy_seconds.items()
+        },
+        "Projection": {
+            "step time": format_duration(step_time.seconds),
+            "limiting resource": step_time.limiting_resource,
+            "steps per hour": format_number(plan.steps_per_hour),
+            "whole job": format_duration(plan.total_seconds),
+        },
+    }
+
+
+def format_plan(plan: Plan) -> str:
+    return "\n\n".join(
+        "\n".join([title, *(f"  {label:24}{value}" for label, value in rows.items())])
+        for title, rows in _list_sections(plan).items()
+    )

@@ -1,0 +1,125 @@
+"""Generated cluster states, and a coordinator double that serves them."""
+
+import math
+import random
+import socket
+import time
+from datetime import date, timedelta
+from types import SimpleNamespace
+
+import msgspec
+
+from gradcode.cluster import ClusterConfig, CoordinatorAddress
+from gradcode.config import JobConfig, TrainingConfig
+from gradcode.errors import GradcodeError
+from gradcode.job import JobInputs, Region, create_job_spec
+from gradcode.records import Exclusion, JobRecord, StepMetrics, VersionRecord
+from gradcode.status import ClusterStatus, Event, NodeStatus
+
+MARKUP = "\"'><script>window.injected=1</script><img src=x onerror=window.injected=1>"
+
+
+def create_records(count):
+    """Return records 0.5 s apart, except for a 30 s interval before version 1234."""
+    generator, saved_at, records = random.Random(0), 1_800_000_000.0, []
+    for version in range(1, count + 1):
+        saved_at += 30 if version == 1234 else 0.5
+        metrics = StepMetrics(
+            saved_at=saved_at,
+            loss=0.2 + version**-0.5 + generator.gauss(0, 0.005),
+            refused_count=int(version % 1000 == 0),
+            worker_count=600 if 3000 < version < 3200 else 1000,
+            bits_mean=4.03,
+            bits_max=6.1 if version % 400 == 0 else 4.05,
+            ingress_bytes=100,
+            egress_bytes=200,
+            phase_seconds={"compute": generator.gauss(0.3, 0.02), "upload": 0.12, "update": 0.08},
+            event_counts={"patch": 2} if version % 2 else {},
+        )
+        records.append(VersionRecord(version, 1, "a" * 64, "b" * 64, 0.1, metrics))
+    return records
+
+
+def create_status(worker_count, saved_version, text="example", job_id="job-1"):
+    """Return a status in which every string that a user or a node controls contains text."""
+    config = JobConfig(training=TrainingConfig(batch_size=32768))
+    inputs = JobInputs("c" * 64, (Region("dense", 2_000_000),), "inputs")
+    spec = create_job_spec(job_id, config, inputs, worker_count)
+    states = {3: "excluded", 11: "slow", 40: "gone", 41: "syncing", 77: "probation"}
+    nodes = []
+    for index in range(worker_count):
+        group, state = index % spec.group_count, states.get(index % 97, "active")
+        site = f"{text}-site-{group % 3}"
+        nodes.append(NodeStatus(f"{text}-{index}", "worker", site, state, group, text, 0.05))
+    nodes.append(NodeStatus("relay-0", "relay", f"{text}-site-0", "active"))
+    now = time.time()
+    return ClusterStatus(
+        leader="coordinator-0",
+        term=3,
+        job=JobRecord(spec, 6000, worker_count, deadline=now + 300, message=text),
+        saved_version=saved_version,
+        activity=f"Computing version {saved_version + 1} ({text}).",
+        loss=0.214,
+        steps_per_hour=7200,
+        projected_finish=now + 500,
+        bits_per_parameter=4.03,
+        validation_version=saved_version,
+        validation={"validation_wape": 0.31, text: 0.42},
+        nodes=nodes,
+        exclusions=[Exclusion(f"{text}-3", job_id, 5, f"Wrong fingerprint ({text})", "e" * 64)],
+        events=[Event(now - 60 + i, "refusal", i, f"Budget exhausted ({text})") for i in range(50)],
+    )
+
+
+def create_example(name="lane-1"):
+    values = [50 + 20 * math.sin(day * 2 * math.pi / 7) for day in range(70)]
+    return {
+        "series": name,
+        "dates": [(date(2026, 1, 1) + timedelta(day)).isoformat() for day in range(70)],
+        "actual": [None if day == 20 else value + day % 5 for day, value in enumerate(values)],
+        "forecast_start": 56,
+        "median": values[56:],
+        "lower": [value - 10 for value in values[56:]],
+        "upper": [value + 15 for value in values[56:]],
+    }
+
+
+class FakeReplica:
+    is_ready = True
+    state = "The replica is current."
+
+    def __init__(self, streams):
+        self.streams = streams
+        self.read_count = 0
+
+    def get_local_head(self, stream):
+        records = self.streams.get(stream)
+        return SimpleNamespace(index=len(records)) if records else None
+
+    async def read_entries(self, stream, first, last):
+        records = self.streams[stream][first - 1 : last]
+        self.read_count += len(records)
+        return [SimpleNamespace(body=msgspec.msgpack.encode(record)) for record in records]
+
+
+class FakeCoordinator:
+    is_leader = False
+    status_host = "127.0.0.1"
+
+    def __init__(self, status, records):
+        with socket.create_server((self.status_host, 0)) as listener:
+            port = listener.getsockname()[1]
+        address = CoordinatorAddress("coordinator-1", "site", self.status_host, 0, 0, 0, 0, 0, port)
+        self.credentials = SimpleNamespace(
+            identity=SimpleNamespace(name=address.name), cluster=ClusterConfig("id", (address,))
+        )
+        self.url = f"http://{self.status_host}:{port}"
+        self.status = status
+        self.replica = FakeReplica({"job-1": records})
+        self.fetch_count = 0
+
+    async def fetch_status(self):
+        self.fetch_count += 1
+        if self.status is None:
+            raise GradcodeError("the election is in progress")
+        return self.status

@@ -1,0 +1,79 @@
+"""The status page and the report in Chromium, which must be on PATH as `chromium`."""
+
+import asyncio
+import shutil
+from contextlib import asynccontextmanager
+
+import pytest
+from monitoring.monitoring_fixtures import (
+    MARKUP,
+    FakeCoordinator,
+    create_example,
+    create_records,
+    create_status,
+)
+from playwright.async_api import async_playwright, expect
+
+from gradcode.monitoring.report import write_report
+from gradcode.monitoring.server import serve_status_page
+
+pytestmark = pytest.mark.long
+expect.set_options(timeout=30_000)
+
+
+@asynccontextmanager
+async def open_page(**options):
+    """Yield a browser page; afterwards, check that no script failed or was injected."""
+    executable_path = shutil.which("chromium")
+    assert executable_path, "install Chromium, for example with `apt-get install chromium`"
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=executable_path)
+        page, errors = await browser.new_page(**options), []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert await page.evaluate("window.injected") is None
+        assert not errors
+
+
+def test_status_page_follows_the_cluster():
+    coordinator = FakeCoordinator(create_status(1000, 4000, MARKUP), create_records(5000))
+
+    async def run_scenario():
+        async with open_page() as page:
+            async with serve_status_page(coordinator):
+                await page.goto(coordinator.url)
+                await expect(page.locator("#sites .node")).to_have_count(1001)
+                await expect(page.locator("#exclusions")).to_contain_text(MARKUP)
+                await expect(page.locator("#deadline-warning")).to_be_visible()
+                await page.evaluate("document.getElementById('events').scrollTo(0, 200)")
+
+                coordinator.status = create_status(1000, 5000, MARKUP)
+                await expect(page.locator("#activity")).to_contain_text("version 5001")
+                await expect(page.locator("#events")).to_have_js_property("scrollTop", 200)
+
+                coordinator.status = None
+                await expect(page.locator("#activity")).to_contain_text("No leader")
+                await expect(page.locator("#offline")).to_be_hidden()
+            await expect(page.locator("#offline")).to_be_visible()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(("width", "color_scheme"), [(1400, "light"), (390, "dark")])
+def test_report_fits_the_window_and_loads_nothing(tmp_path, width, color_scheme):
+    path = tmp_path / "report.html"
+    status, examples = create_status(1000, 5000, MARKUP), [create_example(MARKUP)]
+    write_report(path, status, create_records(5000), {"model_digest": "a" * 64}, examples)
+
+    async def run_scenario():
+        viewport, urls = {"width": width, "height": 900}, []
+        async with open_page(viewport=viewport, color_scheme=color_scheme) as page:
+            page.on("request", lambda request: urls.append(request.url))
+            await page.goto(path.as_uri())
+            await page.screenshot(path=tmp_path / "report.png")
+            await expect(page.locator("#forecasts path.band")).to_be_visible()
+            await expect(page.locator("#history svg")).to_have_count(5)
+            assert await page.evaluate("document.documentElement.scrollWidth") <= width
+            assert urls == [path.as_uri()]
+
+    asyncio.run(run_scenario())

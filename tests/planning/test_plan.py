@@ -1,0 +1,127 @@
+import argparse
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from gradcode.cli.plan_commands import add_commands
+from gradcode.config import JobConfig
+from gradcode.errors import InputError
+from gradcode.job import JobInputs, Region, create_job_spec
+from gradcode.planning import check_resources, choose_relay_count
+
+LARGE_JOB = "--workers 480 --sites 3 --set model.parameters=2e8 --set training.batch_size=32768"
+
+
+@pytest.fixture
+def run_plan(capsys):
+    def run_command(options):
+        parser = argparse.ArgumentParser()
+        add_commands(parser.add_subparsers())
+        arguments = parser.parse_args(["plan", *options.split()])
+        assert arguments.run(arguments) == 0
+        output = capsys.readouterr().out
+        return json.loads(output) if arguments.json else output
+
+    return run_command
+
+
+def test_text_names_the_choices_and_the_limit(run_plan):
+    output = run_plan(LARGE_JOB)
+    for expected in ("30 of 16 workers", "other sites", "limiting resource", "200,000,000"):
+        assert expected in output
+
+
+def test_job_file_and_overrides_reach_the_plan(run_plan, tmp_path):
+    (tmp_path / "job.toml").write_text("[coding]\nmax_liars = 10\naudits = 2\n")
+    plan = run_plan(f"{tmp_path}/job.toml --workers 64 --set coding.audits=0 --steps 7 --json")
+    assert (plan["computed_copies"], plan["steps"]) == (11, 7)
+    assert plan["collusion_risk"]["worst_placement"] == 0
+
+
+@pytest.mark.parametrize("budget", [4, 8.5, 16])
+def test_bits_are_within_the_budget(run_plan, budget):
+    bits = run_plan(f"--workers 32 --set compression.bit_budget={budget} --json")["bits"]
+    assert 0 < bits["mean"] < bits["with_terminal_message"] <= bits["worst_case"] == budget
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_resource"),
+    [
+        ("--workers 16 --set training.batch_size=65536", "worker CPU"),
+        (f"{LARGE_JOB} --relays 0 --link-gbit 1", "leader link"),
+        (f"{LARGE_JOB} --relays 3 --link-gbit 1", "relay link"),
+        (f"{LARGE_JOB} --disk-mb 1", "coordinator disk"),
+        ("--workers 48 --sites 3 --round-trip-ms 500", "latency"),
+    ],
+)
+def test_limiting_resource_follows_the_fleet(run_plan, options, expected_resource):
+    assert run_plan(f"{options} --json")["step_time"]["limiting_resource"] == expected_resource
+
+
+def test_static_schedule_is_slower_and_needs_more_memory(run_plan):
+    adaptive = run_plan(f"{LARGE_JOB} --json")
+    static = run_plan(f"{LARGE_JOB} --set coding.schedule=static --json")
+    assert static["total_seconds"] > adaptive["total_seconds"]
+    assert static["resources"]["worker_memory_bytes"] > adaptive["resources"]["worker_memory_bytes"]
+
+
+def test_retention_bounds_the_disk(run_plan):
+    def estimate_disk(options):
+        return run_plan(f"{options} --json")["resources"]["coordinator_disk_bytes"]
+
+    retention = "--set storage.keep_versions=300"
+    assert estimate_disk(f"--steps 5000 {retention}") == estimate_disk(f"--steps 9000 {retention}")
+    assert estimate_disk("--steps 9000") > 1.5 * estimate_disk("--steps 5000")
+
+
+def test_cost_file_overrides_constants(run_plan, tmp_path):
+    path = tmp_path / "costs.toml"
+    path.write_text("commit_seconds = 100")
+    assert run_plan(f"--costs {path} --json")["step_time"]["seconds"] == pytest.approx(100, abs=1)
+    path.write_text("commit_second = 100")
+    with pytest.raises(InputError, match="commit_second"):
+        run_plan(f"--costs {path}")
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--workers 0", "--workers 0"),
+        ("--workers 4", "at least 7 workers"),
+        ("--link-gbit nan", "--link-gbit nan"),
+        ("--workers 8 --sites 9", "--sites 9"),
+        ("--steps 0", "training.steps"),
+        ("--costs missing.toml", "missing.toml"),
+    ],
+)
+def test_bad_option_is_named(run_plan, options, message):
+    with pytest.raises(InputError, match=message):
+        run_plan(options)
+
+
+@pytest.mark.parametrize("site_count", [1, 2, 3, 7])
+@pytest.mark.parametrize("parameter_count", [2_000_000, 1_000_000_000])
+def test_relays_are_equal_per_site_and_capped(site_count, parameter_count):
+    counts = [choose_relay_count(n, site_count, parameter_count) for n in range(1, 2000)]
+    assert counts[0] == 0 < counts[-1] <= 80
+    assert counts == sorted(counts)
+    assert all(count % site_count == 0 for count in counts)
+
+
+def test_large_models_get_more_relays():
+    assert choose_relay_count(480, 3, 200_000_000) > choose_relay_count(480, 3, 2_000_000)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "steps", "message"),
+    [(1000, 10, "--workers 1000 .* memory"), (16, 100_000, "storage.keep_versions")],
+)
+def test_run_that_cannot_fit_is_refused(monkeypatch, tmp_path, worker_count, steps, message):
+    monkeypatch.setattr("psutil.virtual_memory", lambda: SimpleNamespace(available=8e9))
+    monkeypatch.setattr("shutil.disk_usage", lambda path: SimpleNamespace(free=10e9))
+    inputs = JobInputs("", (Region("dense", 2_000_000),), "")
+    spec = create_job_spec("job", JobConfig(), inputs, 16)
+    check_resources(spec, 16, 0, 200, tmp_path / "new" / "run")
+    with pytest.raises(InputError, match=message):
+        check_resources(spec, worker_count, 0, steps, tmp_path)
