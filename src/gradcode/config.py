@@ -61,7 +61,18 @@ class DataConfig(Section):
     id_column: str = "unique_id"
     time_column: str = "ds"
     target_column: str = "y"
-    horizon: PositiveCount = 14
+    horizon: Annotated[int, Meta(ge=1, le=1024)] = 14
+    static_columns: Annotated[tuple[str, ...], Meta(max_length=64)] = ()
+    future_columns: Annotated[tuple[str, ...], Meta(max_length=64)] = ()
+    # None: inferred from the times. Otherwise each time is rounded down to its period.
+    frequency: Literal["minute", "hour", "day", "week", "month", "quarter", "year"] | None = None
+    season_length: Annotated[int, Meta(ge=1, le=2048)] | None = None
+    missing: Literal["mask", "zero"] = "mask"
+    duplicates: Literal["error", "sum"] = "error"
+    # A strptime format, or "integer" for a time column that counts steps.
+    time_format: str | None = None
+    decimal_mark: Literal[".", ","] | None = None
+    encoding: str = "utf-8"
 
 
 class StorageConfig(Section):

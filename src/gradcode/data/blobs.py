@@ -2,7 +2,9 @@
 
 import re
 import uuid
+from typing import Any
 
+from gradcode.errors import InputError
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobInputs
 from gradcode.tasks.base import BlobReader
@@ -11,16 +13,25 @@ MAX_BLOB_SIZE = 8 << 20
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 
+def open_location(location: str) -> tuple[Any, str]:
+    """Return the fsspec file system of a path or URL, and the path within it."""
+    from fsspec.core import url_to_fs
+
+    try:
+        filesystem, path = url_to_fs(location)
+    except (ImportError, ValueError) as error:
+        raise InputError(f"cannot open {location}: {error}") from error
+    return filesystem, path.rstrip("/")
+
+
 def open_blob_reader(location: str) -> BlobReader:
     """Return a reader that raises FileNotFoundError for a missing blob, OSError for a bad one."""
 
     def read_blob(digest: str) -> bytes:
-        from fsspec.core import url_to_fs
-
         if not _DIGEST_PATTERN.fullmatch(digest):
             raise FileNotFoundError(f"{digest!r} is not a blob digest")
-        filesystem, root = url_to_fs(location)
-        path = f"{root.rstrip('/')}/blobs/{digest}"
+        filesystem, root = open_location(location)
+        path = f"{root}/blobs/{digest}"
         data: bytes = filesystem.cat_file(path, start=0, end=MAX_BLOB_SIZE)
         if compute_digest(data) != digest:
             raise OSError(f"blob {path} does not match its digest")
@@ -47,11 +58,10 @@ def open_input_reader(inputs: JobInputs) -> BlobReader:
 
 def write_file(location: str, relative_path: str, data: Buffer) -> None:
     """Write a file that readers see either whole or not at all."""
-    from fsspec.core import url_to_fs
     from fsspec.implementations.local import LocalFileSystem
 
-    filesystem, root = url_to_fs(location)
-    path = f"{root.rstrip('/')}/{relative_path}"
+    filesystem, root = open_location(location)
+    path = f"{root}/{relative_path}"
     if isinstance(filesystem, LocalFileSystem):
         temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
         filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
@@ -83,3 +93,13 @@ def write_chunks(location: str, data: Buffer) -> list[str]:
 def read_chunks(read_blob: BlobReader, digests: list[str]) -> bytes:
     """Return the data that write_chunks stored."""
     return b"".join(map(read_blob, digests))
+
+
+def read_file(location: str, relative_path: str) -> bytes | None:
+    """Return the content of a file under location, or None if there is no such file."""
+    filesystem, root = open_location(location)
+    try:
+        data: bytes = filesystem.cat_file(f"{root}/{relative_path}")
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    return data

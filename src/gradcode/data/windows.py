@@ -1,0 +1,172 @@
+"""Windows of history for training, validation and prediction.
+
+The origin of a window is the first time index that it forecasts. The last `horizon` time steps
+of each series with at least twice that many are reserved for validation.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice, pairwise
+
+import numpy as np
+from msgspec import Struct
+
+from gradcode.data.dataset import BLOCK_LENGTH, PANEL_SIZE, Dataset, Panel
+from gradcode.data.frequency import IntegerArray
+from gradcode.hashing import derive_seed
+from gradcode.job import JobSpec
+from gradcode.tasks.base import FloatArray
+
+# A batch is drawn from at most MAX_DRAW_COUNT blocks, which bounds what an auditor must read.
+MAX_DRAW_COUNT = 4
+MIN_SAMPLES_PER_DRAW = 32
+MAX_VALIDATION_PANELS = 128
+
+
+class Windows(Struct, frozen=True):
+    """A batch of windows. NaN marks a value that is absent or reserved for validation."""
+
+    series: IntegerArray  # [sample]: the index of the series in the dataset.
+    origins: IntegerArray  # [sample]
+    history: FloatArray  # [sample, context_length]: the targets before the origin.
+    targets: FloatArray  # [sample, horizon]
+    covariates: FloatArray  # [sample, future column, context_length + horizon]
+    static_values: list[list[str]]  # [sample][static column]
+    ids: list[str]  # [sample]
+
+
+def concatenate_windows(parts: Sequence[Windows]) -> Windows:
+    if len(parts) == 1:
+        return parts[0]
+    return Windows(
+        np.concatenate([part.series for part in parts]),
+        np.concatenate([part.origins for part in parts]),
+        np.concatenate([part.history for part in parts]),
+        np.concatenate([part.targets for part in parts]),
+        np.concatenate([part.covariates for part in parts]),
+        [values for part in parts for values in part.static_values],
+        [series_id for part in parts for series_id in part.ids],
+    )
+
+
+def merge_windows(parts: Iterable[Windows]) -> Iterator[Windows]:
+    """Yield parts in batches that are large enough for an efficient matrix product."""
+    iterator = iter(parts)
+    while batch := list(islice(iterator, 8)):
+        yield concatenate_windows(batch)
+
+
+def get_shard_series(series_count: int, shard: int, shard_count: int) -> range:
+    """Return the series of shard. With fewer series than shards, shards share a series."""
+    start = series_count * shard // shard_count
+    return range(start, max(series_count * (shard + 1) // shard_count, start + 1))
+
+
+class WindowReader:
+    """Cuts windows of context_length + horizon time steps from a dataset. Thread-safe."""
+
+    def __init__(self, dataset: Dataset, context_length: int, horizon: int) -> None:
+        self.dataset = dataset
+        self.context_length = context_length
+        self.horizon = horizon
+
+    def sample_batch(self, spec: JobSpec, version: int, shard: int) -> Windows:
+        """Return the training windows of shard for the step that produces version."""
+        config = spec.config
+        seed = derive_seed(
+            "batch", config.seed, 0 if config.training.fixed_batches else version, shard
+        )
+        series = get_shard_series(self.dataset.manifest.series_count, shard, spec.shard_count)
+        return self.sample_windows(series, spec.get_sample_count(shard), seed)
+
+    def sample_windows(self, series: range, sample_count: int, seed: int) -> Windows:
+        """Return sample_count random training windows of series, a pure function of seed."""
+        draw_count = min(-(-sample_count // MIN_SAMPLES_PER_DRAW), MAX_DRAW_COUNT)
+        # NumPy keeps the raw stream of a bit generator stable across releases.
+        raw_numbers = np.random.PCG64(seed).random_raw(2 * draw_count + sample_count)
+        numbers = (raw_numbers >> np.uint64(1)).astype(np.int64)
+        bounds = [
+            2 * draw_count + sample_count * draw // draw_count for draw in range(draw_count + 1)
+        ]
+        return concatenate_windows(
+            [
+                self._draw_windows(series, *numbers[2 * draw : 2 * draw + 2].tolist(), numbers[a:b])
+                for draw, (a, b) in enumerate(pairwise(bounds))
+            ]
+        )
+
+    def _draw_windows(
+        self, series: range, series_number: int, time_number: int, numbers: IntegerArray
+    ) -> Windows:
+        """Pick a block through one random window, then one window in that block per number."""
+        panel_index, anchor_row = divmod(series[series_number % len(series)], PANEL_SIZE)
+        panel = self.dataset.read_panel(panel_index)
+        training_ends = self._get_training_ends(panel)
+        first_origin = int(panel.starts[anchor_row]) + 1
+        anchor = first_origin + time_number % max(int(training_ends[anchor_row]) - first_origin, 1)
+        block_start = anchor - anchor % BLOCK_LENGTH
+        low = max(series.start - panel.first_series, 0)
+        high = series.stop - panel.first_series
+        first_origins = np.maximum(panel.starts[low:high] + 1, block_start)
+        stops = np.minimum(training_ends[low:high], block_start + BLOCK_LENGTH)
+        counts = np.maximum(stops - first_origins, 0)
+        # A series with a single observation has one window, whose targets are all absent.
+        counts[anchor_row - low] = max(counts[anchor_row - low], 1)
+        totals = np.cumsum(counts)
+        positions = numbers % totals[-1]
+        choices = np.searchsorted(totals, positions, side="right")
+        origins = (first_origins - totals + counts)[choices] + positions
+        rows = choices + low
+        windows = self._cut_windows(panel, rows, origins)
+        is_reserved = np.arange(self.horizon) >= (training_ends[rows] - origins)[:, None]
+        windows.targets[is_reserved] = np.nan
+        return windows
+
+    def _get_training_ends(self, panel: Panel) -> IntegerArray:
+        return panel.ends - self.horizon * (panel.ends - panel.starts >= 2 * self.horizon)
+
+    def _cut_windows(self, panel: Panel, rows: IntegerArray, origins: IntegerArray) -> Windows:
+        row_list = rows.tolist()
+        low, first_origin = min(row_list), int(origins.min())
+        values = self.dataset.read_values(
+            panel,
+            slice(low, max(row_list) + 1),
+            first_origin - self.context_length,
+            int(origins.max()) + self.horizon,
+        )
+        views = np.lib.stride_tricks.sliding_window_view(
+            values, self.context_length + self.horizon, axis=2
+        )
+        windows = views.transpose(1, 2, 0, 3)[rows - low, origins - first_origin]
+        return Windows(
+            rows + panel.first_series,
+            origins,
+            windows[:, 0, : self.context_length],
+            windows[:, 0, self.context_length :],
+            windows[:, 1:],
+            [panel.header.static_values[row] for row in row_list],
+            [panel.header.ids[row] for row in row_list],
+        )
+
+    def _cut_spread_windows(
+        self, panel: Panel, rows: IntegerArray, origins: IntegerArray
+    ) -> Windows:
+        """Cut windows whose origins may be far apart, without reading the blocks between them."""
+        bounds = [0, *(np.flatnonzero(np.diff(origins // BLOCK_LENGTH)) + 1).tolist(), len(rows)]
+        return concatenate_windows(
+            [self._cut_windows(panel, rows[a:b], origins[a:b]) for a, b in pairwise(bounds)]
+        )
+
+    def iterate_validation_windows(self) -> Iterator[Windows]:
+        """Yield the reserved window of each series, from at most MAX_VALIDATION_PANELS panels."""
+        stride = -(-self.dataset.panel_count // MAX_VALIDATION_PANELS)
+        for panel_index in range(0, self.dataset.panel_count, stride):
+            panel = self.dataset.read_panel(panel_index)
+            origins = self._get_training_ends(panel)
+            rows = np.flatnonzero(origins < panel.ends)
+            if len(rows):
+                yield self._cut_spread_windows(panel, rows, origins[rows])
+
+    def iterate_forecast_windows(self) -> Iterator[Windows]:
+        """Yield, for every series, the window whose origin follows its last target."""
+        for panel in self.dataset.iterate_panels():
+            yield self._cut_spread_windows(panel, np.arange(len(panel.ends)), panel.ends)

@@ -1,0 +1,123 @@
+"""Turns windows into the forecaster's inputs, with bit-reproducible operations only."""
+
+import numpy as np
+from msgspec import Struct
+
+from gradcode.data.covariates import encode_static_covariate, standardize_covariate
+from gradcode.data.dataset import Covariate
+from gradcode.data.frequency import DAY, HOUR, WEEK, Frequency, IntegerArray
+from gradcode.data.windows import Windows
+from gradcode.tasks.base import FloatArray
+
+MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
+MAX_TARGET = 100.0
+MIN_RELATIVE_SCALE = 0.01
+MIN_SCALE = 1e-30
+YEAR = 31_556_952
+YEAR_KNOT_COUNT = 12
+LEVEL_FEATURE_COUNT = 3
+
+
+class FeatureSpec(Struct, frozen=True):
+    frequency: Frequency
+    season_length: int
+    context_length: int
+    horizon: int
+    static_covariates: tuple[Covariate, ...]
+    future_covariates: tuple[Covariate, ...]
+
+    @property
+    def covariate_length(self) -> int:
+        """The time steps of each future covariate that are inputs: the horizon and one before."""
+        return 2 * self.horizon
+
+    @property
+    def feature_count(self) -> int:
+        calendar = compute_calendar_features(self.frequency, np.zeros(1, np.int64))
+        return (
+            2 * self.context_length
+            + LEVEL_FEATURE_COUNT
+            + sum(part.shape[1] for part in calendar)
+            + sum(len(covariate.categories) or 1 for covariate in self.static_covariates)
+            + len(self.future_covariates) * self.covariate_length
+        )
+
+
+class ForecastBatch(Struct, frozen=True):
+    """Inputs and targets; a value in the data's units is center + scale * its scaled value."""
+
+    features: FloatArray  # [sample, feature]
+    series: IntegerArray  # [sample]: the embedding row, or -1 for an unknown series.
+    centers: FloatArray  # [sample, 1]
+    scales: FloatArray  # [sample, 1]
+    targets: FloatArray  # [sample, horizon], scaled; 0 where has_target is 0.
+    has_target: FloatArray  # [sample, horizon]
+
+
+def choose_context_length(season_length: int, horizon: int) -> int:
+    """Return a whole number of seasons that covers several seasons and four horizons."""
+    least_length = max(min(8 * season_length, max(2 * season_length, 168)), 4 * horizon, 8)
+    return season_length * -(-least_length // season_length)
+
+
+def _encode_one_hot(codes: IntegerArray, count: int) -> FloatArray:
+    return np.eye(count, dtype=np.float32).take(codes % count, axis=0)
+
+
+def compute_calendar_features(frequency: Frequency, origins: IntegerArray) -> list[FloatArray]:
+    """Return the position of each origin in the year, week and day, as far as it varies."""
+    if frequency.unit == "integer":
+        return []
+    times = frequency.compute_times(origins)
+    # Periodic hat functions replace sine and cosine, whose bits differ between CPUs.
+    positions = (times % YEAR / (YEAR / YEAR_KNOT_COUNT)).astype(np.float32)
+    distances = np.abs(positions[:, None] - np.arange(YEAR_KNOT_COUNT, dtype=np.float32))
+    features = [np.maximum(1 - np.minimum(distances, YEAR_KNOT_COUNT - distances), 0)]
+    if frequency.unit == "second" and frequency.step % WEEK:
+        features.append(_encode_one_hot(times // DAY, 7))
+    if frequency.unit == "second" and frequency.step % DAY:
+        features.append(_encode_one_hot(times // HOUR, 24))
+    return features
+
+
+def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
+    """Scale each window by the mean and the mean absolute deviation of its own history."""
+    is_absent = np.isnan(windows.history)
+    absent = is_absent.astype(np.float32)
+    counts = np.maximum(spec.context_length - absent.sum(axis=1, keepdims=True), 1)
+    lags = np.where(is_absent, np.float32(0), windows.history)
+    centers = lags.sum(axis=1, keepdims=True) / counts
+    lags -= centers
+    lags[is_absent] = 0
+    magnitudes = np.abs(centers)
+    deviations = np.abs(lags).sum(axis=1, keepdims=True) / counts
+    scales = np.maximum(deviations, MIN_RELATIVE_SCALE * magnitudes)
+    # A history of zeros has no scale: its forecast is zero, and it does not enter the loss.
+    has_scale = scales > MIN_SCALE
+    divisors = np.where(has_scale, scales, np.float32(1))
+    lags /= divisors
+    roots = np.sqrt(magnitudes)
+    parts = [
+        lags,
+        absent,
+        np.ones_like(centers),  # The network has no other bias.
+        2 * centers / (magnitudes + divisors),
+        2 * roots / (roots + 4),
+        *compute_calendar_features(spec.frequency, windows.origins),
+    ]
+    for index, covariate in enumerate(spec.static_covariates):
+        texts = [values[index] for values in windows.static_values]
+        parts.append(encode_static_covariate(covariate, texts))
+    for index, covariate in enumerate(spec.future_covariates):
+        values = windows.covariates[:, index, -spec.covariate_length :]
+        parts.append(standardize_covariate(covariate, values))
+    features = np.concatenate(parts, axis=1)
+    np.clip(features, -MAX_INPUT, MAX_INPUT, out=features)
+    has_target = ~np.isnan(windows.targets) & has_scale
+    limits = MAX_TARGET * divisors
+    targets = (
+        np.clip(np.where(has_target, windows.targets - centers, 0), -limits, limits) / divisors
+    )
+    return ForecastBatch(
+        features, windows.series, centers, scales, targets, has_target.astype(np.float32)
+    )

@@ -1,0 +1,112 @@
+"""The forecaster's job inputs: its dataset, architecture and warm start."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.config import JobConfig
+from gradcode.data.blobs import write_blob, write_chunks
+from gradcode.data.dataset import FORMAT_VERSION, Dataset, decode_document
+from gradcode.data.sources import resolve_dataset
+from gradcode.errors import InputError
+from gradcode.job import JobInputs
+from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.tasks.forecast_features import FeatureSpec, choose_context_length
+from gradcode.tasks.forecast_model import ForecastModel, load_model
+from gradcode.tasks.forecast_network import Architecture, Network, choose_architecture
+
+MANIFEST_PREFIX = b'{"task":"forecaster"'
+
+
+class ForecastManifest(Struct, frozen=True, tag_field="task", tag="forecaster"):
+    format_version: int
+    dataset: str
+    architecture: Architecture
+    initial_weights: list[str]  # The chunks of a warm start; empty for random weights.
+
+
+def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> ForecastManifest:
+    return decode_document(read_blob(inputs.manifest), ForecastManifest, "the job manifest")
+
+
+def _choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
+    manifest, horizon = dataset.manifest, config.data.horizon
+    if manifest.max_series_length < 2 * horizon:
+        raise InputError(
+            f"data.horizon = {horizon} needs a series of at least {2 * horizon} time steps for "
+            f"training and validation, but the longest has {manifest.max_series_length}"
+        )
+    season_length = config.data.season_length or manifest.frequency.season_length
+    return FeatureSpec(
+        manifest.frequency,
+        season_length,
+        choose_context_length(season_length, horizon),
+        horizon,
+        manifest.static_covariates,
+        manifest.future_covariates,
+    )
+
+
+def _list_settings(features: FeatureSpec, parameters: int) -> dict[str, object]:
+    return {
+        "model.parameters": parameters,
+        "data.horizon": features.horizon,
+        "data.frequency": str(features.frequency),
+        "data.season_length": features.season_length,
+        "data.static_columns": [covariate.name for covariate in features.static_covariates],
+        "data.future_columns": [covariate.name for covariate in features.future_covariates],
+    }
+
+
+def _adapt_model(
+    model: ForecastModel, config: JobConfig, features: FeatureSpec, dataset: Dataset
+) -> tuple[Network, FloatArray]:
+    """Return model with one embedding row per series of dataset, matched by series id."""
+    architecture = model.description.architecture
+    old_settings = _list_settings(architecture.features, model.description.parameters)
+    for key, value in _list_settings(features, config.model.parameters).items():
+        if value != old_settings[key]:
+            raise InputError(
+                f"{key} is {value}, but model.warm_start = {config.model.warm_start!r} was "
+                f"trained with {old_settings[key]}"
+            )
+    # The covariates keep the encoding that the weights were trained on.
+    features = replace(architecture.features, frequency=features.frequency)
+    series_ids = dataset.list_series_ids()
+    network = Network(replace(architecture, features=features, series_count=len(series_ids)))
+    weights = network.create_weights(config.seed)
+    dense_size = network.regions[0].size
+    weights[:dense_size] = model.weights[:dense_size]
+    old_rows = {series_id: row for row, series_id in enumerate(model.description.series_ids)}
+    rows = [row for row, series_id in enumerate(series_ids) if series_id in old_rows]
+    old_embedding = model.network.split_weights(model.weights)["embedding"]
+    embedding = network.split_weights(weights)["embedding"]
+    embedding[rows] = old_embedding[[old_rows[series_ids[row]] for row in rows]]
+    return network, weights
+
+
+def prepare_forecast_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
+    if config.model.arguments:
+        raise InputError("model.arguments is set, but model.factory is not")
+    location = str(work_directory.resolve())
+    model = None if config.model.warm_start is None else load_model(config.model.warm_start)
+    dataset, dataset_location = resolve_dataset(config.data, work_directory)
+    features = _choose_features(config, dataset)
+    if model is None:
+        series_count = dataset.manifest.series_count
+        network = Network(choose_architecture(features, series_count, config.model.parameters))
+        chunks = []
+    else:
+        network, weights = _adapt_model(model, config, features, dataset)
+        chunks = write_chunks(location, weights.data)
+    manifest = ForecastManifest(FORMAT_VERSION, dataset.digest, network.architecture, chunks)
+    digest = write_blob(location, msgspec.json.encode(manifest))
+    return JobInputs(digest, network.regions, location, dataset_location)
+
+
+def list_forecast_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:
+    manifest = read_manifest(inputs, read_blob)
+    dataset_blobs = Dataset(manifest.dataset, read_blob).list_blobs()
+    return [inputs.manifest, *manifest.initial_weights], dataset_blobs

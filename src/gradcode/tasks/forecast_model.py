@@ -1,0 +1,80 @@
+"""The exported forecaster: model.json and model.safetensors in one directory."""
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from gradcode.config import DataConfig
+from gradcode.data.blobs import read_file, write_file
+from gradcode.data.dataset import FORMAT_VERSION, decode_document
+from gradcode.data.windows import Windows
+from gradcode.errors import InputError
+from gradcode.hashing import compute_digest
+from gradcode.tasks.base import FloatArray
+from gradcode.tasks.forecast_features import build_batch
+from gradcode.tasks.forecast_network import Architecture, Network
+
+DESCRIPTION_FILE = "model.json"
+WEIGHTS_FILE = "model.safetensors"
+
+
+class ModelDescription(Struct, frozen=True):
+    format_version: int
+    parameters: int  # The value of model.parameters.
+    architecture: Architecture
+    data: DataConfig
+    has_negative_target: bool
+    weights_digest: str
+    series_ids: list[str]  # One per embedding row.
+
+
+class ForecastModel(Struct, frozen=True):
+    description: ModelDescription
+    network: Network
+    weights: FloatArray
+
+
+def forecast_windows(
+    network: Network, weights: FloatArray, windows: Windows, has_negative_target: bool
+) -> FloatArray:
+    """Return [sample, horizon, quantile]; non-negative unless the data has negative targets."""
+    batch = build_batch(network.architecture.features, windows)
+    forecasts = network.predict_quantiles(weights, batch)
+    is_signed = has_negative_target | (windows.history < 0).any(axis=1)
+    return np.where(is_signed[:, None, None] | ~(forecasts <= 0), forecasts, np.float32(0))
+
+
+def save_model(model: ForecastModel, location: str) -> None:
+    import safetensors.numpy
+
+    matrices = model.network.split_weights(model.weights)
+    metadata = {"format_version": str(FORMAT_VERSION)}
+    write_file(location, WEIGHTS_FILE, safetensors.numpy.save(matrices, metadata))
+    write_file(location, DESCRIPTION_FILE, msgspec.json.encode(model.description))
+
+
+def load_model(location: str) -> ForecastModel:
+    """Load an export from its directory or URL, or from the run directory that contains it."""
+    import safetensors.numpy
+
+    for directory in (location, f"{location}/model"):
+        if (data := read_file(directory, DESCRIPTION_FILE)) is not None:
+            break
+    else:
+        raise InputError(f"{location} is not an exported forecaster: it has no {DESCRIPTION_FILE}")
+    description = decode_document(data, ModelDescription, f"{directory}/{DESCRIPTION_FILE}")
+    network = Network(description.architecture)
+    path = f"{directory}/{WEIGHTS_FILE}"
+    if (data := read_file(directory, WEIGHTS_FILE)) is None:
+        raise InputError(f"{path} does not exist")
+    try:
+        matrices = safetensors.numpy.load(data)
+    except safetensors.SafetensorError as error:
+        raise InputError(f"{path} is malformed: {error}") from error
+    del data
+    if {name: matrix.shape for name, matrix in matrices.items()} != network.shapes:
+        raise InputError(f"{path} does not have the tensors that {DESCRIPTION_FILE} describes")
+    weights = np.concatenate([matrices[name].reshape(-1) for name in network.shapes])
+    if compute_digest(weights.data) != description.weights_digest:
+        raise InputError(f"{path} does not match weights_digest in {DESCRIPTION_FILE}")
+    return ForecastModel(description, network, weights)

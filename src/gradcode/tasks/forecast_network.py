@@ -1,0 +1,163 @@
+"""The forecaster's network: a residual MLP over features and a series embedding.
+
+Every matrix is stored with a deviation that grows as the square root of its input width, and a
+constant multiplier restores the size of the activations. One Adam learning rate then suits every
+model size (journal/forecaster.md).
+"""
+
+from math import isqrt, prod, sqrt
+
+import numpy as np
+from msgspec import Struct
+
+from gradcode._native import multiply_matrices
+from gradcode.hashing import derive_seed
+from gradcode.job import Region
+from gradcode.tasks.base import FloatArray
+from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
+
+QUANTILES = (0.1, 0.5, 0.9)
+WIDTH_MULTIPLE = 32
+MAX_EMBEDDING_WIDTH = 16
+WEIGHT_DEVIATION = 0.002  # Times the square root of the input width.
+EMBEDDING_DEVIATION = 0.01
+EMBEDDING_MULTIPLIER = 4.0
+BLOCK_GAIN = 0.5
+OUTPUT_GAIN = 8.0  # Over the square root of the width.
+
+
+class Architecture(Struct, frozen=True):
+    features: FeatureSpec
+    series_count: int
+    embedding_width: int
+    width: int
+    hidden_width: int
+    block_count: int
+    quantiles: tuple[float, ...] = QUANTILES
+
+
+def choose_architecture(features: FeatureSpec, series_count: int, parameters: int) -> Architecture:
+    """Return the architecture nearest to a parameter count; embeddings take at most a quarter."""
+    embedding_width = min(parameters // (4 * series_count), MAX_EMBEDDING_WIDTH)
+    embedding_width = 1 << embedding_width.bit_length() >> 1
+    budget = parameters - series_count * embedding_width
+    block_count = 1 if parameters < 100_000 else 2 if parameters < 20_000_000 else 4
+    outer_width = features.feature_count + embedding_width + features.horizon * len(QUANTILES)
+
+    def round_width(width: float) -> int:
+        return WIDTH_MULTIPLE * max(round(width / WIDTH_MULTIPLE), 1)
+
+    # budget = outer_width * width + 2 * block_count * width * hidden_width
+    root = isqrt(outer_width**2 + 8 * block_count * budget)
+    width = round_width((root - outer_width) / (4 * block_count))
+    hidden_width = round_width((budget / width - outer_width) / (2 * block_count))
+    return Architecture(features, series_count, embedding_width, width, hidden_width, block_count)
+
+
+class Network:
+    """Computes on flat weights; holds no mutable state."""
+
+    def __init__(self, architecture: Architecture) -> None:
+        self.architecture = architecture
+        width, hidden_width = architecture.width, architecture.hidden_width
+        self._feature_count = architecture.features.feature_count
+        self._quantiles = np.array(architecture.quantiles, np.float32)
+        input_width = self._feature_count + architecture.embedding_width
+        self.shapes = {"input": (input_width, width)}
+        for block in range(architecture.block_count):
+            self.shapes[f"block{block}.up"] = (width, hidden_width)
+            self.shapes[f"block{block}.down"] = (hidden_width, width)
+        self.shapes["output"] = (width, architecture.features.horizon * len(self._quantiles))
+        dense_size = sum(map(prod, self.shapes.values()))
+        self.shapes["embedding"] = (architecture.series_count, architecture.embedding_width)
+        embedding = Region("embedding", prod(self.shapes["embedding"]), self.shapes["embedding"][1])
+        self.regions = (Region("dense", dense_size), *([embedding] if embedding.size else []))
+        self.parameter_count = dense_size + embedding.size
+        # A product with a stored matrix multiplies the RMS by WEIGHT_DEVIATION * its input width.
+        self._input_multiplier = np.float32(1 / (WEIGHT_DEVIATION * input_width))
+        self._block_multiplier = np.float32(
+            BLOCK_GAIN / (WEIGHT_DEVIATION * width * WEIGHT_DEVIATION * hidden_width)
+        )
+        self._output_multiplier = np.float32(OUTPUT_GAIN / (WEIGHT_DEVIATION * width * sqrt(width)))
+
+    def split_weights(self, weights: FloatArray) -> dict[str, FloatArray]:
+        """Return a named view of each matrix in the flat weights."""
+        matrices, offset = {}, 0
+        for name, shape in self.shapes.items():
+            matrices[name] = weights[offset : offset + prod(shape)].reshape(shape)
+            offset += prod(shape)
+        return matrices
+
+    def create_weights(self, seed: int) -> FloatArray:
+        """Return uniform random weights. None is zero, so every segment has a first gradient."""
+        weights = np.empty(self.parameter_count, np.float32)
+        for name, matrix in self.split_weights(weights).items():
+            is_embedding = name == "embedding"
+            deviation = (
+                EMBEDDING_DEVIATION if is_embedding else WEIGHT_DEVIATION * sqrt(len(matrix))
+            )
+            generator = np.random.PCG64(derive_seed("weights", seed, name))
+            integers = generator.random_raw(matrix.size // 4 + 1).view(np.int16)
+            matrix[...] = integers[: matrix.size].reshape(matrix.shape)
+            matrix *= np.float32(deviation * sqrt(3) / 2**15)
+        return weights
+
+    def _run_forward(
+        self, matrices: dict[str, FloatArray], batch: ForecastBatch
+    ) -> tuple[FloatArray, list[FloatArray]]:
+        """Return [sample, horizon, quantile] and the input of each matrix product."""
+        embeddings = matrices["embedding"][batch.series] * np.float32(EMBEDDING_MULTIPLIER)
+        embeddings[batch.series < 0] = 0
+        inputs = np.concatenate([batch.features, embeddings], axis=1)
+        inputs *= self._input_multiplier
+        activations = [inputs]
+        state = multiply_matrices(inputs, matrices["input"])
+        for block in range(self.architecture.block_count):
+            hidden = multiply_matrices(state, matrices[f"block{block}.up"], relu=True)
+            activations += [state, hidden]
+            update = multiply_matrices(hidden, matrices[f"block{block}.down"])
+            update *= self._block_multiplier
+            update += state
+            state = update
+        activations.append(state)
+        outputs = multiply_matrices(state, matrices["output"])
+        outputs *= self._output_multiplier
+        return outputs.reshape(len(outputs), -1, len(self._quantiles)), activations
+
+    def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
+        """Return [sample, horizon, quantile] in the data's units, sorted so that none cross."""
+        outputs, _ = self._run_forward(self.split_weights(weights), batch)
+        outputs.sort(axis=2)
+        return batch.centers[:, :, None] + batch.scales[:, :, None] * outputs
+
+    def compute_gradient(
+        self, weights: FloatArray, batch: ForecastBatch, gradient: FloatArray, batch_size: int
+    ) -> float:
+        """Overwrite gradient and return the pinball loss, both divided by batch_size."""
+        matrices, gradients = self.split_weights(weights), self.split_weights(gradient)
+        outputs, activations = self._run_forward(matrices, batch)
+        errors = outputs - batch.targets[:, :, None]
+        slopes = (errors > 0) - self._quantiles
+        slopes *= batch.has_target[:, :, None] * np.float32(1 / (batch_size * outputs[0].size))
+        loss = float((slopes * errors).sum(dtype=np.float64))
+
+        def propagate_gradient(name: str, output_gradient: FloatArray) -> FloatArray:
+            multiply_matrices(activations.pop().T, output_gradient, out=gradients[name])
+            return multiply_matrices(output_gradient, matrices[name].T)
+
+        slopes *= self._output_multiplier
+        state_gradient = propagate_gradient("output", slopes.reshape(len(slopes), -1))
+        for block in reversed(range(self.architecture.block_count)):
+            is_active = activations[-1] > 0
+            update_gradient = state_gradient * self._block_multiplier
+            hidden_gradient = propagate_gradient(f"block{block}.down", update_gradient)
+            hidden_gradient *= is_active
+            state_gradient += propagate_gradient(f"block{block}.up", hidden_gradient)
+        multiply_matrices(activations.pop().T, state_gradient, out=gradients["input"])
+        if self.architecture.embedding_width:
+            rows = multiply_matrices(state_gradient, matrices["input"][self._feature_count :].T)
+            rows *= self._input_multiplier * np.float32(EMBEDDING_MULTIPLIER)
+            gradients["embedding"].fill(0)
+            cells = batch.series[:, None] * rows.shape[1] + np.arange(rows.shape[1])
+            np.add.at(gradients["embedding"].reshape(-1), cells.reshape(-1), rows.reshape(-1))
+        return loss

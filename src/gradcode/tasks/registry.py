@@ -1,0 +1,42 @@
+"""Selects the task of a job: a PyTorch model if model.factory is set, else the forecaster."""
+
+from pathlib import Path
+
+from gradcode.config import JobConfig
+from gradcode.job import JobInputs, JobSpec
+from gradcode.tasks.base import BlobReader, Task
+from gradcode.tasks.forecast_inputs import (
+    MANIFEST_PREFIX,
+    list_forecast_blobs,
+    prepare_forecast_inputs,
+)
+from gradcode.tasks.forecaster import ForecastTask
+
+
+def prepare_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
+    """Validate the data and the model of a job, and write their blobs to work_directory.
+
+    A prepared dataset is used in place. Equal content gives an equal manifest digest.
+    """
+    if config.model.factory is None:
+        return prepare_forecast_inputs(config, work_directory)
+    from gradcode.tasks.pytorch import prepare_torch_inputs
+
+    return prepare_torch_inputs(config, work_directory)
+
+
+def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:
+    if spec.config.model.factory is None:
+        return ForecastTask(spec, read_blob)
+    from gradcode.tasks.pytorch import create_torch_task
+
+    return create_torch_task(spec, read_blob)
+
+
+def list_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:
+    """Return the digests of the job blobs (manifest, code, warm start) and the dataset blobs."""
+    if bytes(read_blob(inputs.manifest)).startswith(MANIFEST_PREFIX):
+        return list_forecast_blobs(inputs, read_blob)
+    from gradcode.tasks.pytorch import list_torch_blobs
+
+    return list_torch_blobs(inputs, read_blob)
