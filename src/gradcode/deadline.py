@@ -1,4 +1,4 @@
-"""The `training.deadline` setting."""
+"""Times as users write them, and the time that a deadline leaves for training."""
 
 import re
 from datetime import datetime, time, timedelta
@@ -12,7 +12,14 @@ EXPORT_FIXED_SECONDS = 10.0
 EXPORT_SECONDS_PER_PARAMETER_AND_PAYLOAD = 1e-8
 
 
-def parse_deadline(text: str, now: datetime | None = None) -> float:
+def parse_future_time(text: str, key: str) -> float:
+    unix_time = parse_time(text, key)
+    if unix_time <= datetime.now().timestamp():
+        raise InputError(f"{key} = {text!r} is in the past")
+    return unix_time
+
+
+def parse_time(text: str, key: str, now: datetime | None = None) -> float:
     """Return the Unix time of a duration, a local time of day or an ISO 8601 time."""
     now = now or datetime.now()
     if re.fullmatch(f"(?:{DURATION_PART})+", text):
@@ -25,7 +32,7 @@ def parse_deadline(text: str, now: datetime | None = None) -> float:
         return datetime.fromisoformat(text).timestamp()
     except ValueError as error:
         raise InputError(
-            f"training.deadline = {text!r} is invalid: expected a duration (6h, 1h30m), a local "
+            f"{key} = {text!r} is invalid: expected a duration (6h, 1h30m), a local "
             "time of day (06:00) or an ISO 8601 time"
         ) from error
 

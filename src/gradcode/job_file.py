@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import FieldInfo
 
 from gradcode.config import JobConfig, Section
-from gradcode.deadline import parse_deadline
+from gradcode.deadline import parse_time
 from gradcode.errors import InputError
 
 PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
@@ -37,7 +37,7 @@ def load_job_config(path: str | Path | None, overrides: Iterable[str] = ()) -> J
         _set_value(document, key, _parse_value(key, text.strip()), Path(), "")
     config = msgspec.convert(document, JobConfig)
     if config.training.deadline is not None:
-        parse_deadline(config.training.deadline)
+        parse_time(config.training.deadline, "training.deadline")
     return config
 
 

@@ -2,7 +2,12 @@
 
 from msgspec import Struct
 
+from gradcode.errors import InputError
 from gradcode.records import Exclusion, JobRecord, VersionRecord
+
+DIGEST_PATTERN = "[0-9a-f]{64}"
+LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
+RECORD_PAGE_SIZE = 1000  # The most version records in one response.
 
 
 class Ledger(Struct, frozen=True):
@@ -14,3 +19,20 @@ class Ledger(Struct, frozen=True):
     @property
     def saved_version(self) -> int:
         return self.head.version if self.head else 0
+
+    def get_job(self) -> JobRecord:
+        if self.job is None:
+            raise InputError("no job has been submitted")
+        return self.job
+
+    def check_saved(self, version: int | None) -> int:
+        """Return version, by default the latest. Raise InputError if it is not saved."""
+        job_id = self.get_job().spec.job_id
+        if self.head is None:
+            raise InputError(f"job {job_id} has no saved version")
+        if version is not None and not 1 <= version <= self.head.version:
+            raise InputError(
+                f"version {version} is not saved: job {job_id} has versions 1 to "
+                f"{self.head.version}"
+            )
+        return version or self.head.version

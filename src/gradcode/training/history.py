@@ -6,19 +6,22 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
+from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer, compute_digest
+from gradcode.job import JobInputs, JobSpec
 from gradcode.ledger import Ledger
 from gradcode.records import CONTROL_STREAM, RECORD_FORMAT, ControlState, JobRecord, VersionRecord
 from gradcode.storage.replica import Entry
-from gradcode.tasks.base import Task
+from gradcode.tasks.base import BlobReader, FloatArray, Task
+from gradcode.tasks.registry import create_task
 from gradcode.training.chain import (
     Checkpoint,
     advance_checkpoint,
     create_checkpoint,
     decode_checkpoint,
 )
-from gradcode.training.numerics import Numerics
+from gradcode.training.numerics import Numerics, Payload
 
 logger = logging.getLogger(__name__)
 RecordType = TypeVar("RecordType", VersionRecord, ControlState)
@@ -87,10 +90,11 @@ async def read_records(log: Log, job_id: str, first: int, last: int) -> list[Ver
     return [decode_entry(entry, VersionRecord) for entry in entries]
 
 
-async def read_payload(log: Log, entry: Entry) -> Buffer:
+async def read_payload(numerics: Numerics, log: Log, entry: Entry) -> Payload:
     try:
-        return await log.read_blob(entry.blobs[0])
-    except (KeyError, OSError) as error:
+        (digest,) = entry.blobs
+        return await asyncio.to_thread(numerics.decode_payload, await log.read_blob(digest))
+    except (KeyError, OSError, ValueError) as error:
         raise HistoryError(
             f"the payload of version {entry.index} is corrupt, missing, or was removed by "
             f"storage.keep_versions: {error}"
@@ -134,10 +138,28 @@ async def restore_checkpoint(
     if not entries or entries[-1].index != version:
         raise HistoryError(f"job {job_id} has no saved version {version}")
     for entry in entries:
-        payload = await asyncio.to_thread(numerics.decode_payload, await read_payload(log, entry))
+        payload = await read_payload(numerics, log, entry)
         checkpoint = await asyncio.to_thread(advance_checkpoint, numerics, checkpoint, payload)
     await asyncio.to_thread(check_checkpoint, checkpoint, decode_entry(entries[-1], VersionRecord))
     return checkpoint
+
+
+async def restore_weights(
+    spec: JobSpec, read_blob: BlobReader, log: Log, version: int
+) -> FloatArray:
+    task = await asyncio.to_thread(create_task, spec, read_blob)
+    checkpoint = await restore_checkpoint(Numerics(spec), task, log, spec.job_id, version)
+    return checkpoint.state.weights
+
+
+def read_input_blob(
+    log: Log, loop: asyncio.AbstractEventLoop, inputs: JobInputs, digest: str
+) -> Buffer:
+    """Return a blob from log, else from the location of inputs. Call outside loop's thread."""
+    try:
+        return asyncio.run_coroutine_threadsafe(log.read_blob(digest), loop).result()
+    except KeyError:
+        return open_input_reader(inputs)(digest)
 
 
 async def _read_snapshot(

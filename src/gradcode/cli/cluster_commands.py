@@ -1,0 +1,220 @@
+"""The commands that manage a cluster's identities: init, enroll, revoke, token, enroll-server."""
+
+import argparse
+import re
+from collections.abc import Callable
+from pathlib import Path
+
+from gradcode.cli.options import (
+    ExitStatus,
+    Subparsers,
+    add_cluster_option,
+    add_command,
+    create_integer_type,
+    parse_positive_integer,
+)
+from gradcode.errors import InputError
+
+DEFAULT_COORDINATOR_PORT = 7400
+DEFAULT_ENROLLMENT_PORT = 7430
+COORDINATOR_PORT_COUNT = 6
+parse_port: Callable[[str], int] = create_integer_type(1, 65536 - COORDINATOR_PORT_COUNT)
+
+
+def parse_endpoint(text: str) -> tuple[str, int | None]:
+    """Parse HOST, HOST:PORT, [IPV6] or [IPV6]:PORT."""
+    match = re.fullmatch(r"(?:\[([0-9A-Fa-f:.]+)\]|([^:\[\]]+))(?::(.*))?", text)
+    if match is None:
+        raise argparse.ArgumentTypeError(f"{text!r} is not of the form HOST[:PORT]")
+    return match[1] or match[2], None if match[3] is None else parse_port(match[3])
+
+
+def parse_coordinator(text: str) -> tuple[str, str, int | None]:
+    site, separator, endpoint = text.partition("=")
+    if not separator:
+        raise argparse.ArgumentTypeError(f"{text!r} is not of the form SITE=HOST[:PORT]")
+    return site, *parse_endpoint(endpoint)
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    parser = add_command(
+        subparsers, "init", run_init, "create a cluster's authority and first credentials"
+    )
+    parser.add_argument("directory", metavar="DIR", type=Path)
+    parser.add_argument(
+        "--coordinator",
+        metavar="SITE=HOST[:PORT]",
+        type=parse_coordinator,
+        action="append",
+        required=True,
+        help=f"give it three times; each listens on {COORDINATOR_PORT_COUNT} ports from PORT "
+        f"(default: {DEFAULT_COORDINATOR_PORT})",
+    )
+
+    parser = add_command(subparsers, "enroll", run_enroll, "issue a machine's credentials")
+    parser.add_argument("names", metavar="NAME", nargs="*", help="one identity per name")
+    add_cluster_option(parser)
+    parser.add_argument("--role", choices=["worker", "relay", "operator"], help="default: worker")
+    parser.add_argument("--site", help="required for workers and relays")
+    parser.add_argument(
+        "--host", help="the machine's address, shared by all nodes on it (default: NAME)"
+    )
+    parser.add_argument(
+        "--output-dir",
+        metavar="DIR",
+        type=Path,
+        help="the credentials directory of one identity (default: NAME in the cluster directory)",
+    )
+    parser.add_argument(
+        "--token",
+        metavar="FILE",
+        type=Path,
+        help="on a new machine: obtain credentials from `enroll-server` with this token",
+    )
+
+    parser = add_command(subparsers, "revoke", run_revoke, "withdraw a machine's credentials")
+    parser.add_argument("names", metavar="NAME", nargs="+")
+    add_cluster_option(parser)
+
+    parser = add_command(
+        subparsers, "token", run_token, "print a token with which new machines enroll themselves"
+    )
+    add_cluster_option(parser)
+    parser.add_argument(
+        "--server",
+        metavar="HOST[:PORT]",
+        type=parse_endpoint,
+        required=True,
+        help="where the machines reach `enroll-server`",
+    )
+    parser.add_argument("--role", choices=["worker", "relay"], default="worker")
+    parser.add_argument("--site", required=True)
+    parser.add_argument(
+        "--count",
+        metavar="N",
+        type=parse_positive_integer,
+        required=True,
+        help="the number of machines that it admits",
+    )
+    parser.add_argument(
+        "--expires", metavar="TIME", default="24h", help="a duration or a time (default: 24h)"
+    )
+
+    parser = add_command(
+        subparsers, "enroll-server", run_enroll_server, "issue credentials in exchange for tokens"
+    )
+    add_cluster_option(parser)
+    parser.add_argument(
+        "--listen-host", metavar="HOST", default="0.0.0.0", help="default: %(default)s"
+    )
+    parser.add_argument(
+        "--port", type=parse_port, default=DEFAULT_ENROLLMENT_PORT, help="default: %(default)s"
+    )
+
+
+def run_init(args: argparse.Namespace) -> int:
+    from gradcode.cluster import CoordinatorAddress
+    from gradcode.run_directory import COORDINATOR_NAMES
+    from gradcode.transport.authority import create_cluster
+
+    if len(args.coordinator) != len(COORDINATOR_NAMES):
+        raise InputError(f"--coordinator is given {len(args.coordinator)} times; expected 3")
+    addresses: list[CoordinatorAddress] = []
+    for name, (site, host, port) in zip(COORDINATOR_NAMES, args.coordinator, strict=True):
+        used_ports = [address.node_port for address in addresses if address.host == host]
+        port = port or DEFAULT_COORDINATOR_PORT + COORDINATOR_PORT_COUNT * len(used_ports)
+        if any(abs(port - used_port) < COORDINATOR_PORT_COUNT for used_port in used_ports):
+            raise InputError(f"--coordinator {site}={host}:{port} overlaps another one's ports")
+        ports = range(port, port + COORDINATOR_PORT_COUNT)
+        addresses.append(CoordinatorAddress(name, site, host, *ports))
+    authority = create_cluster(args.directory, addresses)
+    print(f"Created cluster {authority.cluster.cluster_id}. Keep {authority.directory} secret.")
+    for address in addresses:
+        print(f"Copy {args.directory / address.name} to {address.host}.")
+    return ExitStatus.DONE
+
+
+def run_enroll(args: argparse.Namespace) -> int:
+    if args.token is not None:
+        return _enroll_with_token(args)
+    from gradcode.transport.authority import Authority
+
+    role = args.role or "worker"
+    if not args.names:
+        raise InputError("give a NAME to enroll, or --token")
+    if args.output_dir is not None and len(args.names) > 1:
+        raise InputError(f"--output-dir takes one NAME, not {len(args.names)}")
+    if args.site is None and role != "operator":
+        raise InputError(f"--site is required for the role {role}")
+    authority = Authority.load(args.cluster)
+    for name in args.names:
+        directory = args.output_dir or authority.directory.parent / name
+        if directory.resolve() == authority.directory.resolve():
+            raise InputError(f"{directory} holds the authority and cannot hold credentials")
+        authority.enroll(name, role, args.site or "none", args.host or name, directory)
+        print(f"Enrolled {name} in {directory}")
+    return ExitStatus.DONE
+
+
+def _enroll_with_token(args: argparse.Namespace) -> int:
+    from gradcode.enrollment.request import request_credentials
+
+    if args.names or args.role or args.site or args.host:
+        raise InputError("with --token, the server chooses NAME, --role, --site and --host")
+    if args.output_dir is None:
+        raise InputError("--token requires --output-dir")
+    identity = request_credentials(args.token, args.output_dir)
+    print(f"Enrolled {identity.name} in {args.output_dir}")
+    return ExitStatus.DONE
+
+
+def run_revoke(args: argparse.Namespace) -> int:
+    from gradcode.client import Client
+    from gradcode.enrollment.issuer import get_issued_host
+    from gradcode.run_directory import COORDINATOR_NAMES
+    from gradcode.transport.authority import AUTHORITY_DIRECTORY
+
+    client, authority_directory = Client(args.cluster), args.cluster / AUTHORITY_DIRECTORY
+    for name in args.names:
+        if name in COORDINATOR_NAMES:
+            raise InputError(f"{name} is a coordinator; only a new cluster replaces its key")
+        if authority_directory.is_dir() and get_issued_host(authority_directory, name) is None:
+            raise InputError(f"no identity named {name!r} is enrolled in {args.cluster}")
+    for name in args.names:
+        client.revoke(name)
+        print(f"Revoked {name}")
+    return ExitStatus.DONE
+
+
+def run_token(args: argparse.Namespace) -> int:
+    from gradcode.deadline import parse_future_time
+    from gradcode.enrollment.issuer import create_token
+    from gradcode.transport.authority import Authority
+
+    host, port = args.server
+    expires_at = parse_future_time(args.expires, "--expires")
+    server = (host, port or DEFAULT_ENROLLMENT_PORT)
+    authority = Authority.load(args.cluster)
+    print(create_token(authority, server, args.role, args.site, args.count, expires_at).encode())
+    return ExitStatus.DONE
+
+
+def run_enroll_server(args: argparse.Namespace) -> int:
+    from aiohttp import web
+
+    from gradcode.client import Client
+    from gradcode.enrollment.server import EnrollmentServer
+    from gradcode.monitoring.logs import configure_logging
+    from gradcode.transport.authority import Authority
+
+    server = EnrollmentServer(Authority.load(args.cluster), Client(args.cluster, timeout=10))
+    configure_logging("enroll-server")
+    web.run_app(
+        server.create_application(),
+        host=args.listen_host,
+        port=args.port,
+        ssl_context=server.create_ssl_context(),
+        access_log=None,
+        print=None,
+    )
+    return ExitStatus.DONE

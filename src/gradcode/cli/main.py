@@ -1,0 +1,62 @@
+"""The `gradcode` command. Command modules import their dependencies only when they run."""
+
+import argparse
+import os
+import sys
+from collections.abc import Sequence
+from typing import NoReturn
+
+from gradcode.cli import (
+    cluster_commands,
+    data_commands,
+    job_commands,
+    node_commands,
+    plan_commands,
+    read_commands,
+)
+from gradcode.cli.options import ExitStatus
+from gradcode.errors import GradcodeError, InputError
+
+COMMAND_MODULES = (
+    job_commands,
+    read_commands,
+    data_commands,
+    plan_commands,
+    cluster_commands,
+    node_commands,
+)
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        self.exit(ExitStatus.BAD_INPUT, f"{self.prog}: error: {message} (see --help)\n")
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = _Parser(
+        prog="gradcode",
+        description="Fault-tolerant, verified, compressed data-parallel training.",
+        epilog="Exit status: 0 done, 1 failed, 2 bad input, 3 the deadline or the quality gate "
+        "was missed, 130 interrupted.",
+    )
+    subparsers = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
+    for module in COMMAND_MODULES:
+        module.add_commands(subparsers)
+    return parser
+
+
+def main(arguments: Sequence[str] | None = None) -> int:
+    args = create_parser().parse_args(arguments)
+    try:
+        exit_status = int(args.run(args))
+        sys.stdout.flush()
+        return exit_status
+    except BrokenPipeError:  # The reader of standard output has exited.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return ExitStatus.FAILED
+    except (GradcodeError, OSError) as error:
+        print(f"gradcode: error: {error}", file=sys.stderr)
+        return ExitStatus.BAD_INPUT if isinstance(error, InputError) else ExitStatus.FAILED
+    except KeyboardInterrupt:
+        print("gradcode: interrupted", file=sys.stderr)
+        return ExitStatus.INTERRUPTED

@@ -1,0 +1,110 @@
+"""The commands that run one node: coordinator, worker and relay."""
+
+import argparse
+from pathlib import Path
+from typing import Any
+
+from gradcode.cli.options import (
+    ExitStatus,
+    Subparsers,
+    add_command,
+    create_integer_type,
+    parse_positive_integer,
+)
+
+DEFAULT_RELAY_PORT = 7420
+
+
+def add_commands(subparsers: Subparsers) -> None:
+    coordinator = add_command(subparsers, "coordinator", run_coordinator, "run one coordinator")
+    worker = add_command(subparsers, "worker", run_worker, "run one worker")
+    relay = add_command(subparsers, "relay", run_relay, "run one relay")
+    for parser in (coordinator, worker, relay):
+        parser.add_argument(
+            "credentials",
+            metavar="CREDENTIALS",
+            type=Path,
+            help="this node's credentials directory",
+        )
+    coordinator.add_argument(
+        "--data-dir", metavar="DIR", type=Path, required=True, help="where saved versions are kept"
+    )
+    coordinator.add_argument(
+        "--bootstrap",
+        action="store_true",
+        help="create the cluster; pass it to all three coordinators, on their first start only",
+    )
+    coordinator.add_argument(
+        "--status-host",
+        metavar="HOST",
+        default="127.0.0.1",
+        help="the address of the unauthenticated status page (default: %(default)s)",
+    )
+    coordinator.add_argument("--etcd", metavar="PATH", help="the etcd program (default: from PATH)")
+    for parser in (coordinator, relay):
+        parser.add_argument(
+            "--listen-host",
+            metavar="HOST",
+            default="0.0.0.0",
+            help="the address to listen on (default: %(default)s)",
+        )
+    relay.add_argument(
+        "--port",
+        type=create_integer_type(0, 65535),
+        default=DEFAULT_RELAY_PORT,
+        help="0 selects a free port (default: %(default)s)",
+    )
+    relay.add_argument(
+        "--advertise-host",
+        metavar="HOST",
+        help="the address that workers connect to (default: the one that the leader sees)",
+    )
+    for parser in (coordinator, worker):
+        parser.add_argument(
+            "--threads", metavar="N", type=parse_positive_integer, help="default: one per core"
+        )
+    for parser in (worker, relay):
+        parser.add_argument("--faults", metavar="FILE", type=Path, help="a fault file to rehearse")
+        parser.add_argument(
+            "--fleet-size",
+            metavar="N",
+            type=parse_positive_integer,
+            help="with --faults: draw the faulty nodes among ROLE-0 to ROLE-(N-1), as `train` does "
+            "(default: this node is the only candidate)",
+        )
+
+
+def run_coordinator(args: argparse.Namespace) -> int:
+    from gradcode.nodes.factory import run_role
+
+    options = {
+        "data_directory": args.data_dir.absolute(),
+        "bootstrap": args.bootstrap,
+        "listen_host": args.listen_host,
+        "status_host": args.status_host,
+        "etcd_path": args.etcd,
+        "thread_count": args.threads,
+    }
+    run_role("coordinator", args.credentials, options)
+    return ExitStatus.DONE
+
+
+def run_worker(args: argparse.Namespace) -> int:
+    return _run_untrusted_node("worker", args, {"thread_count": args.threads})
+
+
+def run_relay(args: argparse.Namespace) -> int:
+    options = {key: getattr(args, key) for key in ("listen_host", "port", "advertise_host")}
+    return _run_untrusted_node("relay", args, options)
+
+
+def _run_untrusted_node(role: str, args: argparse.Namespace, options: dict[str, Any]) -> int:
+    from gradcode.nodes.factory import list_fleet_names, run_role
+
+    faults = None
+    if args.faults is not None:
+        from gradcode.testing.faults import load_fault_file
+
+        faults = load_fault_file(args.faults)
+    run_role(role, args.credentials, options, faults, list_fleet_names(role, args.fleet_size or 0))
+    return ExitStatus.DONE

@@ -1,0 +1,114 @@
+"""Options, argument types and output that several commands share."""
+
+import argparse
+import os
+from collections.abc import Callable
+from enum import IntEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeAlias
+
+if TYPE_CHECKING:
+    from gradcode.config import JobConfig
+
+Subparsers: TypeAlias = "argparse._SubParsersAction"
+CLUSTER_VARIABLE = "GRADCODE_CLUSTER"
+CLUSTER_HELP = (
+    "an operator's credentials, the output of `init`, or a run directory "
+    f"(default: ${CLUSTER_VARIABLE}, else the working directory)"
+)
+
+
+class ExitStatus(IntEnum):
+    DONE = 0
+    FAILED = 1
+    BAD_INPUT = 2
+    MISSED = 3
+    INTERRUPTED = 130
+
+
+def add_command(
+    subparsers: Subparsers, name: str, run: Callable[[argparse.Namespace], int], summary: str
+) -> argparse.ArgumentParser:
+    description = f"{summary[0].upper()}{summary[1:]}."
+    parser: argparse.ArgumentParser = subparsers.add_parser(
+        name, help=summary, description=description
+    )
+    parser.set_defaults(run=run)
+    return parser
+
+
+def create_integer_type(minimum: int, maximum: int = 2**62) -> Callable[[str], int]:
+    def parse_integer(text: str) -> int:
+        if not (text.isdecimal() and minimum <= int(text) <= maximum):
+            bounds = f"of at least {minimum}" if maximum == 2**62 else f"in {minimum}..{maximum}"
+            raise argparse.ArgumentTypeError(f"{text!r} is not an integer {bounds}")
+        return int(text)
+
+    return parse_integer
+
+
+parse_positive_integer = create_integer_type(1)
+
+
+def parse_version_range(text: str) -> tuple[int, int | None]:
+    """Parse "A:B", "A:", ":B" or "A" into the first and last version, both included."""
+    first_text, separator, last_text = text.partition(":")
+    first = max(1, create_integer_type(0)(first_text or "1"))
+    if not separator:
+        return first, parse_positive_integer(text)
+    return first, create_integer_type(first)(last_text) if last_text else None
+
+
+def add_cluster_option(parser: argparse.ArgumentParser, positional: bool = False) -> None:
+    default = Path(os.environ.get(CLUSTER_VARIABLE, "."))
+    parser.add_argument(
+        "cluster" if positional else "--cluster",
+        metavar="DIR",
+        type=Path,
+        nargs="?" if positional else None,
+        default=default,
+        help=CLUSTER_HELP,
+    )
+
+
+def add_job_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("job", metavar="JOB.toml", nargs="?", type=Path, help="the job file")
+    parser.add_argument(
+        "--data",
+        metavar="PATH",
+        help="a CSV or Parquet table, or a prepared dataset (default: synthetic history)",
+    )
+    parser.add_argument(
+        "--steps",
+        metavar="N",
+        type=parse_positive_integer,
+        help="the version to train to (default: training.steps)",
+    )
+    parser.add_argument(
+        "--set",
+        metavar="KEY=VALUE",
+        action="append",
+        default=[],
+        help="override a key of the job file; repeatable",
+    )
+
+
+def load_config(args: argparse.Namespace) -> "JobConfig":
+    """Return the configuration that the options of add_job_options describe."""
+    from gradcode.job_file import load_job_config
+
+    options = {"data.path": args.data, "training.steps": args.steps}
+    overrides = [f"{key}={value}" for key, value in options.items() if value is not None]
+    return load_job_config(args.job, [*args.set, *overrides])
+
+
+def use_all_cores() -> None:
+    from gradcode.parallel import get_core_count, set_thread_count
+
+    set_thread_count(get_core_count())
+
+
+def print_json(value: object) -> None:
+    import msgspec
+
+    print(msgspec.json.format(msgspec.json.encode(value)).decode())

@@ -1,0 +1,81 @@
+"""The text output of `status` and `versions`."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from gradcode.monitoring.formatting import format_number, format_time
+from gradcode.records import VersionRecord
+from gradcode.status import ClusterStatus
+
+RECENT_EVENT_COUNT = 10
+
+
+def format_table(rows: Iterable[Sequence[object]]) -> str:
+    cells = [[str(value) for value in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells)
+
+
+def format_status(status: ClusterStatus, lists_all_nodes: bool) -> str:
+    sections = [format_table(_list_status_rows(status))]
+    node_rows = [
+        (node.name, node.site, "-" if node.group is None else node.group, node.state, node.detail)
+        for node in status.nodes
+        if lists_all_nodes or node.state not in ("active", "excluded")
+    ]
+    exclusion_rows = [
+        (item.name, item.job_id, item.version, item.reason) for item in status.exclusions
+    ]
+    event_rows = [
+        (format_time(event.time), event.version, event.message)
+        for event in status.events[-RECENT_EVENT_COUNT:]
+    ]
+    for header, rows in [
+        (("NODE", "SITE", "GROUP", "STATE", "DETAIL"), node_rows),
+        (("EXCLUDED", "JOB", "VERSION", "REASON"), exclusion_rows),
+        (("TIME", "VERSION", "EVENT"), event_rows),
+    ]:
+        if rows:
+            sections.append(format_table([header, *rows]))
+    return "\n\n".join(sections)
+
+
+def _list_status_rows(status: ClusterStatus) -> list[tuple[str, str]]:
+    rows = {"activity": status.activity}
+    if status.leader:
+        rows["leader"] = f"{status.leader} (term {status.term})"
+    if (job := status.job) is not None:
+        rows["job"] = f"{job.spec.job_id} ({job.state})"
+        rows["saved version"] = f"{status.saved_version} of {job.target_version}"
+    numbers = {
+        "loss": status.loss,
+        "steps per hour": status.steps_per_hour,
+        "bits per parameter": status.bits_per_parameter,
+        **status.validation,
+    }
+    rows |= {name: format_number(value) for name, value in numbers.items() if value is not None}
+    if job is not None and job.state == "running":
+        times = {"projected finish": status.projected_finish, "deadline": job.deadline}
+        rows |= {name: format_time(value) for name, value in times.items() if value is not None}
+    for role in ("worker", "relay"):
+        if states := Counter(node.state for node in status.nodes if node.role == role):
+            rows[f"{role}s"] = ", ".join(f"{count} {state}" for state, count in states.items())
+    return [(f"{name.replace('_', ' ')}:", value) for name, value in rows.items()]
+
+
+def format_versions(records: Sequence[VersionRecord]) -> str:
+    header = ("VERSION", "SAVED", "LOSS", "BITS", "WORKERS", "REFUSED", "ERROR BOUND", "DIGEST")
+    rows = [
+        (
+            record.version,
+            format_time(record.metrics.saved_at),
+            format_number(record.metrics.loss),
+            format_number(record.metrics.bits_mean),
+            record.metrics.worker_count,
+            record.metrics.refused_count,
+            format_number(record.error_bound),
+            record.model_digest[:16],
+        )
+        for record in records
+    ]
+    return format_table([header, *rows])

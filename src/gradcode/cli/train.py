@@ -1,0 +1,167 @@
+"""The `train` command: one job on a local cluster."""
+
+import argparse
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
+from typing import TYPE_CHECKING
+
+from gradcode.cli.job_commands import DEFAULT_WORKER_COUNT
+from gradcode.cli.progress import POLL_SECONDS, wait_for_job
+from gradcode.cli.verdict import conclude_job
+from gradcode.client import Client, ClusterUnavailable
+from gradcode.config import JobConfig
+from gradcode.errors import GradcodeError, InputError
+from gradcode.job import JobSpec, choose_code, create_job_spec
+from gradcode.ledger import Ledger
+from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.operations import submission
+from gradcode.operations.export import Provenance, check_export_directory
+from gradcode.planning import check_resources, choose_relay_count
+from gradcode.records import JobRecord
+from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory
+from gradcode.status import ClusterStatus
+from gradcode.tasks.registry import prepare_inputs
+
+if TYPE_CHECKING:
+    from gradcode.testing.faults import FaultFile
+
+LOG_TAIL_LINE_COUNT = 12
+INJECTOR_EXIT_SECONDS = 2.0
+
+
+def train_locally(config: JobConfig, args: argparse.Namespace) -> int:
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
+    deadline = submission.resolve_deadline(config)
+    choose_code(config)
+    faults = None
+    if args.faults is not None:
+        from gradcode.testing.faults import load_fault_file
+
+        faults = load_fault_file(args.faults)
+    run = RunDirectory(args.output_dir)
+    check_export_directory(run.model)
+    with run.hold_lock():
+        client = Client(run.path)
+        ledger = client.get_ledger()
+        previous_count = ledger.job.expected_worker_count if ledger.job else DEFAULT_WORKER_COUNT
+        worker_count = args.workers or previous_count
+        if args.sites > worker_count:
+            raise InputError(f"--sites {args.sites} exceeds the {worker_count} workers")
+        spec = _prepare_spec(config, run, ledger, worker_count)
+        provenance = submission.read_warm_start_provenance(config)
+        job = submission.create_job_record(spec, worker_count, deadline, provenance)
+        status = None
+        if (step_count := job.target_version - ledger.saved_version) > 0:
+            relay_count = args.relays
+            if relay_count is None:
+                parameter_count = spec.inputs.parameter_count
+                relay_count = choose_relay_count(worker_count, args.sites, parameter_count)
+            check_resources(spec, worker_count, relay_count, step_count, run.path)
+            cluster = LocalCluster(
+                run,
+                worker_count,
+                relay_count,
+                args.sites,
+                faults,
+                etcd_path=args.etcd,
+                preload_modules=["gradcode.tasks.pytorch"] if config.model.factory else [],
+            )
+            print(
+                f"Training {spec.inputs.parameter_count:,} parameters from version "
+                f"{ledger.saved_version} to {job.target_version} on {worker_count} workers and "
+                f"{relay_count} relays",
+                file=sys.stderr,
+            )
+            status = _run_job(cluster, job, provenance, faults)
+        else:
+            print(f"Version {ledger.saved_version} is already saved", file=sys.stderr)
+        return conclude_job(client, job, status, run, ledger.saved_version + 1)
+
+
+def _prepare_spec(
+    config: JobConfig, run: RunDirectory, ledger: Ledger, worker_count: int
+) -> JobSpec:
+    if ledger.job is None:
+        inputs = prepare_inputs(config, run.inputs)
+        return create_job_spec(submission.create_job_id(), config, inputs, worker_count)
+    stored = ledger.job.spec
+    submission.check_same_config(stored, config)  # Before the slower comparison of the data.
+    if worker_count < stored.group_count * stored.min_group_size:
+        raise InputError(
+            f"--workers {worker_count} is too few to resume job {stored.job_id}: each of its "
+            f"{stored.group_count} groups needs {stored.min_group_size} workers"
+        )
+    return submission.resume_job_spec(stored, config, prepare_inputs(config, run.inputs))
+
+
+def _run_job(
+    cluster: LocalCluster, job: JobRecord, provenance: Provenance | None, faults: "FaultFile | None"
+) -> ClusterStatus | None:
+    with cluster:
+        cluster.run.summary_file.unlink(missing_ok=True)
+        print(f"Status page: {cluster.get_status_url(COORDINATOR_NAMES[0])}", file=sys.stderr)
+        client = Client(cluster.run.credentials, timeout=0)
+        while True:
+            try:
+                submission.upload_evidence(client, provenance)
+                client.submit(job)
+                break
+            except ClusterUnavailable:
+                _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES))
+                time.sleep(POLL_SECONDS / 4)
+        _check_running_count(cluster, "worker", 1)
+        with _start_injector(faults, cluster) as is_injecting:
+
+            def check_health() -> None:
+                if not is_injecting():  # Otherwise a restart may be due.
+                    _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES) // 2 + 1)
+
+            return wait_for_job(client, job, check_health)
+
+
+def _check_running_count(cluster: LocalCluster, role: str, minimum: int) -> None:
+    names = cluster.names(role)
+    exited_names = [name for name in names if not cluster.is_running(name)]
+    if len(names) - len(exited_names) < minimum:
+        log_file = cluster.run.get_log_file(exited_names[0])
+        lines = log_file.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]
+        raise GradcodeError(
+            f"{len(exited_names)} of {len(names)} {role}s have exited; the same command resumes "
+            f"the job. {log_file} ends with:\n" + "\n".join(lines)
+        )
+
+
+@contextmanager
+def _start_injector(
+    faults: "FaultFile | None", cluster: LocalCluster
+) -> Iterator[Callable[[], bool]]:
+    """Yield a function that tells whether faults are pending, and raises the injector's error."""
+    if faults is None:
+        yield lambda: False
+        return
+    from gradcode.testing.injector import inject_faults
+
+    stop = threading.Event()
+    outcome: Future[bool] = Future()
+
+    def run_injector() -> None:
+        try:
+            inject_faults(faults, cluster, stop)
+            outcome.set_result(False)
+        except Exception as error:
+            outcome.set_exception(error)
+
+    # A daemon thread, because it may be blocked in a request to a cluster that has no leader.
+    thread = threading.Thread(target=run_injector, name="injector", daemon=True)
+    thread.start()
+    try:
+        yield lambda: not outcome.done() or outcome.result()
+    finally:
+        stop.set()
+        thread.join(INJECTOR_EXIT_SECONDS)

@@ -1,0 +1,1 @@
+"""Enrollment of new machines with an operator-issued token."""

@@ -1,0 +1,38 @@
+"""The token, and the request and response of an enrollment."""
+
+import base64
+
+import msgspec
+
+TOKEN_FORMAT = 1
+SERVER_NAME = "enroll-server"  # In the server's certificate.
+ENROLL_PATH = "/v1/enroll"
+
+
+class Token(msgspec.Struct, frozen=True):
+    host: str
+    port: int
+    ca_certificate: str  # Authenticates the server before the secret is sent.
+    secret: str
+    format: int = TOKEN_FORMAT
+
+    def encode(self) -> str:
+        return base64.urlsafe_b64encode(msgspec.json.encode(self)).decode()
+
+    @classmethod
+    def decode(cls, text: str) -> "Token":
+        """Raise ValueError if text is not a token."""
+        token = msgspec.json.decode(base64.urlsafe_b64decode(text), type=cls)
+        if token.format != TOKEN_FORMAT:
+            raise ValueError(f"format = {token.format} is not {TOKEN_FORMAT}")
+        return token
+
+
+class EnrollmentRequest(msgspec.Struct, frozen=True):
+    secret: str
+    public_key: bytes  # Raw Ed25519.
+
+
+class EnrollmentResponse(msgspec.Struct, frozen=True):
+    certificate: str
+    cluster_config: str

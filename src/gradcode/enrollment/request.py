@@ -1,0 +1,76 @@
+"""Enrollment as the new machine runs it. Its private key is never sent."""
+
+import ssl
+from http import HTTPStatus
+from http.client import HTTPException
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from gradcode.enrollment.messages import (
+    ENROLL_PATH,
+    SERVER_NAME,
+    EnrollmentRequest,
+    EnrollmentResponse,
+    Token,
+)
+from gradcode.errors import GradcodeError, InputError
+from gradcode.operations.remote import send_https_request
+from gradcode.run_directory import create_output_directory
+from gradcode.transport.credentials import (
+    CA_FILE,
+    CERTIFICATE_FILE,
+    CLUSTER_FILE,
+    KEY_FILE,
+    Credentials,
+    Identity,
+)
+
+TIMEOUT_SECONDS = 60.0
+
+
+def request_credentials(token_file: Path, directory: Path) -> Identity:
+    """Write credentials to directory, unless it already has some of the token's cluster."""
+    try:
+        token = Token.decode(token_file.read_text().strip())
+        context = ssl.create_default_context(cadata=token.ca_certificate)
+    except (OSError, ValueError) as error:
+        raise InputError(f"--token {token_file} is not a readable token: {error}") from error
+    if (directory / CLUSTER_FILE).exists():
+        if (directory / CA_FILE).read_text() != token.ca_certificate:
+            raise InputError(f"{directory} holds the credentials of another cluster")
+        return Credentials.load(directory).identity
+    create_output_directory(directory)
+    key = Ed25519PrivateKey.generate()
+    response = _send_request(token, context, key.public_key().public_bytes_raw())
+    key_file = directory / KEY_FILE
+    key_file.unlink(missing_ok=True)
+    key_file.touch(mode=0o600)
+    key_file.write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+    (directory / CA_FILE).write_text(token.ca_certificate)
+    (directory / CERTIFICATE_FILE).write_text(response.certificate)
+    (directory / CLUSTER_FILE).write_text(response.cluster_config)  # Last: marks completion.
+    return Credentials.load(directory).identity
+
+
+def _send_request(token: Token, context: ssl.SSLContext, public_key: bytes) -> EnrollmentResponse:
+    body = msgspec.json.encode(EnrollmentRequest(token.secret, public_key))
+    server = f"the enrollment server at {token.host}:{token.port}"
+    try:
+        response, data = send_https_request(
+            (token.host, token.port),
+            context,
+            SERVER_NAME,
+            "POST",
+            ENROLL_PATH,
+            body,
+            TIMEOUT_SECONDS,
+        )
+    except (OSError, HTTPException) as error:
+        raise GradcodeError(f"cannot reach {server}: {error}") from error
+    if response.status != HTTPStatus.OK:
+        error_type = InputError if response.status == HTTPStatus.FORBIDDEN else GradcodeError
+        raise error_type(f"{server} refused: {data.decode(errors='replace')}")
+    return msgspec.json.decode(data, type=EnrollmentResponse)

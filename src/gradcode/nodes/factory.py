@@ -1,0 +1,61 @@
+"""Construction of a node from its options, for the node commands and the local cluster."""
+
+import resource
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from gradcode.errors import InputError
+from gradcode.monitoring.logs import configure_logging
+from gradcode.nodes.relay import Relay
+from gradcode.nodes.runtime import run_node
+from gradcode.nodes.worker import Worker
+from gradcode.transport.credentials import Credentials
+
+if TYPE_CHECKING:
+    from gradcode.testing.faults import FaultFile
+
+
+def list_fleet_names(role: str, count: int) -> list[str]:
+    return [f"{role}-{index}" for index in range(count)]
+
+
+def run_role(
+    role: str,
+    credentials_directory: Path,
+    options: dict[str, Any],
+    faults: "FaultFile | None" = None,
+    fleet_names: Sequence[str] = (),
+) -> None:
+    """Run a node until SIGTERM or SIGINT. faults selects its victims among fleet_names."""
+    credentials = Credentials.load(credentials_directory)
+    identity = credentials.identity
+    if identity.role != role:
+        raise InputError(
+            f"{credentials_directory} holds the credentials of {identity.name}, whose role is "
+            f"{identity.role}, not {role}"
+        )
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    configure_logging(identity.name)
+    run_node(_create_node(credentials, options, faults, fleet_names or [identity.name]))
+
+
+def _create_node(
+    credentials: Credentials,
+    options: dict[str, Any],
+    faults: "FaultFile | None",
+    fleet_names: Sequence[str],
+) -> Any:
+    role = credentials.identity.role
+    if role == "coordinator":
+        from gradcode.nodes.coordinator import Coordinator  # Workers must not import aiohttp.
+
+        return Coordinator(credentials, **options)
+    if faults is None:
+        return (Worker if role == "worker" else Relay)(credentials, **options)
+    from gradcode.testing.faulty_nodes import create_relay, create_worker
+
+    if role == "worker":
+        return create_worker(credentials, faults, fleet_names, options["thread_count"])
+    return create_relay(credentials, faults, fleet_names, **options)

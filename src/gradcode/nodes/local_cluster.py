@@ -1,0 +1,228 @@
+"""A whole cluster as processes on this machine."""
+
+import shutil
+import signal as signals
+import threading
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import psutil
+
+from gradcode.client import Client
+from gradcode.cluster import CoordinatorAddress
+from gradcode.errors import GradcodeError
+from gradcode.nodes.factory import list_fleet_names, run_role
+from gradcode.nodes.fork_server import ForkServer
+from gradcode.nodes.ports import LOOPBACK, reserve_ports
+from gradcode.parallel import get_core_count
+from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_json
+from gradcode.storage.etcd_binary import find_etcd
+from gradcode.transport.authority import create_cluster
+
+if TYPE_CHECKING:
+    from gradcode.testing.faults import FaultFile
+
+# Workers saturate every core, while coordinators and etcd must answer within their timeouts.
+NICENESS = {"coordinator": 0, "relay": 5, "worker": 19}
+PORTS_PER_COORDINATOR = 6
+EXIT_TIMEOUT_SECONDS = 10.0
+
+
+class LocalCluster:
+    """Runs three coordinators, relays and workers on loopback inside a `with` block.
+
+    Only the replicas' data persists in directory; ports and credentials are new on each entry.
+    faults makes the nodes that it selects slow or dishonest. Its kills and pauses are applied by
+    testing.injector.inject_faults. Methods may be called from several threads.
+    """
+
+    def __init__(
+        self,
+        directory: str | Path | RunDirectory,
+        worker_count: int,
+        relay_count: int = 0,
+        site_count: int = 1,
+        faults: "FaultFile | None" = None,
+        failure_timeout: float | None = 10.0,
+        *,
+        etcd_path: str | None = None,
+        preload_modules: Sequence[str] = (),
+    ) -> None:
+        self.run = directory if isinstance(directory, RunDirectory) else RunDirectory(directory)
+        self.directory = self.run.path
+        self._initial_counts = {"relay": relay_count, "worker": worker_count}
+        self._site_count = site_count
+        self._faults = faults
+        self._failure_timeout = failure_timeout
+        self._etcd_path = etcd_path
+        self._modules = ["gradcode.nodes.factory", *preload_modules]
+        if faults is not None:
+            self._modules.append("gradcode.testing.faulty_nodes")
+        self._worker_thread_count = max(1, get_core_count() // max(worker_count, 1))
+        self._lock = threading.RLock()
+
+    def __enter__(self) -> "LocalCluster":
+        self._roles = dict.fromkeys(COORDINATOR_NAMES, "coordinator")
+        self._processes: dict[str, psutil.Process] = {}
+        with ExitStack() as stack:
+            stack.enter_context(self.run.hold_lock())
+            self.run.logs.mkdir(exist_ok=True)
+            self._etcd_path = str(find_etcd(self._etcd_path))
+            self._create_credentials(stack.enter_context(reserve_ports()))
+            assert self.run.lock_descriptor is not None
+            self._fork_server = ForkServer(
+                self._modules, self.run.get_log_file("fork-server"), [self.run.lock_descriptor]
+            )
+            stack.callback(self._stop_nodes)
+            bootstrap = not self.run.list_data_directories()
+            for name in COORDINATOR_NAMES:
+                self._start_process(name, bootstrap)
+            for role, count in self._initial_counts.items():
+                for index in range(count):
+                    self._start_process(self._enroll_node(role, index))
+            self._write_processes_file()
+            self.client = Client(self.run.credentials)
+            self._exit_stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._exit_stack.close()
+
+    def names(self, role: str) -> list[str]:
+        """Return the name of every node of role, running or not."""
+        with self._lock:
+            return [name for name, node_role in self._roles.items() if node_role == role]
+
+    def get_pid(self, name: str) -> int:
+        return self._processes[name].pid
+
+    def is_running(self, name: str) -> bool:
+        return name in self._processes and _is_running(self._processes[name])
+
+    def get_data_directory(self, name: str) -> Path:
+        return self.run.replicas / name
+
+    def get_credentials_directory(self, name: str) -> Path:
+        return self.run.credentials / name
+
+    def get_status_url(self, name: str) -> str:
+        return f"http://{LOOPBACK}:{self._authority.cluster.get_coordinator(name).status_port}/"
+
+    def kill(self, name: str, signal: int = signals.SIGKILL) -> None:
+        """Send signal to the node's process, unless it has exited."""
+        with suppress(psutil.NoSuchProcess):
+            self._processes[name].send_signal(signal)
+
+    def wait_for_exit(self, name: str) -> None:
+        if not _wait_for_exit([self._processes[name]]):
+            raise GradcodeError(f"{name} still runs after {EXIT_TIMEOUT_SECONDS} s")
+
+    def start_node(self, name: str) -> None:
+        """Start a node again under its old name, once its previous process has exited."""
+        self.wait_for_exit(name)
+        with self._lock:
+            self._start_process(name)
+            self._write_processes_file()
+
+    def add_worker(self) -> str:
+        """Enroll and start one more worker, and return its name."""
+        with self._lock:
+            name = self._enroll_node("worker", len(self.names("worker")))
+            self._start_process(name)
+            self._write_processes_file()
+        return name
+
+    def _get_site(self, index: int) -> str:
+        return f"site-{index % self._site_count}"
+
+    def _create_credentials(self, ports: range) -> None:
+        addresses = [
+            CoordinatorAddress(
+                name,
+                self._get_site(index),
+                LOOPBACK,
+                *ports[index * PORTS_PER_COORDINATOR :][:PORTS_PER_COORDINATOR],
+            )
+            for index, name in enumerate(COORDINATOR_NAMES)
+        ]
+        if self.run.credentials.exists():
+            shutil.rmtree(self.run.credentials)
+        self._authority = create_cluster(self.run.credentials, addresses)
+
+    def _enroll_node(self, role: str, index: int) -> str:
+        name = f"{role}-{index}"
+        directory = self.get_credentials_directory(name)
+        # Each node is its own host, as it would be in a real fleet.
+        self._authority.enroll(name, role, self._get_site(index), name, directory)
+        self._roles[name] = role
+        return name
+
+    def _get_options(self, name: str, bootstrap: bool) -> dict[str, Any]:
+        if self._roles[name] == "worker":
+            return {"thread_count": self._worker_thread_count}
+        if self._roles[name] == "relay":
+            return {"listen_host": LOOPBACK, "advertise_host": LOOPBACK}
+        return {
+            "data_directory": self.get_data_directory(name),
+            "bootstrap": bootstrap,
+            "listen_host": LOOPBACK,
+            "etcd_path": self._etcd_path,
+            "failure_timeout": self._failure_timeout,
+        }
+
+    def _start_process(self, name: str, bootstrap: bool = False) -> None:
+        role = self._roles[name]
+        function = partial(
+            run_role,
+            role,
+            self.get_credentials_directory(name),
+            self._get_options(name, bootstrap),
+        )
+        if self._faults is not None and role != "coordinator":
+            fleet_names = list_fleet_names(role, self._initial_counts[role])
+            function = partial(function, self._faults, fleet_names)
+        pid = self._fork_server.start_process(function, self.run.get_log_file(name), NICENESS[role])
+        try:
+            self._processes[name] = psutil.Process(pid)
+        except psutil.NoSuchProcess:
+            raise GradcodeError(f"{name} exited; see {self.run.get_log_file(name)}") from None
+
+    def _write_processes_file(self) -> None:
+        rows = [
+            {"role": self._roles[name], "name": name, "pid": process.pid}
+            for name, process in self._processes.items()
+        ]
+        write_json(self.run.processes_file, rows)
+
+    def _stop_nodes(self) -> None:
+        """Kill every node at once: a saved version is durable, so none needs a clean exit."""
+        with self._lock:
+            processes = list(self._processes.values())
+            for name in self._processes.keys() & COORDINATOR_NAMES:
+                with suppress(psutil.NoSuchProcess):
+                    processes += self._processes[name].children()
+            self._fork_server.close()
+            _wait_for_exit(processes)
+            self.run.processes_file.unlink(missing_ok=True)
+
+
+def _is_running(process: psutil.Process) -> bool:
+    try:
+        # The main thread of a killed process can be a zombie while others hold its sockets.
+        is_zombie = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+        return process.is_running() and not is_zombie
+    except psutil.NoSuchProcess:
+        return False
+
+
+def _wait_for_exit(processes: list[psutil.Process]) -> bool:
+    deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+    while processes := [process for process in processes if _is_running(process)]:
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.01)
+    return True

@@ -1,0 +1,129 @@
+"""Requests to the operator API of a running cluster."""
+
+import socket
+import ssl
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from gradcode.errors import GradcodeError, InputError
+from gradcode.hashing import Buffer
+from gradcode.job import JobSpec
+from gradcode.ledger import LEADER_HEADER, Ledger
+from gradcode.records import VersionRecord
+from gradcode.status import ClusterStatus
+from gradcode.transport.credentials import Credentials
+
+if TYPE_CHECKING:
+    from gradcode.tasks.base import FloatArray
+
+CONNECT_TIMEOUT_SECONDS = 2.0
+READ_TIMEOUT_SECONDS = 5.0
+TRANSFER_TIMEOUT_SECONDS = 60.0
+RESTORE_TIMEOUT_SECONDS = 3600.0
+
+
+class ClusterUnavailable(GradcodeError):
+    """No coordinator could serve a request. A write may or may not have taken effect."""
+
+
+class RemoteCluster:
+    """Each request tries every coordinator at most once, the last responsive one first."""
+
+    def __init__(self, credentials_directory: Path) -> None:
+        self.credentials = Credentials.load(credentials_directory)
+        if (role := self.credentials.identity.role) != "operator":
+            raise InputError(
+                f"{credentials_directory} holds credentials of the role {role}, not operator"
+            )
+        self._preferred_name = ""
+
+    def get_status(self) -> ClusterStatus:
+        return msgspec.msgpack.decode(self.send_request("GET", "/v1/status"), type=ClusterStatus)
+
+    def read_ledger(self, job_id: str | None) -> Ledger:
+        path = f"/v1/ledger?job={job_id}" if job_id else "/v1/ledger"
+        return msgspec.msgpack.decode(self.send_request("GET", path), type=Ledger)
+
+    def read_records(self, job_id: str, first: int, last: int, wait: bool) -> list[VersionRecord]:
+        path = f"/v1/jobs/{job_id}/versions?first={first}&last={last}" + "&wait" * wait
+        return msgspec.msgpack.decode(self.send_request("GET", path), type=list[VersionRecord])
+
+    def read_weights(self, spec: JobSpec, version: int) -> "FloatArray":
+        import numpy as np
+
+        path = f"/v1/jobs/{spec.job_id}/weights?version={version}"
+        return np.frombuffer(self.send_request("GET", path, None, RESTORE_TIMEOUT_SECONDS), "<f4")
+
+    def read_blob(self, digest: str) -> Buffer:
+        return self.send_request("GET", f"/v1/blobs/{digest}", None, TRANSFER_TIMEOUT_SECONDS)
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Buffer | None = None,
+        timeout: float = READ_TIMEOUT_SECONDS,
+    ) -> bytes:
+        """Return the response's body. Raise KeyError if the resource does not exist."""
+        pending = {address.name: address for address in self.credentials.cluster.coordinators}
+        context = self.credentials.client_context
+        name, causes = self._preferred_name, []
+        while pending:
+            address = pending.pop(name if name in pending else next(iter(pending)))
+            try:
+                response, data = send_https_request(
+                    (address.host, address.api_port),
+                    context,
+                    address.name,
+                    method,
+                    path,
+                    body,
+                    timeout,
+                )
+            except (OSError, HTTPException) as error:
+                causes.append(f"{address.name} at {address.host}:{address.api_port}: {error}")
+                continue
+            if response.status == HTTPStatus.OK:
+                self._preferred_name = address.name
+                return data
+            message = data.decode(errors="replace")
+            _raise_unless_transient(response.status, message)
+            causes.append(f"{address.name}: {message}")
+            name = response.getheader(LEADER_HEADER, "")
+        raise ClusterUnavailable(f"the cluster is unavailable ({'; '.join(sorted(causes))})")
+
+
+def send_https_request(
+    endpoint: tuple[str, int],
+    context: ssl.SSLContext,
+    server_name: str,
+    method: str,
+    path: str,
+    body: Buffer | None,
+    timeout: float,
+) -> tuple[HTTPResponse, bytes]:
+    """Send one request to the server whose certificate has server_name."""
+    with (
+        socket.create_connection(endpoint, CONNECT_TIMEOUT_SECONDS) as tcp_socket,
+        context.wrap_socket(tcp_socket, server_hostname=server_name) as tls_socket,
+    ):
+        tls_socket.settimeout(timeout)
+        tls_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection = HTTPConnection(*endpoint)
+        connection.sock = tls_socket
+        connection.request(method, path, body)
+        with connection.getresponse() as response:
+            return response, response.read()
+
+
+def _raise_unless_transient(status: int, message: str) -> None:
+    if status == HTTPStatus.BAD_REQUEST:
+        raise InputError(message)
+    if status == HTTPStatus.NOT_FOUND:
+        raise KeyError(message)
+    if status not in (HTTPStatus.MISDIRECTED_REQUEST, HTTPStatus.SERVICE_UNAVAILABLE):
+        raise GradcodeError(message)

@@ -1,0 +1,73 @@
+"""Verification of everything that a run directory or a data directory stores about a job."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from gradcode.errors import GradcodeError, InputError
+from gradcode.ledger import Ledger
+from gradcode.operations.stored import StoredCluster
+from gradcode.records import CONTROL_STREAM
+from gradcode.run_directory import RunDirectory
+from gradcode.tasks.registry import create_task
+from gradcode.training.replay import ReplayReport, replay_versions
+
+
+class _ReportedVersion(msgspec.Struct):
+    job_id: str
+    saved_version: int
+    model_digest: str | None
+
+
+def verify_directory(
+    directory: Path,
+    first: int,
+    last: int | None,
+    job_id: str | None,
+    on_version: Callable[[int], None],
+) -> ReplayReport:
+    """Check every stored copy of the job's history, then replay versions first to last."""
+    run = RunDirectory(directory)
+    if not run.list_data_directories():
+        raise InputError(f"{directory} holds neither a run nor a coordinator's data")
+    stored = StoredCluster(run)
+    report = ReplayReport(first, last or 0, violations=_list_corrupt_copies(stored, CONTROL_STREAM))
+    ledger = stored.read_ledger(job_id)
+    if ledger.job is not None:
+        report.violations += _list_corrupt_copies(stored, ledger.job.spec.job_id)
+        report.violations += _check_head(run, stored, ledger)
+    report.last_version = last or ledger.saved_version
+    if report.violations:
+        return report
+    spec = ledger.get_job().spec
+    ledger.check_saved(first)
+    ledger.check_saved(last)
+    task = create_task(spec, stored.open_input_reader(spec))
+    asyncio.run(replay_versions(spec, task, stored.log, report, on_version))
+    return report
+
+
+def _list_corrupt_copies(stored: StoredCluster, stream: str) -> list[str]:
+    return [f"{path} is corrupt" for path in stored.offline_log.find_corrupt_copies(stream)]
+
+
+def _check_head(run: RunDirectory, stored: StoredCluster, ledger: Ledger) -> list[str]:
+    """Detect a chain that is valid, but shorter than or different from what was reported."""
+    job, head_version = ledger.get_job(), ledger.saved_version
+    if job.state == "finished" and head_version < job.target_version:
+        return [f"the job finished version {job.target_version}; its chain ends at {head_version}"]
+    if not run.summary_file.exists():
+        return []
+    try:
+        reported = msgspec.json.decode(run.summary_file.read_bytes(), type=_ReportedVersion)
+    except msgspec.DecodeError as error:
+        raise GradcodeError(f"{run.summary_file} is malformed: {error}") from error
+    version = reported.saved_version
+    if reported.job_id != job.spec.job_id or version == 0:
+        return []
+    records = stored.read_records(reported.job_id, version, version, wait=False)
+    if [record.model_digest for record in records] == [reported.model_digest]:
+        return []
+    return [f"the chain has no version {version} with the digest in {run.summary_file}"]
