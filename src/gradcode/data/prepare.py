@@ -89,6 +89,13 @@ def _choose_frequency(scan: TableScan, config: DataConfig, required: Frequency |
             f"{scan.describe_time(int(indices[0]))} is not at a time step of the earlier data, "
             f"whose interval is {required}"
         )
+    # Many times that all skip time steps come from a coarser frequency, not from gaps.
+    intervals = np.diff(np.unique(required.compute_indices(scan.times)))
+    if len(intervals) >= 12 and intervals.min() > 1:
+        raise InputError(
+            f"the times of the table are at least {intervals.min()} time steps apart, but the "
+            f"interval of the earlier data is {required}"
+        )
     return required
 
 

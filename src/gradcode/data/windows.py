@@ -89,15 +89,16 @@ class WindowReader:
         ]
         return concatenate_windows(
             [
-                self._draw_windows(series, *numbers[2 * draw : 2 * draw + 2].tolist(), numbers[a:b])
+                self._draw_windows(series, numbers[2 * draw : 2 * draw + 2], numbers[a:b])
                 for draw, (a, b) in enumerate(pairwise(bounds))
             ]
         )
 
     def _draw_windows(
-        self, series: range, series_number: int, time_number: int, numbers: IntegerArray
+        self, series: range, block_numbers: IntegerArray, numbers: IntegerArray
     ) -> Windows:
         """Pick a block through one random window, then one window in that block per number."""
+        series_number, time_number = block_numbers.tolist()
         panel_index, anchor_row = divmod(series[series_number % len(series)], PANEL_SIZE)
         panel = self.dataset.read_panel(panel_index)
         training_ends = self._get_training_ends(panel)

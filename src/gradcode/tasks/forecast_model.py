@@ -40,7 +40,7 @@ def forecast_windows(
     """Return [sample, horizon, quantile]; non-negative unless the data has negative targets."""
     batch = build_batch(network.architecture.features, windows)
     forecasts = network.predict_quantiles(weights, batch)
-    is_signed = has_negative_target | (windows.history < 0).any(axis=1)
+    is_signed = np.logical_or(has_negative_target, (windows.history < 0).any(axis=1))
     return np.where(is_signed[:, None, None] | ~(forecasts <= 0), forecasts, np.float32(0))
 
 
