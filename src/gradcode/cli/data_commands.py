@@ -102,8 +102,9 @@ def run_prepare(arguments: argparse.Namespace) -> int:
     [last_time] = manifest.frequency.format_indices(np.array([manifest.end - 1]))
     print(
         f"Read {prepared.row_count:,} rows. The dataset has {manifest.series_count:,} series at "
-        f"an interval of {manifest.frequency}, up to {last_time}.\nDigest: {prepared.dataset.digest}"
+        f"an interval of {manifest.frequency}, up to {last_time}."
     )
+    print(f"Digest: {prepared.dataset.digest}")
     return 0
 
 

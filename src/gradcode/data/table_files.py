@@ -130,7 +130,7 @@ def _read_csv(file: Any, path: str, config: DataConfig) -> Iterator[TableBatch]:
             use_threads=False,
         ),
         pyarrow.csv.ParseOptions(
-            delimiter,
+            delimiter=delimiter,
             newlines_in_values=True,
             invalid_row_handler=lambda row: "error" if row.text.strip(" \t,;|\x1a") else "skip",
         ),
