@@ -44,6 +44,11 @@ def add_commands(subparsers: Any) -> None:
     parser.add_argument(
         "--append", action="store_true", help="add the rows of TABLE to an existing DATASET"
     )
+    parser.add_argument(
+        "--prune",
+        action="store_true",
+        help="delete the blobs of earlier states of DATASET, which earlier jobs need for replay",
+    )
     _add_config_options(parser)
 
     parser = _add_command(subparsers, "predict", "Forecast every series of a table.", run_predict)
@@ -87,6 +92,7 @@ def run_generate(arguments: argparse.Namespace) -> int:
 def run_prepare(arguments: argparse.Namespace) -> int:
     import numpy as np
 
+    from gradcode.data.blobs import prune_blobs
     from gradcode.data.dataset import find_dataset
     from gradcode.data.prepare import prepare_dataset
     from gradcode.data.sources import merge_dataset_config
@@ -98,12 +104,18 @@ def run_prepare(arguments: argparse.Namespace) -> int:
                 raise InputError(f"--append needs a prepared dataset at {arguments.dataset}")
             config = merge_dataset_config(base, config)
         prepared = prepare_dataset(arguments.table, arguments.dataset, config, base=base)
+        if arguments.prune:
+            count = prune_blobs(arguments.dataset, set(prepared.dataset.list_blobs()))
+            print(f"Deleted {count:,} unreferenced blobs.")
     manifest = prepared.dataset.manifest
     [last_time] = manifest.frequency.format_indices(np.array([manifest.end - 1]))
     print(
         f"Read {prepared.row_count:,} rows. The dataset has {manifest.series_count:,} series at "
         f"an interval of {manifest.frequency}, up to {last_time}."
     )
+    for covariate in manifest.static_covariates:
+        count = len(covariate.categories)
+        print(f"Static column {covariate.name!r}: {f'{count} categories' if count else 'numeric'}")
     print(f"Digest: {prepared.dataset.digest}")
     return 0
 

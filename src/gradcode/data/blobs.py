@@ -2,6 +2,8 @@
 
 import re
 import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from gradcode.errors import InputError
@@ -11,6 +13,21 @@ from gradcode.tasks.base import BlobReader
 
 MAX_BLOB_SIZE = 8 << 20
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+
+
+def is_http_url(location: str) -> bool:
+    return location.startswith(("http://", "https://"))
+
+
+@contextmanager
+def convert_to_os_error(path: str) -> Iterator[None]:
+    """Raise OSError for a failed storage call; each fsspec backend has its own exceptions."""
+    try:
+        yield
+    except OSError:
+        raise
+    except Exception as error:
+        raise OSError(f"{path}: {type(error).__name__}: {error}") from error
 
 
 def open_location(location: str) -> tuple[Any, str]:
@@ -32,7 +49,8 @@ def open_blob_reader(location: str) -> BlobReader:
             raise FileNotFoundError(f"{digest!r} is not a blob digest")
         filesystem, root = open_location(location)
         path = f"{root}/blobs/{digest}"
-        data: bytes = filesystem.cat_file(path, start=0, end=MAX_BLOB_SIZE)
+        with convert_to_os_error(path):
+            data: bytes = filesystem.cat_file(path, start=0, end=MAX_BLOB_SIZE)
         if compute_digest(data) != digest:
             raise OSError(f"blob {path} does not match its digest")
         return data
@@ -68,7 +86,8 @@ def write_file(location: str, relative_path: str, data: Buffer) -> None:
         filesystem.pipe_file(temporary_path, bytes(data))
         filesystem.mv(temporary_path, path)
     else:  # An object store's PUT is atomic.
-        filesystem.pipe_file(path, bytes(data))
+        with convert_to_os_error(path):
+            filesystem.pipe_file(path, bytes(data))
 
 
 def write_blob(location: str, data: Buffer) -> str:
@@ -79,6 +98,18 @@ def write_blob(location: str, data: Buffer) -> str:
     digest = compute_digest(data)
     write_file(location, f"blobs/{digest}", data)
     return digest
+
+
+def prune_blobs(location: str, kept_digests: set[str]) -> int:
+    """Delete every blob at location but kept_digests, and return how many were deleted."""
+    filesystem, root = open_location(location)
+    with convert_to_os_error(location):
+        filesystem.invalidate_cache()
+        names = (path.rpartition("/")[2] for path in filesystem.ls(f"{root}/blobs", detail=False))
+        digests = set(filter(_DIGEST_PATTERN.fullmatch, names)) - kept_digests
+        if digests:
+            filesystem.rm([f"{root}/blobs/{digest}" for digest in digests])
+    return len(digests)
 
 
 def write_chunks(location: str, data: Buffer) -> list[str]:
@@ -99,7 +130,10 @@ def read_file(location: str, relative_path: str) -> bytes | None:
     """Return the content of a file under location, or None if there is no such file."""
     filesystem, root = open_location(location)
     try:
-        data: bytes = filesystem.cat_file(f"{root}/{relative_path}")
+        with convert_to_os_error(relative_path):
+            data: bytes = filesystem.cat_file(f"{root}/{relative_path}")
     except (FileNotFoundError, NotADirectoryError):
         return None
+    except OSError as error:
+        raise InputError(f"cannot read {location}: {error}") from error
     return data

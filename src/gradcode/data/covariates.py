@@ -12,6 +12,7 @@ from gradcode.errors import InputError
 from gradcode.tasks.base import FloatArray
 
 MAX_CATEGORY_COUNT = 32
+ABSENT_MARKERS = ["", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n"]
 
 
 def _parse_number(text: str) -> float | None:
@@ -40,7 +41,7 @@ def fit_numeric_covariate(name: str, moments: Sequence[float]) -> Covariate:
 
 def fit_static_covariate(name: str, texts: Sequence[str]) -> Covariate:
     """Standardize a column of numbers; encode the most frequent values of any other as one-hot."""
-    numbers = [_parse_number(text) for text in texts if text]
+    numbers = [_parse_number(text) for text in texts if text.lower() not in ABSENT_MARKERS]
     if None not in numbers:
         return fit_numeric_covariate(
             name, compute_moments(np.array([numbers], float))[:, 0].tolist()

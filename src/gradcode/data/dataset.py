@@ -5,9 +5,8 @@ consecutive time indices, as little-endian float32 [channel, series, time]. Chan
 target, the others are data.future_columns, and NaN marks a value that is absent.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
@@ -15,7 +14,8 @@ import numpy as np
 from msgspec import Struct
 
 from gradcode.config import DataConfig
-from gradcode.data.blobs import open_blob_reader, read_file
+from gradcode.data.blobs import is_http_url, open_blob_reader, read_file
+from gradcode.data.cache import BoundedCache
 from gradcode.data.frequency import Frequency, IntegerArray
 from gradcode.errors import InputError
 from gradcode.hashing import Buffer
@@ -31,6 +31,7 @@ IO_THREAD_COUNT = 16
 DIGEST_SIZE = 32
 
 Document = TypeVar("Document")
+Result = TypeVar("Result")
 
 
 class Covariate(Struct, frozen=True):
@@ -104,6 +105,13 @@ def decode_document(data: Buffer, document_type: type[Document], name: str) -> D
         raise InputError(f"{name} is malformed: {error}") from error
 
 
+def _list_blocks(panel: Panel, start: int, stop: int) -> list[tuple[int, str]]:
+    """Return the first time index and the digest of each block that overlaps start..stop."""
+    indices = range(start // BLOCK_LENGTH, (stop - 1) // BLOCK_LENGTH + 1)
+    blocks = panel.header.blocks
+    return [(index * BLOCK_LENGTH, blocks[index]) for index in indices if index in blocks]
+
+
 class Dataset:
     """Reads panels and blocks on demand, through bounded caches. Thread-safe."""
 
@@ -114,8 +122,21 @@ class Dataset:
         self.channel_count = 1 + len(self.manifest.future_covariates)
         self._read_blob = read_blob
         block_size = 4 * self.channel_count * PANEL_SIZE * BLOCK_LENGTH
-        self.read_panel = lru_cache(PANEL_CACHE_COUNT)(self._decode_panel)
-        self.read_block = lru_cache(BLOCK_CACHE_SIZE // block_size)(self._decode_block)
+        self._panels = BoundedCache(self._decode_panel, PANEL_CACHE_COUNT)
+        self._blocks = BoundedCache(self._decode_block, max(BLOCK_CACHE_SIZE // block_size, 1))
+
+    def read_panel(self, panel_index: int) -> Panel:
+        return self._panels.get_value(panel_index)
+
+    def read_block(self, digest: str) -> FloatArray:
+        return self._blocks.get_value(digest)
+
+    def prefetch_panels(self, panel_indices: Iterable[int]) -> None:
+        self._panels.prefetch_keys(panel_indices)
+
+    def prefetch_values(self, spans: Iterable[tuple[Panel, int, int]]) -> None:
+        """Load the blocks that read_values needs for each (panel, start, stop)."""
+        self._blocks.prefetch_keys(digest for span in spans for _, digest in _list_blocks(*span))
 
     def get_panel_digest(self, panel_index: int) -> str:
         offset = panel_index * DIGEST_SIZE
@@ -137,39 +158,40 @@ class Dataset:
         """Return [channel, row, time] for some rows of panel and time indices start..stop."""
         starts, ends = panel.starts[rows], panel.ends[rows]
         values = np.full((self.channel_count, len(starts), stop - start), np.nan, np.float32)
-        for block_index in range(start // BLOCK_LENGTH, (stop - 1) // BLOCK_LENGTH + 1):
-            if digest := panel.header.blocks.get(block_index):
-                offset = block_index * BLOCK_LENGTH
-                low, high = max(start, offset), min(stop, offset + BLOCK_LENGTH)
-                # A block that predates an appended series has fewer rows than its panel.
-                block = self.read_block(digest)[:, rows, low - offset : high - offset]
-                values[:, : block.shape[1], low - start : high - start] = block
+        for offset, digest in _list_blocks(panel, start, stop):
+            low, high = max(start, offset), min(stop, offset + BLOCK_LENGTH)
+            # A block that predates an appended series has fewer rows than its panel.
+            block = self.read_block(digest)[:, rows, low - offset : high - offset]
+            values[:, : block.shape[1], low - start : high - start] = block
         if self.manifest.config.missing == "zero":
             indices = np.arange(start, stop)
             is_inside = (starts[:, None] <= indices) & (indices < ends[:, None])
             values[0][is_inside & np.isnan(values[0])] = 0
         return values
 
-    def iterate_panels(self) -> Iterator[Panel]:
-        """Yield every panel in order, reading ahead to hide storage latency."""
+    def map_panels(self, function: Callable[[Panel], Result], stride: int = 1) -> Iterator[Result]:
+        """Yield function(panel) for every stride-th panel, in threads that hide storage latency."""
+        indices = range(0, self.panel_count, stride)
         with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
-            for start in range(0, self.panel_count, PANEL_CACHE_COUNT):
-                stop = min(start + PANEL_CACHE_COUNT, self.panel_count)
-                yield from executor.map(self.read_panel, range(start, stop))
+            for start in range(0, len(indices), PANEL_CACHE_COUNT):
+                chunk = indices[start : start + PANEL_CACHE_COUNT]
+                yield from executor.map(lambda index: function(self.read_panel(index)), chunk)
 
     def list_series_ids(self) -> list[str]:
-        return [series_id for panel in self.iterate_panels() for series_id in panel.header.ids]
+        return [name for ids in self.map_panels(lambda panel: panel.header.ids) for name in ids]
 
     def list_blobs(self) -> list[str]:
         """Return the distinct digests of the manifest, the panel headers and the blocks."""
         digests = [self.digest, *map(self.get_panel_digest, range(self.panel_count))]
-        for panel in self.iterate_panels():
-            digests.extend(panel.header.blocks.values())
+        for blocks in self.map_panels(lambda panel: panel.header.blocks):
+            digests.extend(blocks.values())
         return list(dict.fromkeys(digests))
 
 
 def find_dataset(location: str) -> Dataset | None:
     """Return the prepared dataset at location, or None if there is none."""
+    if is_http_url(location) and "?" in location:  # A signed URL names one file.
+        return None
     data = read_file(location, POINTER_FILE)
     if data is None:
         return None

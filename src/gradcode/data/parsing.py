@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from gradcode.data.covariates import ABSENT_MARKERS
 from gradcode.data.frequency import IntegerArray
 from gradcode.errors import InputError
 from gradcode.tasks.base import FloatArray
@@ -16,7 +17,6 @@ from gradcode.tasks.base import FloatArray
 MIN_YEAR, MAX_YEAR = 1700, 2300
 # Squares and sums of larger values could overflow float32.
 MAX_MAGNITUDE = 1e18
-ABSENT_MARKERS = ["", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n"]
 
 _EPOCH = datetime(1970, 1, 1)
 _CLOCK_FORMATS = ["", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"]
@@ -137,7 +137,10 @@ class NumberParser:
     def _parse_texts(self, texts: pa.Array) -> pa.Array:
         if self._decimal_mark == "." or (self._decimal_mark is None and self._is_point_presumed):
             with suppress(pa.ArrowInvalid):
-                return pc.cast(texts, pa.float64())
+                numbers = pc.cast(texts, pa.float64())
+                if self._decimal_mark is None and pc.any(pc.match_substring(texts, ".")).as_py():
+                    self._decimal_mark = "."
+                return numbers
         encoded = pc.dictionary_encode(texts)
         try:
             return self._parse_distinct_texts(encoded.dictionary).take(encoded.indices)

@@ -3,7 +3,9 @@
 import csv
 import io
 import re
+import tempfile
 from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from itertools import islice
 from typing import Any
 from urllib.parse import unquote
@@ -12,11 +14,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
+from fsspec.compression import compr
 from fsspec.utils import infer_compression
 from msgspec import Struct
 
 from gradcode.config import DataConfig
-from gradcode.data.blobs import open_location
+from gradcode.data.blobs import convert_to_os_error, is_http_url, open_location
 from gradcode.errors import InputError
 
 BATCH_ROW_COUNT = 1 << 18
@@ -148,20 +151,19 @@ def _read_csv(file: Any, path: str, config: DataConfig) -> Iterator[TableBatch]:
 
 
 def convert_to_text(column: pa.Array) -> pa.Array:
-    """Return a column as strings; a time zone becomes the local clock time."""
+    """Return a column as trimmed strings; a time zone becomes the local clock time."""
     if pa.types.is_timestamp(column.type):
         column = pc.local_timestamp(column)
-    return pc.utf8_trim_whitespace(pc.cast(column, pa.string()))
+    return pc.utf8_trim(pc.utf8_trim_whitespace(pc.cast(column, pa.string())), "\0")
 
 
 def _list_files(filesystem: Any, root: str, location: str) -> list[str]:
-    if _TABLE_NAME.search(root) and "://" in location and filesystem.isfile(root):
-        return [root]  # An HTTP file system reports every URL as a directory.
-    if not filesystem.isdir(root):
+    # An HTTP file system reports every URL as a directory.
+    if not (location.endswith("/") if is_http_url(location) else filesystem.isdir(root)):
         return [root]
     paths = [
         path
-        for path in sorted(filesystem.find(root))
+        for path in sorted(filesystem.find(f"{root}/"))
         if _TABLE_NAME.search(path) and not re.search(r"/[._]", path[len(root) :])
     ]
     if not paths:
@@ -169,19 +171,36 @@ def _list_files(filesystem: Any, root: str, location: str) -> list[str]:
     return paths
 
 
+@contextmanager
+def _open_file(filesystem: Any, path: str) -> Iterator[Any]:
+    """Open a seekable, decompressed file."""
+    with ExitStack() as stack:
+        with convert_to_os_error(path):
+            if is_http_url(path):  # Not every server answers range requests.
+                file = stack.enter_context(tempfile.NamedTemporaryFile())
+                filesystem.get_file(path, file.name)
+            else:
+                file = stack.enter_context(filesystem.open(path, "rb"))
+            name = path.partition("?")[0] if is_http_url(path) else path
+            decompressed_file = compr[infer_compression(name)](file, mode="r")
+        yield decompressed_file
+
+
 def read_table(location: str, config: DataConfig) -> Iterator[TableBatch]:
     """Yield the configured columns of a file, or of every table file below a directory."""
-    filesystem, path = open_location(location)
+    filesystem, root = open_location(location)
+    path = location
     try:
-        for path in _list_files(filesystem, path, location):  # noqa: B020
-            with filesystem.open(path, "rb", compression=infer_compression(path)) as file:
+        with convert_to_os_error(location):
+            paths = _list_files(filesystem, root, location)
+        for path in paths:
+            with _open_file(filesystem, path) as file:
                 signature = file.read(4)
                 file.seek(0)
                 if signature == b"PK\x03\x04":
                     raise InputError(f"{path} is a workbook or archive; save it as CSV or Parquet")
-                yield from (_read_parquet if signature == b"PAR1" else _read_csv)(
-                    file, path, config
-                )
+                read_batches = _read_parquet if signature == b"PAR1" else _read_csv
+                yield from read_batches(file, path, config)
     except FileNotFoundError as error:
         raise InputError(f"{location} does not exist") from error
     except (UnicodeError, LookupError, OSError, EOFError, csv.Error, pa.ArrowException) as error:

@@ -1,8 +1,10 @@
 """One pass over a table that validates its rows and spills them to disk as fixed-size records."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from unicodedata import normalize
 
 import numpy as np
 import pyarrow as pa
@@ -31,9 +33,11 @@ class Vocabulary:
 
     def encode_column(self, column: pa.Array) -> IntegerArray:
         encoded = column if pa.types.is_dictionary(column.type) else pc.dictionary_encode(column)
-        texts = convert_to_text(encoded.dictionary).to_pylist()
+        texts = convert_to_text(encoded.dictionary).fill_null("").to_pylist()
         codes = self._codes
-        mapping = np.array([0, *[codes.setdefault(text or "", len(codes)) for text in texts]])
+        mapping = np.array(
+            [0, *[codes.setdefault(normalize("NFC", text), len(codes)) for text in texts]]
+        )
         result: IntegerArray = mapping[
             encoded.indices.cast(pa.int32()).fill_null(-1).to_numpy() + 1
         ]
@@ -140,7 +144,14 @@ class TableScan:
     def list_static_values(self) -> list[list[str]]:
         """Return [series][static column]; "" is absent."""
         texts = self._static_texts.list_texts()
-        return [[texts[code] for code in codes] for codes in self._static_codes[1:].tolist()]
+        values = np.array(texts, object)[self._static_codes[1:]]
+        for column in values.T:
+            if any("," in text for text in column):  # Later stages read numbers with float().
+                parser = NumberParser(self._config.decimal_mark, is_point_presumed=True)
+                with suppress(ValueAtIndexError):
+                    numbers = parser.parse_values(pa.array(column, pa.string()))
+                    column[:] = np.where(np.isnan(numbers), "", numbers.astype(str)).tolist()
+        return list(values.tolist())
 
     def iterate_records(self) -> Iterator[RecordArray]:
         with self._spill_path.open("rb") as file:

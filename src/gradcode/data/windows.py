@@ -5,7 +5,7 @@ of each series with at least twice that many are reserved for validation.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise
 
 import numpy as np
 from msgspec import Struct
@@ -20,6 +20,7 @@ from gradcode.tasks.base import FloatArray
 MAX_DRAW_COUNT = 4
 MIN_SAMPLES_PER_DRAW = 32
 MAX_VALIDATION_PANELS = 128
+PARTS_PER_BATCH = 8
 
 
 class Windows(Struct, frozen=True):
@@ -51,7 +52,7 @@ def concatenate_windows(parts: Sequence[Windows]) -> Windows:
 def merge_windows(parts: Iterable[Windows]) -> Iterator[Windows]:
     """Yield parts in batches that are large enough for an efficient matrix product."""
     iterator = iter(parts)
-    while batch := list(islice(iterator, 8)):
+    while batch := list(islice(iterator, PARTS_PER_BATCH)):
         yield concatenate_windows(batch)
 
 
@@ -84,22 +85,29 @@ class WindowReader:
         # NumPy keeps the raw stream of a bit generator stable across releases.
         raw_numbers = np.random.PCG64(seed).random_raw(2 * draw_count + sample_count)
         numbers = (raw_numbers >> np.uint64(1)).astype(np.int64)
-        bounds = [
-            2 * draw_count + sample_count * draw // draw_count for draw in range(draw_count + 1)
+        anchors = [series[number % len(series)] for number in numbers[:draw_count].tolist()]
+        self.dataset.prefetch_panels(anchor // PANEL_SIZE for anchor in anchors)
+        draws = [
+            self._draw_origins(series, anchor, numbers[draw_count + draw :: draw_count])
+            for draw, anchor in enumerate(anchors)
         ]
-        return concatenate_windows(
-            [
-                self._draw_windows(series, numbers[2 * draw : 2 * draw + 2], numbers[a:b])
-                for draw, (a, b) in enumerate(pairwise(bounds))
-            ]
+        self.dataset.prefetch_values(
+            (panel, *self._get_span(origins)) for panel, _, origins in draws
         )
+        windows = concatenate_windows([self._cut_windows(*draw) for draw in draws])
+        ends = np.concatenate([self._get_training_ends(panel)[rows] for panel, rows, _ in draws])
+        windows.targets[np.arange(self.horizon) >= (ends - windows.origins)[:, None]] = np.nan
+        return windows
 
-    def _draw_windows(
-        self, series: range, block_numbers: IntegerArray, numbers: IntegerArray
-    ) -> Windows:
-        """Pick a block through one random window, then one window in that block per number."""
-        series_number, time_number = block_numbers.tolist()
-        panel_index, anchor_row = divmod(series[series_number % len(series)], PANEL_SIZE)
+    def _draw_origins(
+        self, series: range, anchor_series: int, numbers: IntegerArray
+    ) -> tuple[Panel, IntegerArray, IntegerArray]:
+        """Return a panel, rows and origins.
+
+        numbers[0] picks a block of anchor_series; each other number picks an origin in that block.
+        """
+        time_number, numbers = int(numbers[0]), numbers[1:]
+        panel_index, anchor_row = divmod(anchor_series, PANEL_SIZE)
         panel = self.dataset.read_panel(panel_index)
         training_ends = self._get_training_ends(panel)
         first_origin = int(panel.starts[anchor_row]) + 1
@@ -116,28 +124,21 @@ class WindowReader:
         positions = numbers % totals[-1]
         choices = np.searchsorted(totals, positions, side="right")
         origins = (first_origins - totals + counts)[choices] + positions
-        rows = choices + low
-        windows = self._cut_windows(panel, rows, origins)
-        is_reserved = np.arange(self.horizon) >= (training_ends[rows] - origins)[:, None]
-        windows.targets[is_reserved] = np.nan
-        return windows
+        return panel, choices + low, origins
+
+    def _get_span(self, origins: IntegerArray) -> tuple[int, int]:
+        return int(origins.min()) - self.context_length, int(origins.max()) + self.horizon
 
     def _get_training_ends(self, panel: Panel) -> IntegerArray:
         return panel.ends - self.horizon * (panel.ends - panel.starts >= 2 * self.horizon)
 
     def _cut_windows(self, panel: Panel, rows: IntegerArray, origins: IntegerArray) -> Windows:
         row_list = rows.tolist()
-        low, first_origin = min(row_list), int(origins.min())
-        values = self.dataset.read_values(
-            panel,
-            slice(low, max(row_list) + 1),
-            first_origin - self.context_length,
-            int(origins.max()) + self.horizon,
-        )
-        views = np.lib.stride_tricks.sliding_window_view(
-            values, self.context_length + self.horizon, axis=2
-        )
-        windows = views.transpose(1, 2, 0, 3)[rows - low, origins - first_origin]
+        low, (start, stop) = min(row_list), self._get_span(origins)
+        values = self.dataset.read_values(panel, slice(low, max(row_list) + 1), start, stop)
+        length = self.context_length + self.horizon
+        views = np.lib.stride_tricks.sliding_window_view(values, length, axis=2)
+        windows = views.transpose(1, 2, 0, 3)[rows - low, origins - (start + self.context_length)]
         return Windows(
             rows + panel.first_series,
             origins,
@@ -150,24 +151,29 @@ class WindowReader:
 
     def _cut_spread_windows(
         self, panel: Panel, rows: IntegerArray, origins: IntegerArray
-    ) -> Windows:
+    ) -> list[Windows]:
         """Cut windows whose origins may be far apart, without reading the blocks between them."""
-        bounds = [0, *(np.flatnonzero(np.diff(origins // BLOCK_LENGTH)) + 1).tolist(), len(rows)]
-        return concatenate_windows(
-            [self._cut_windows(panel, rows[a:b], origins[a:b]) for a, b in pairwise(bounds)]
-        )
+        starts = np.flatnonzero(np.diff(origins // BLOCK_LENGTH, prepend=np.nan)).tolist()
+        return [
+            self._cut_windows(panel, rows[start:stop], origins[start:stop])
+            for start, stop in pairwise([*starts, len(rows)])
+        ]
 
     def iterate_validation_windows(self) -> Iterator[Windows]:
         """Yield the reserved window of each series, from at most MAX_VALIDATION_PANELS panels."""
-        stride = -(-self.dataset.panel_count // MAX_VALIDATION_PANELS)
-        for panel_index in range(0, self.dataset.panel_count, stride):
-            panel = self.dataset.read_panel(panel_index)
+
+        def cut_panel(panel: Panel) -> list[Windows]:
             origins = self._get_training_ends(panel)
             rows = np.flatnonzero(origins < panel.ends)
-            if len(rows):
-                yield self._cut_spread_windows(panel, rows, origins[rows])
+            return self._cut_spread_windows(panel, rows, origins[rows])
+
+        stride = -(-self.dataset.panel_count // MAX_VALIDATION_PANELS)
+        return chain.from_iterable(self.dataset.map_panels(cut_panel, stride))
 
     def iterate_forecast_windows(self) -> Iterator[Windows]:
         """Yield, for every series, the window whose origin follows its last target."""
-        for panel in self.dataset.iterate_panels():
-            yield self._cut_spread_windows(panel, np.arange(len(panel.ends)), panel.ends)
+
+        def cut_panel(panel: Panel) -> list[Windows]:
+            return self._cut_spread_windows(panel, np.arange(len(panel.ends)), panel.ends)
+
+        return chain.from_iterable(self.dataset.map_panels(cut_panel))

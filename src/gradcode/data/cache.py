@@ -1,0 +1,38 @@
+"""A bounded least-recently-used cache that can load several keys concurrently."""
+
+import threading
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Generic, TypeVar
+
+Key = TypeVar("Key")
+Value = TypeVar("Value")
+
+
+class BoundedCache(Generic[Key, Value]):
+    """Keeps the last `capacity` results of load. Thread-safe; failures are not cached."""
+
+    def __init__(self, load: Callable[[Key], Value], capacity: int) -> None:
+        self._load, self._capacity = load, capacity
+        self._values: OrderedDict[Key, Value] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def get_value(self, key: Key) -> Value:
+        with self._lock:
+            if key in self._values:
+                self._values.move_to_end(key)
+                return self._values[key]
+        value = self._load(key)
+        with self._lock:
+            self._values[key] = value
+            if len(self._values) > self._capacity:
+                self._values.popitem(last=False)
+        return value
+
+    def prefetch_keys(self, keys: Iterable[Key]) -> None:
+        """Load the absent keys concurrently, so that they cost one storage round trip."""
+        absent_keys = [key for key in dict.fromkeys(keys) if key not in self._values]
+        if 1 < len(absent_keys) <= self._capacity:
+            with ThreadPoolExecutor(len(absent_keys)) as executor:
+                list(executor.map(self.get_value, absent_keys))
