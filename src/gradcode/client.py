@@ -87,7 +87,7 @@ class Client:
 
         Without a job, it waits for one.
         """
-        while (ledger := self.get_ledger(job_id)).job is None and self.is_running():
+        while (ledger := self.get_ledger(job_id)).job is None and self._is_active():
             time.sleep(RETRY_SECONDS)
         if (job := ledger.job) is None:
             return
@@ -100,7 +100,8 @@ class Client:
                 return
             else:
                 state = self.get_ledger(job.spec.job_id).get_job().state
-                has_ended = state != "running" or not self.is_running()
+                has_ended = state != "running" or not self._is_active()
+                time.sleep(0 if has_ended else RETRY_SECONDS)
 
     def read_weights(self, version: int | None = None, job_id: str | None = None) -> "FloatArray":
         """Return the flat weights of version (default: the latest), checked against its digest."""
@@ -167,9 +168,9 @@ class Client:
         """Refuse the credentials of name from now on."""
         self._send_write(f"/v1/revocations/{quote(name, safe='')}")
 
-    def is_running(self) -> bool:
-        """Return False if calls read from disk because the directory's nodes are not running."""
-        return self._run is None or self._run.is_running()
+    def _is_active(self) -> bool:
+        """Return whether new versions can appear."""
+        return self._run is None or self._run.is_locked()
 
     def _read_records(
         self, job: JobRecord, first: int, last: int, wait: bool
@@ -199,8 +200,11 @@ class Client:
         if run is not None and not run.is_running():
             from gradcode.operations.stored import StoredCluster
 
+            if not run.list_data_directories():
+                error_type = ClusterUnavailable if run.is_locked() else InputError
+                raise error_type(f"the cluster of {self.directory} has not started")
             return StoredCluster(run)
-        if run is not None:  # Each run has new credentials.
+        if run is not None:  # Each run has new ports and keys.
             directory = run.credentials / "operator"
             cluster = self._remote.credentials.cluster if self._remote else None
             if cluster != read_cluster_config(directory):

@@ -5,7 +5,6 @@ from msgspec import Struct
 from gradcode.errors import InputError
 from gradcode.records import Exclusion, JobRecord, VersionRecord
 
-DIGEST_PATTERN = "[0-9a-f]{64}"
 LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
 RECORD_PAGE_SIZE = 1000  # The most version records in one response.
 

@@ -1,6 +1,7 @@
 """The layout of the directory of a local cluster, and its lock."""
 
 import fcntl
+import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -9,18 +10,24 @@ from pathlib import Path
 import msgspec
 
 from gradcode.errors import InputError
+from gradcode.storage.database import DATABASE_FILE
 
 COORDINATOR_NAMES = ("coordinator-0", "coordinator-1", "coordinator-2")
-REPLICA_MARKER = "streams"
 # Covers a concurrent is_running call and the exit of the nodes of a run that was just killed.
 LOCK_TIMEOUT_SECONDS = 3.0
 
 
-def write_json(path: Path, value: object) -> None:
-    """Replace path atomically with the indented JSON encoding of value."""
+def write_atomically(path: Path, data: bytes) -> None:
     temporary_path = path.with_name(f".{path.name}.tmp")
-    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    with temporary_path.open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
     temporary_path.replace(path)
+
+
+def write_json(path: Path, value: object) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
 def create_output_directory(path: Path) -> None:
@@ -53,12 +60,13 @@ class RunDirectory:
     def list_data_directories(self) -> list[Path]:
         """Return the run's replicas, or path itself if it is one coordinator's data directory."""
         candidates = [self.path, *(self.replicas / name for name in COORDINATOR_NAMES)]
-        return [path for path in candidates if (path / REPLICA_MARKER).exists()]
+        return [path for path in candidates if (path / DATABASE_FILE).exists()]
 
     def is_running(self) -> bool:
-        return self.processes_file.exists() and self._is_locked()
+        """Return whether the nodes of a local cluster have been started and not stopped."""
+        return self.processes_file.exists() and self.is_locked()
 
-    def _is_locked(self) -> bool:
+    def is_locked(self) -> bool:
         try:
             with self._lock_file.open("rb") as file:
                 fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)

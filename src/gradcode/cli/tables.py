@@ -30,13 +30,12 @@ def format_status(status: ClusterStatus, lists_all_nodes: bool) -> str:
         (format_time(event.time), event.version, event.message)
         for event in status.events[-RECENT_EVENT_COUNT:]
     ]
-    for header, rows in [
+    tables: list[tuple[Sequence[str], Sequence[Sequence[object]]]] = [
         (("NODE", "SITE", "GROUP", "STATE", "DETAIL"), node_rows),
         (("EXCLUDED", "JOB", "VERSION", "REASON"), exclusion_rows),
         (("TIME", "VERSION", "EVENT"), event_rows),
-    ]:
-        if rows:
-            sections.append(format_table([header, *rows]))
+    ]
+    sections += [format_table([header, *rows]) for header, rows in tables if rows]
     return "\n\n".join(sections)
 
 

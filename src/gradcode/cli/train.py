@@ -11,9 +11,9 @@ from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from gradcode.cli.job_commands import DEFAULT_WORKER_COUNT
-from gradcode.cli.progress import POLL_SECONDS, wait_for_job
+from gradcode.cli.progress import ProgressPrinter, wait_for_job
 from gradcode.cli.verdict import conclude_job
-from gradcode.client import Client, ClusterUnavailable
+from gradcode.client import RETRY_SECONDS, Client, ClusterUnavailable
 from gradcode.config import JobConfig
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job import JobSpec, choose_code, create_job_spec
@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 
 LOG_TAIL_LINE_COUNT = 12
 INJECTOR_EXIT_SECONDS = 2.0
+SLOW_START_SECONDS = 15.0
 
 
 def train_locally(config: JobConfig, args: argparse.Namespace) -> int:
@@ -48,7 +49,7 @@ def train_locally(config: JobConfig, args: argparse.Namespace) -> int:
     check_export_directory(run.model)
     with run.hold_lock():
         client = Client(run.path)
-        ledger = client.get_ledger()
+        ledger = client.get_ledger() if run.list_data_directories() else Ledger()
         previous_count = ledger.job.expected_worker_count if ledger.job else DEFAULT_WORKER_COUNT
         worker_count = args.workers or previous_count
         if args.sites > worker_count:
@@ -107,14 +108,7 @@ def _run_job(
         cluster.run.summary_file.unlink(missing_ok=True)
         print(f"Status page: {cluster.get_status_url(COORDINATOR_NAMES[0])}", file=sys.stderr)
         client = Client(cluster.run.credentials, timeout=0)
-        while True:
-            try:
-                submission.upload_evidence(client, provenance)
-                client.submit(job)
-                break
-            except ClusterUnavailable:
-                _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES))
-                time.sleep(POLL_SECONDS / 4)
+        _submit_when_available(cluster, client, job, provenance)
         _check_running_count(cluster, "worker", 1)
         with _start_injector(faults, cluster) as is_injecting:
 
@@ -123,6 +117,22 @@ def _run_job(
                     _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES) // 2 + 1)
 
             return wait_for_job(client, job, check_health)
+
+
+def _submit_when_available(
+    cluster: LocalCluster, client: Client, job: JobRecord, provenance: Provenance | None
+) -> None:
+    printer, start_time = ProgressPrinter(), time.monotonic()
+    while True:
+        try:
+            submission.upload_evidence(client, provenance)
+            client.submit(job)
+            return printer.clear_line()
+        except ClusterUnavailable as error:
+            _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES))
+            if time.monotonic() - start_time > SLOW_START_SECONDS:
+                printer.print_line(str(error))
+        time.sleep(RETRY_SECONDS)
 
 
 def _check_running_count(cluster: LocalCluster, role: str, minimum: int) -> None:

@@ -12,9 +12,9 @@ from aiohttp.typedefs import Handler
 
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer
-from gradcode.ledger import DIGEST_PATTERN, LEADER_HEADER, RECORD_PAGE_SIZE
+from gradcode.ledger import LEADER_HEADER, RECORD_PAGE_SIZE
 from gradcode.records import JobRecord
-from gradcode.storage.replica import LeadershipLost, Unavailable
+from gradcode.storage.entry import DIGEST_PATTERN, LeadershipLost, Unavailable
 from gradcode.training.history import read_input_blob, read_ledger, read_records, restore_weights
 from gradcode.transport.credentials import get_peer_identity
 

@@ -1,7 +1,7 @@
 """A process that imports the node code once and forks nodes, which share its memory.
 
-The server leads a process group that holds every node and their children. It kills the group
-when its connection closes, which the kernel does however the launching process ends.
+The server leads a process group that holds every node. It kills the group when
+its connection closes, which the kernel does however the launching process ends.
 """
 
 import ctypes
@@ -58,7 +58,7 @@ class ForkServer:
                 raise GradcodeError(f"the fork server exited; see {self._log_file}") from error
 
     def close(self) -> None:
-        """Kill the server and every process that it started."""
+        """Kill the server and every node."""
         self._connection.close()
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, signal.SIGKILL)

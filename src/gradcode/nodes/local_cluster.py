@@ -10,7 +10,9 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import msgspec
 import psutil
+from msgspec.structs import replace
 
 from gradcode.client import Client
 from gradcode.cluster import CoordinatorAddress
@@ -19,9 +21,16 @@ from gradcode.nodes.factory import list_fleet_names, run_role
 from gradcode.nodes.fork_server import ForkServer
 from gradcode.nodes.ports import LOOPBACK, reserve_ports
 from gradcode.parallel import get_core_count
-from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_json
+from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_atomically, write_json
 from gradcode.storage.etcd_binary import find_etcd
-from gradcode.transport.authority import create_cluster
+from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
+from gradcode.transport.authority import (
+    AUTHORITY_DIRECTORY,
+    OPERATOR_NAME,
+    Authority,
+    create_cluster,
+)
+from gradcode.transport.credentials import CLUSTER_FILE, read_cluster_config
 
 if TYPE_CHECKING:
     from gradcode.testing.faults import FaultFile
@@ -35,7 +44,7 @@ EXIT_TIMEOUT_SECONDS = 10.0
 class LocalCluster:
     """Runs three coordinators, relays and workers on loopback inside a `with` block.
 
-    Only the replicas' data persists in directory; ports and credentials are new on each entry.
+    Saved versions persist in directory; ports and the nodes' keys are new on each entry.
     faults makes the nodes that it selects slow or dishonest. Its kills and pauses are applied by
     testing.injector.inject_faults. Methods may be called from several threads.
     """
@@ -73,14 +82,15 @@ class LocalCluster:
             self.run.logs.mkdir(exist_ok=True)
             self._etcd_path = str(find_etcd(self._etcd_path))
             self._create_credentials(stack.enter_context(reserve_ports()))
+            self._delete_marks()
+            stack.callback(self._delete_marks)
             assert self.run.lock_descriptor is not None
             self._fork_server = ForkServer(
                 self._modules, self.run.get_log_file("fork-server"), [self.run.lock_descriptor]
             )
             stack.callback(self._stop_nodes)
-            bootstrap = not self.run.list_data_directories()
             for name in COORDINATOR_NAMES:
-                self._start_process(name, bootstrap)
+                self._start_process(name, bootstrap=True)  # Ignored if a replica holds data.
             for role, count in self._initial_counts.items():
                 for index in range(count):
                     self._start_process(self._enroll_node(role, index))
@@ -149,15 +159,39 @@ class LocalCluster:
             )
             for index, name in enumerate(COORDINATOR_NAMES)
         ]
-        if self.run.credentials.exists():
-            shutil.rmtree(self.run.credentials)
-        self._authority = create_cluster(self.run.credentials, addresses)
+        if not self.run.list_data_directories():
+            shutil.rmtree(self.run.credentials, ignore_errors=True)
+            self._authority = create_cluster(self.run.credentials, addresses)
+            return
+        # The replicas belong to the cluster id. Ports and sites are those of this entry.
+        directory = self.run.credentials / AUTHORITY_DIRECTORY
+        cluster = replace(read_cluster_config(directory), coordinators=tuple(addresses))
+        write_atomically(directory / CLUSTER_FILE, msgspec.toml.encode(cluster))
+        for path in (directory / "issued").iterdir():
+            path.unlink()
+        self._authority = Authority(directory)
+        self._enroll_name(OPERATOR_NAME, "operator", "none", LOOPBACK)
+        for address in addresses:
+            self._enroll_name(address.name, "coordinator", address.site, LOOPBACK)
+
+    def _delete_marks(self) -> None:
+        """Forget the high-water marks, as a reboot does.
+
+        The replicas then discard their etcd members, whose ports are out of date, and recover
+        from the highest record of all three, wherever the directory was copied from.
+        """
+        for name in COORDINATOR_NAMES:
+            owner = f"{name} of cluster {self._authority.cluster.cluster_id}"
+            mark = MarkFile(DEFAULT_MARK_DIRECTORY, owner, self.get_data_directory(name).resolve())
+            mark.close()
+            mark.path.unlink()
+
+    def _enroll_name(self, name: str, role: str, site: str, host: str) -> None:
+        self._authority.enroll(name, role, site, host, self.get_credentials_directory(name))
 
     def _enroll_node(self, role: str, index: int) -> str:
         name = f"{role}-{index}"
-        directory = self.get_credentials_directory(name)
-        # Each node is its own host, as it would be in a real fleet.
-        self._authority.enroll(name, role, self._get_site(index), name, directory)
+        self._enroll_name(name, role, self._get_site(index), host=name)  # Each is its own host.
         self._roles[name] = role
         return name
 

@@ -13,8 +13,8 @@ from gradcode.operations.blobs import read_job_blob
 from gradcode.records import VersionRecord
 from gradcode.run_directory import RunDirectory
 from gradcode.status import ClusterStatus
+from gradcode.storage.entry import Entry
 from gradcode.storage.offline import OfflineLog
-from gradcode.storage.replica import Entry
 from gradcode.tasks.base import BlobReader, FloatArray
 from gradcode.training import history
 
@@ -25,6 +25,7 @@ class StoredLog:
     """Adapts OfflineLog to history.Log. Each stream is read once, so the view is stable."""
 
     def __init__(self, offline_log: OfflineLog) -> None:
+        self.max_snapshot_index: int | None = None
         self._offline_log = offline_log
         self._streams: dict[str, list[Entry]] = {}
 
@@ -43,7 +44,7 @@ class StoredLog:
         return self._offline_log.read_blob(digest)
 
     async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None:
-        return self._offline_log.read_snapshot(stream)
+        return self._offline_log.read_snapshot(stream, self.max_snapshot_index)
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -88,6 +89,7 @@ class StoredCluster:
 
     def read_weights(self, spec: JobSpec, version: int) -> FloatArray:
         read_blob = self.open_input_reader(spec)
+        self.log.max_snapshot_index = version
         return run_coroutine(history.restore_weights(spec, read_blob, self.log, version))
 
     def read_blob(self, digest: str) -> Buffer:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -44,9 +45,27 @@ def verify_directory(
     spec = ledger.get_job().spec
     ledger.check_saved(first)
     ledger.check_saved(last)
+    if spec.config.storage.keep_versions is not None:
+        report.first_version = max(first, _find_first_replayable_version(stored, spec.job_id))
+        if report.first_version > report.last_version:
+            raise InputError(
+                f"storage.keep_versions left no step before version {report.first_version}"
+            )
+    stored.log.max_snapshot_index = report.first_version - 1
     task = create_task(spec, stored.open_input_reader(spec))
     asyncio.run(replay_versions(spec, task, stored.log, report, on_version))
     return report
+
+
+def _find_first_replayable_version(stored: StoredCluster, job_id: str) -> int:
+    """Return 1 if no payload was pruned, else the version after the oldest snapshot."""
+    with suppress(KeyError):
+        stored.read_blob(stored.log.list_entries(job_id)[0].blobs[0])
+        return 1
+    max_index = None
+    while snapshot := stored.offline_log.read_snapshot(job_id, max_index):
+        max_index = snapshot[0] - 1
+    return 1 if max_index is None else max_index + 2
 
 
 def _list_corrupt_copies(stored: StoredCluster, stream: str) -> list[str]:

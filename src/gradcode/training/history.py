@@ -12,7 +12,7 @@ from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobInputs, JobSpec
 from gradcode.ledger import Ledger
 from gradcode.records import CONTROL_STREAM, RECORD_FORMAT, ControlState, JobRecord, VersionRecord
-from gradcode.storage.replica import Entry
+from gradcode.storage.entry import Entry
 from gradcode.tasks.base import BlobReader, FloatArray, Task
 from gradcode.tasks.registry import create_task
 from gradcode.training.chain import (

@@ -1,0 +1,185 @@
+"""`train` and the commands that read its directory, with real processes."""
+
+import json
+import shutil
+import signal
+
+import numpy as np
+import psutil
+import pytest
+from cli.cli_fixtures import (
+    WORKER_COUNT,
+    has_exited,
+    read_json,
+    run_command,
+    start_command,
+    wait_until,
+)
+
+from gradcode import Client
+from gradcode.hashing import compute_digest
+from gradcode.run_directory import RunDirectory
+
+STEP_COUNT = 6
+SUMMARY_NUMBERS = [
+    "parameter_count",
+    "steps_per_hour",
+    "step_seconds_p50",
+    "step_seconds_p99",
+    "step_seconds_max",
+    "bits_per_parameter_mean",
+    "bits_per_parameter_max",
+    "coordinator_ingress_bytes_per_step",
+    "coordinator_egress_bytes_per_step",
+    "validation_wape",
+    "seasonal_naive_wape",
+]
+
+
+def list_arguments(job_file, directory, steps, *options):
+    fleet = f"--workers={WORKER_COUNT}"
+    return ["train", job_file, f"--output-dir={directory}", f"--steps={steps}", fleet, *options]
+
+
+@pytest.fixture(scope="module")
+def finished_run(job_file, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("finished") / "run"
+    run_command(*list_arguments(job_file, directory, STEP_COUNT))
+    return directory
+
+
+@pytest.fixture
+def copied_run(finished_run, tmp_path):
+    return shutil.copytree(finished_run, tmp_path / "copy")
+
+
+def test_train_writes_summary_model_and_report(finished_run):
+    summary = read_json(finished_run / "summary.json")
+    assert (summary["saved_version"], summary["worker_count"]) == (STEP_COUNT, WORKER_COUNT)
+    assert (summary["refused_steps"], summary["excluded_workers"]) == (0, [])
+    assert all(summary[key] > 0 for key in SUMMARY_NUMBERS), summary
+    provenance = read_json(finished_run / "model" / "provenance.json")
+    assert provenance["model_digest"] == summary["model_digest"]
+    assert summary["job_id"] in (finished_run / "report.html").read_text()
+    assert not (finished_run / "processes.json").exists()
+
+
+def test_status_and_versions_read_a_finished_run(finished_run, call_main):
+    status = json.loads(call_main("status", finished_run, "--json").out)
+    assert (status["saved_version"], status["job"]["state"]) == (STEP_COUNT, "finished")
+    assert f"{STEP_COUNT} of {STEP_COUNT}" in call_main("status", finished_run).out
+    records = json.loads(call_main("versions", finished_run, "--json", "--versions=2:4").out)
+    assert [record["version"] for record in records] == [2, 3, 4]
+    assert records[0]["model_digest"][:16] in call_main("versions", finished_run).out
+
+
+def test_client_reads_the_weights_of_every_version(finished_run):
+    client = Client(finished_run)
+    records = list(client.watch_versions())
+    assert [record.version for record in records] == list(range(1, STEP_COUNT + 1))
+    for record in records:
+        weights = client.read_weights(record.version)
+        assert np.isfinite(weights).all()
+        assert compute_digest(weights.data) == record.model_digest
+
+
+def test_export_replaces_only_an_earlier_export(finished_run, tmp_path, call_main):
+    for version in (2, 5):
+        call_main("export", finished_run, "--output-dir", tmp_path / "model", "--version", version)
+        assert read_json(tmp_path / "model" / "provenance.json")["version"] == version
+    output = call_main("export", finished_run, "--output-dir", tmp_path, expected_status=2)
+    assert "is not an exported model" in output.err
+    assert [path.name for path in tmp_path.iterdir()] == ["model"]
+    arguments = ["--output-dir", tmp_path / "model", "--version=99"]
+    assert "version 99" in call_main("export", finished_run, *arguments, expected_status=2).err
+
+
+@pytest.mark.parametrize("versions", [":", "5:6", "2"])
+def test_replay_accepts_an_honest_run(finished_run, call_main, versions):
+    report = json.loads(call_main("replay", finished_run, "--versions", versions, "--json").out)
+    assert report["violations"] == []
+    assert 0 < report["max_error_ratio"] <= 1
+
+
+@pytest.mark.parametrize(
+    ("option", "message"),
+    [("--set=seed=1", "seed was 0 and is now 1"), ("--data={}", "other.csv")],
+)
+def test_changed_job_is_not_resumed(job_file, copied_run, tmp_path, option, message):
+    lines = (job_file.parent / "history.csv").read_text().splitlines(keepends=True)
+    (tmp_path / "other.csv").write_text("".join(lines[:-1]))
+    arguments = list_arguments(job_file, copied_run, 8, option.format(tmp_path / "other.csv"))
+    assert message in run_command(*arguments, expected_status=2).stderr
+    assert read_json(copied_run / "summary.json")["saved_version"] == STEP_COUNT
+
+
+def test_quality_gate_exits_3_and_still_exports(job_file, copied_run):
+    shutil.rmtree(copied_run / "model")
+    summary = read_json(copied_run / "summary.json")
+    is_worse = summary["validation_wape"] > summary["seasonal_naive_wape"]
+    arguments = list_arguments(job_file, copied_run, STEP_COUNT, "--set=training.quality_gate=true")
+    run_command(*arguments, expected_status=3 if is_worse else 0)
+    assert read_json(copied_run / "model" / "provenance.json")["version"] == STEP_COUNT
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "expected_status"),
+    [
+        (signal.SIGKILL, -signal.SIGKILL),
+        pytest.param(signal.SIGINT, 130, marks=pytest.mark.long),
+    ],
+)
+def test_interrupted_run_leaves_no_process_and_resumes_elsewhere(
+    job_file, finished_run, tmp_path, signal_number, expected_status
+):
+    directory = tmp_path / "run"
+    with start_command(*list_arguments(job_file, directory, 100_000)) as train:
+        wait_until((directory / "processes.json").exists)
+        seen = next(Client(directory).watch_versions(first=STEP_COUNT))
+        descendants = psutil.Process(train.pid).children(recursive=True)
+        rows = read_json(directory / "processes.json")
+        assert {row["pid"] for row in rows} < {process.pid for process in descendants}
+        assert [row["role"] for row in rows] == ["coordinator"] * 3 + ["worker"] * WORKER_COUNT
+        train.send_signal(signal_number)
+        assert train.wait() == expected_status
+    wait_until(lambda: all(map(has_exited, descendants)))
+    assert seen.model_digest == read_json(finished_run / "summary.json")["model_digest"]
+
+    directory = directory.rename(tmp_path / "moved")
+    target = Client(directory).get_latest_version().version + 3
+    run_command(*list_arguments(job_file, directory, target, "--workers=5"))
+    summary = read_json(directory / "summary.json")
+    assert (summary["saved_version"], summary["worker_count"]) == (target, 5)
+    assert summary["measured_versions"] == 3
+    assert Client(directory).list_versions(STEP_COUNT, STEP_COUNT) == [seen]
+    run_command("replay", directory, f"--versions={target - 3}:")
+
+
+@pytest.mark.long
+def test_deadline_exits_3_and_exports_the_last_saved_version(job_file, tmp_path):
+    arguments = list_arguments(job_file, tmp_path, 100_000, "--set=training.deadline=30s")
+    assert "training.deadline" in run_command(*arguments, expected_status=3).stderr
+    version = read_json(tmp_path / "summary.json")["saved_version"]
+    assert read_json(tmp_path / "model" / "provenance.json")["version"] == version
+    assert Client(tmp_path).get_latest_version().version == version
+
+
+@pytest.mark.long
+def test_exclusion_has_evidence_and_carries_over_to_a_warm_start(job_file, tmp_path, call_main):
+    faults = tmp_path / "faults.toml"
+    faults.write_text(
+        '[[faults]]\nkind = "lie"\nstep = 1\nworkers = ["worker-3"]\nbehavior = "off_by_one"'
+    )
+    first, second = tmp_path / "first", tmp_path / "second"
+    run_command(*list_arguments(job_file, first, 30, "--workers=5", f"--faults={faults}"))
+    warm_start = f"--set=model.warm_start={first / 'model'}"
+    run_command(*list_arguments(job_file, second, 3, "--workers=5", warm_start))
+    assert read_json(second / "summary.json")["excluded_workers"] == ["worker-3"]
+    old, new = (call_main("status", run, "--evidence", "--json").out for run in (first, second))
+    assert json.loads(old)["evidence"]["worker-3"] == json.loads(new)["evidence"]["worker-3"]
+
+
+def test_locked_directory_is_refused(job_file, tmp_path):
+    with RunDirectory(tmp_path).hold_lock():
+        result = run_command(*list_arguments(job_file, tmp_path, 1), expected_status=2)
+    assert "in use by another run" in result.stderr
