@@ -1,0 +1,173 @@
+"""Acquires, watches and releases the leader lease."""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+
+from gradcode.storage.copier import Copier
+from gradcode.storage.decisions import decide_takeover
+from gradcode.storage.entry import LeadershipLost, Unavailable
+from gradcode.storage.ledger import LeaderRecord, Ledger
+from gradcode.storage.majority import MajorityWriter
+from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
+from gradcode.storage.peers import Peer
+from gradcode.storage.store import LocalStore
+from gradcode.storage.term import Term
+
+logger = logging.getLogger(__name__)
+
+FAILED_WRITE_BACKOFF_S = 10.0
+FAILED_TAKEOVER_BACKOFF_S = 0.5
+APPLICATION_TIMEOUT_S = 60.0
+TRANSFER_INTERVAL_S = 3.0
+RESIGNATION_TIMEOUT_S = 0.6
+RECENT_ANSWER_S = 0.4
+MAX_CANDIDATE_LAG = 16  # Entries.
+
+
+class Election:
+    def __init__(
+        self,
+        store: LocalStore,
+        peers: list[Peer],
+        copier: Copier,
+        writer: MajorityWriter,
+        membership: Membership,
+    ) -> None:
+        self.term: Term | None = None
+        self.application_ran_at = time.monotonic()  # Updated from the caller's event loop.
+        self._store = store
+        self._peers = {peer.name: peer for peer in peers}
+        self._copier = copier
+        self._writer = writer
+        self._membership = membership
+        self._campaign_lock = asyncio.Lock()
+        self._claim: LeaderRecord | None = None  # The record that campaign is trying to write.
+        self._lease_revisions = (0, 0)
+        self._renewed_at = self._observed_at = time.monotonic()
+        self._observed_s = 0.0
+
+    async def _wait_for_refresh(self) -> Ledger:
+        while (ledger := self._membership.ledger) is None:
+            await asyncio.sleep(CYCLE_INTERVAL_S)
+        await ledger.refreshed.wait()
+        return ledger
+
+    def _get_active_term(self) -> Term | None:
+        return self.term if self.term and self.term.end_reason is None else None
+
+    async def watch_term(self) -> None:
+        """End the term as soon as this replica cannot be sure of its lease."""
+        await self._wait_for_refresh()
+        if (term := self._get_active_term()) is None:
+            return
+        if not term.ledger.has_quorum:
+            term.end("etcd has no quorum")
+        elif term.ledger.leader != term.record:
+            term.end(f"the lease has passed to term {term.ledger.leader.term}")
+        elif time.monotonic() - self.application_ran_at > APPLICATION_TIMEOUT_S:
+            term.end(f"the event loop has been blocked for {APPLICATION_TIMEOUT_S:.0f} s")
+
+    async def release_unused_lease(self) -> None:
+        """Release a lease that is left from an ended term or from an earlier process."""
+        ledger = await self._wait_for_refresh()
+        term, record = self._get_active_term(), ledger.leader
+        is_used = record == self._claim or (term is not None and record == term.record)
+        if ledger.has_quorum and record.name == ledger.name and not is_used:
+            await ledger.release_lease(record)
+
+    async def follow_leader(self) -> None:
+        """Move Raft leadership to the leader's member, so that no follower can delay a commit."""
+        ledger = await self._wait_for_refresh()
+        peer = self._peers.get(ledger.leader.name)
+        if peer and ledger.has_quorum and time.monotonic() - peer.answered_at < RECENT_ANSWER_S:
+            try:
+                await self._transfer_raft_leadership(ledger, ledger.leader.member_id)
+            except Unavailable:
+                await asyncio.sleep(TRANSFER_INTERVAL_S)
+
+    async def _transfer_raft_leadership(self, ledger: Ledger, member_id: str) -> None:
+        if (await ledger.client.call("maintenance/status", {})).get("leader") == ledger.member_id:
+            await ledger.client.call("maintenance/transfer-leadership", {"targetID": member_id})
+
+    def _observe_lease(self, ledger: Ledger) -> tuple[bool, str]:
+        """Return whether the lease can be taken, and why."""
+        now = time.monotonic()
+        if (revisions := ledger.get_lease_revisions()) != self._lease_revisions:
+            self._lease_revisions, self._renewed_at, self._observed_s = revisions, now, 0.0
+        else:  # A long gap was an outage of etcd or of this process, not of the leader.
+            self._observed_s += min(now - self._observed_at, 1.5 * RENEWAL_INTERVAL_S)
+        self._observed_at = now
+        record = ledger.leader
+        if not record.name or ledger.incarnations.get(record.name) != record.incarnation:
+            return True, "there is no leader"
+        if (peer := self._peers.get(record.name)) is None:
+            return False, "this replica has not released its lease yet"
+        has_exited = peer.status is None and peer.refused_at > self._renewed_at
+        return decide_takeover(now - self._renewed_at, self._observed_s, has_exited)
+
+    def _is_eligible(self, ledger: Ledger) -> bool:
+        """A replica that is far behind catches up first, and leaves the lease to its peer."""
+        heads = self._store.database.heads
+        lag = sum(
+            max(head.index - (heads[stream].index if stream in heads else 0), 0)
+            for stream, head in ledger.heads.items()
+        )
+        has_peer = any(peer.status for peer in self._peers.values())
+        is_writable = time.monotonic() - self._store.failed_write_at > FAILED_WRITE_BACKOFF_S
+        return has_peer and is_writable and lag <= MAX_CANDIDATE_LAG
+
+    async def _start_term(self, ledger: Ledger) -> Term | None:
+        known_terms = [peer.status.term for peer in self._peers.values() if peer.status]
+        number = max(ledger.leader.term, self._store.state.term, *known_terms) + 1
+        record = self._claim = LeaderRecord(
+            number, ledger.name, ledger.incarnation, ledger.member_id
+        )
+        try:
+            await ledger.acquire_lease(record)
+        finally:
+            self._claim = None
+        if ledger.leader != record or ledger.is_closed:
+            return None
+        term = self.term = Term(record, ledger, self._store, self._copier, self._writer)
+        try:
+            await term.run(term.take_over())
+        except BaseException:
+            term.end("the takeover was interrupted")
+            raise
+        return term
+
+    async def campaign(self) -> Term:
+        async with self._campaign_lock:
+            while True:
+                ledger = await self._wait_for_refresh()
+                if not ledger.has_quorum:
+                    continue
+                is_vacant, reason = self._observe_lease(ledger)
+                if not (is_vacant and self._is_eligible(ledger)):
+                    continue
+                try:
+                    if term := await self._start_term(ledger):
+                        logger.info("leading in term %d: %s", term.record.term, reason)
+                        return term
+                except (Unavailable, LeadershipLost) as error:
+                    logger.warning("the takeover failed: %s", error)
+                    await asyncio.sleep(FAILED_TAKEOVER_BACKOFF_S)
+
+    async def resign(self) -> None:
+        """Hand over the lease and Raft leadership, so that the peers need no timeout."""
+        if self.term:
+            self.term.end("the replica is stopping")
+        ledger = self._membership.ledger
+        peers = [peer for peer in self._peers.values() if peer.status and peer.status.has_quorum]
+        if ledger is None or not ledger.has_quorum or not peers:
+            return
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(RESIGNATION_TIMEOUT_S):
+                if ledger.leader.name == ledger.name:
+                    await ledger.release_lease(ledger.leader)
+                successor = max(peers, key=lambda peer: peer.answered_at).name
+                for member in (await ledger.client.call("cluster/member/list", {}))["members"]:
+                    if member.get("name") == successor:
+                        await self._transfer_raft_leadership(ledger, member["ID"])

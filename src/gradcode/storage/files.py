@@ -1,0 +1,113 @@
+"""Immutable, content-addressed files: blobs and snapshots. Every function blocks."""
+
+import os
+import re
+import secrets
+import shutil
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from blake3 import blake3
+
+from gradcode.hashing import Buffer, compute_digest
+from gradcode.storage.entry import DIGEST_PATTERN, check_stream_name
+
+RETAINED_SNAPSHOT_COUNT = 2
+SnapshotId = tuple[int, str]  # Index and digest.
+
+
+class CorruptFile(OSError):
+    """The content of a file does not match its digest."""
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create directory and its parents, and make their names durable."""
+    if not directory.parent.is_dir():
+        create_directory(directory.parent)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    sync_directory(directory.parent)
+
+
+def read_checked(path: Path, digest: str) -> bytes:
+    data = path.read_bytes()
+    if compute_digest(data) != digest:
+        raise CorruptFile(f"the content of {path} does not match its digest")
+    return data
+
+
+class FileStore:
+    def __init__(self, data_directory: Path) -> None:
+        self._blob_directory = data_directory / "blobs"
+        self._snapshot_directory = data_directory / "snapshots"
+        self._temporary_directory = data_directory / "tmp"
+
+    def prepare_directories(self) -> None:
+        """Remove partial files, and make the renames of a crashed process durable."""
+        shutil.rmtree(self._temporary_directory, ignore_errors=True)
+        for directory in self._blob_directory, self._snapshot_directory, self._temporary_directory:
+            create_directory(directory)
+            sync_directory(directory)
+
+    def write_atomically(self, path: Path, buffers: Iterable[Buffer]) -> None:
+        temporary_path = self._temporary_directory / secrets.token_hex(8)
+        try:
+            with temporary_path.open("wb") as file:
+                file.writelines(buffers)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(path)
+        except OSError:
+            temporary_path.unlink(missing_ok=True)
+            raise
+        sync_directory(path.parent)
+
+    def get_blob_path(self, digest: str) -> Path:
+        if not re.fullmatch(DIGEST_PATTERN, digest):
+            raise KeyError(digest)
+        return self._blob_directory / digest
+
+    def write_blob(self, digest: str, data: Buffer) -> None:
+        self.write_atomically(self.get_blob_path(digest), [data])
+
+    def read_blob(self, digest: str) -> bytes:
+        return read_checked(self.get_blob_path(digest), digest)
+
+    def list_blobs(self) -> Iterator[str]:
+        names = os.listdir(self._blob_directory)
+        return (name for name in names if re.fullmatch(DIGEST_PATTERN, name))
+
+    def get_snapshot_path(self, stream: str, snapshot: SnapshotId) -> Path:
+        check_stream_name(stream)
+        return self._snapshot_directory / stream / f"{snapshot[0]:012d}-{snapshot[1]}"
+
+    def list_snapshots(self, stream: str) -> list[SnapshotId]:
+        """Return the snapshots of stream, newest first."""
+        check_stream_name(stream)
+        names = (path.name for path in (self._snapshot_directory / stream).glob("*"))
+        matches = (re.fullmatch(rf"(\d+)-({DIGEST_PATTERN})", name) for name in names)
+        return sorted(((int(match[1]), match[2]) for match in matches if match), reverse=True)
+
+    def write_snapshot(self, stream: str, index: int, buffers: Iterable[Buffer]) -> None:
+        views = [memoryview(buffer).cast("B") for buffer in buffers if memoryview(buffer).nbytes]
+        hasher = blake3()
+        for view in views:
+            hasher.update(view)
+        snapshot = (index, hasher.hexdigest())
+        path = self.get_snapshot_path(stream, snapshot)
+        create_directory(path.parent)
+        self.write_atomically(path, views)
+        snapshots = self.list_snapshots(stream)
+        retained = [other for other in snapshots if other == snapshot or other[0] != index]
+        for other in set(snapshots) - set(retained[:RETAINED_SNAPSHOT_COUNT]):
+            self.get_snapshot_path(stream, other).unlink(missing_ok=True)
+
+    def read_snapshot(self, stream: str, snapshot: SnapshotId) -> bytes:
+        return read_checked(self.get_snapshot_path(stream, snapshot), snapshot[1])

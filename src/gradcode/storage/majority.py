@@ -1,0 +1,80 @@
+"""Writes that are durable on a majority: on this replica and on the faster of its peers."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+import msgspec
+
+from gradcode.hashing import Buffer, compute_digest
+from gradcode.storage.copier import Copier, run_all
+from gradcode.storage.entry import MAX_BLOB_SIZE, Entry, Note, check_size
+from gradcode.storage.ledger import Holder
+from gradcode.storage.messages import EntryWrite, Fence, Inventory, NoteWrite
+from gradcode.storage.peers import Peer, call_fastest
+from gradcode.storage.store import LocalStore
+
+T = TypeVar("T")
+
+
+async def hash_blob(data: Buffer) -> str:
+    check_size("a blob", memoryview(data).nbytes, MAX_BLOB_SIZE)
+    return await asyncio.to_thread(compute_digest, data)
+
+
+async def _upload_blob(peer: Peer, digest: str, data: Buffer) -> Holder:
+    reply = await peer.request("PUT", f"blobs/{digest}", data)
+    return peer.name, msgspec.msgpack.decode(reply, type=str)
+
+
+class MajorityWriter:
+    """Each method retries until a peer acknowledges, and raises OSError if the local disk fails."""
+
+    def __init__(self, store: LocalStore, peers: list[Peer], copier: Copier) -> None:
+        self._store = store
+        self._peers = peers
+        self._copier = copier
+
+    async def _write_both(
+        self, local_write: Awaitable[None], remote_write: Callable[[Peer], Awaitable[T]]
+    ) -> T:
+        writes: list[Awaitable[Any]] = [local_write, call_fastest(self._peers, remote_write)]
+        return (await run_all(writes))[1]
+
+    async def stage_blob(self, digest: str, data: Buffer) -> Holder:
+        """Return the peer that holds the blob."""
+        return await self._write_both(
+            self._store.write_blob(digest, data), lambda peer: _upload_blob(peer, digest, data)
+        )
+
+    async def pin_blob(self, fence: Fence, digest: str, data: Buffer) -> None:
+        # The local pin comes first: a peer that rejoins after its acknowledgment copies it.
+        await self._store.write_blob(digest, data)
+        await self._store.add_pins(fence, [digest])
+
+        async def pin_remotely(peer: Peer) -> None:
+            await _upload_blob(peer, digest, data)
+            await peer.call("pin", (fence, digest), object)
+
+        await call_fastest(self._peers, pin_remotely)
+
+    async def write_entry(self, fence: Fence, entry: Entry) -> Entry | None:
+        """Record a committed entry. Return the peer's head if it is further."""
+        reply_type: Any = Entry | None
+        further_head = await self._write_both(
+            self._copier.advance_log(fence, entry),
+            lambda peer: peer.call("entry", EntryWrite(fence, entry), reply_type),
+        )
+        self._store.check_fence(fence)
+        return further_head
+
+    async def write_note(self, fence: Fence, note: Note) -> None:
+        # The local write comes first: a peer that rejoins after its acknowledgment copies it.
+        await self._store.merge_notes(fence, [note])
+        request = NoteWrite(fence, note)
+        await call_fastest(self._peers, lambda peer: peer.call("note", request, object))
+
+    async def promise_term(self, fence: Fence) -> Inventory:
+        """Fence off every lower term. Return the inventory of the peer after its promise."""
+        await self._store.promise_term(fence)
+        return await call_fastest(self._peers, lambda peer: peer.call("promise", fence, Inventory))

@@ -1,0 +1,276 @@
+"""Carries out the recovery decisions, and supervises the etcd member."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Iterable
+from contextlib import aclosing, suppress
+from pathlib import Path
+
+from gradcode.storage.copier import Copier, run_all
+from gradcode.storage.decisions import Action, compute_generation, decide_recovery, list_histories
+from gradcode.storage.entry import Entry, Unavailable
+from gradcode.storage.etcd_client import EtcdClient
+from gradcode.storage.etcd_process import EtcdProcess, get_peer_url
+from gradcode.storage.ledger import Ledger
+from gradcode.storage.messages import Fence, Inventory, Status
+from gradcode.storage.peers import Peer
+from gradcode.storage.store import LocalStore
+from gradcode.transport.credentials import Credentials
+
+logger = logging.getLogger(__name__)
+
+RENEWAL_INTERVAL_S = 0.2
+CYCLE_INTERVAL_S = 0.1
+PROMOTION_TIMEOUT_S = 30.0
+MAX_RESTART_COUNT = 3
+STABLE_UPTIME_S = 60.0
+MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
+_LOOPBACK_ADDRESSES = {"0.0.0.0": "127.0.0.1", "::": "::1"}
+_NO_GENERATION = Fence("")
+
+
+class Membership:
+    def __init__(
+        self,
+        credentials: Credentials,
+        store: LocalStore,
+        peers: list[Peer],
+        copier: Copier,
+        executable: Path,
+        listen_ip: str,
+    ) -> None:
+        self.bootstrap = False
+        self.accept_data_loss = False
+        self.reason = "Starting."
+        self.fatal_error: str | None = None
+        self.ledger: Ledger | None = None  # Present while this replica is a voting member.
+        self._name = credentials.identity.name
+        self._credentials = credentials
+        self._store = store
+        self._peers = peers
+        self._copier = copier
+        self._process = EtcdProcess(executable, credentials, store.directory, listen_ip)
+        local_ip = _LOOPBACK_ADDRESSES.get(listen_ip, listen_ip)
+        self._client = EtcdClient(credentials, self._name, local_ip)
+        self._renewal_task: asyncio.Task[None] | None = None
+        self._is_joining = False
+        self._stuck_s = 0.0
+        self._restart_count = 0
+        self._restarted_at = 0.0
+
+    @property
+    def is_ready(self) -> bool:
+        return self.ledger is not None and self.ledger.member_id != ""
+
+    def get_ready_ledger(self) -> Ledger:
+        if self.ledger is None or not self.is_ready:
+            raise Unavailable(f"{self._name} is not ready: {self.reason}")
+        return self.ledger
+
+    def get_status(self) -> Status:
+        database = self._store.database
+        state = database.state
+        return Status(
+            name=self._name,
+            incarnation=state.incarnation,
+            history=state.history,
+            generation=state.generation,
+            term=state.term,
+            pin_count=database.pin_count,
+            has_data=bool(state.term or database.heads or database.pin_count),
+            is_complete=state.is_complete,
+            is_joining=self._is_joining,
+            has_quorum=self.ledger is not None and self.ledger.has_quorum,
+            bootstrap=self.bootstrap,
+            accept_data_loss=self.accept_data_loss,
+        )
+
+    def get_inventory(self) -> Inventory:
+        # The status comes first, so the heads and notes are at least as new.
+        return Inventory(self.get_status(), self._store.database.heads, self._store.database.notes)
+
+    async def start(self) -> None:
+        """Resume the etcd member or discard it. Peers must not see a status before this."""
+        if self._store.state.generation and self._process.has_write_ahead_log():
+            self._process.start(self._store.state.generation, "existing")
+            self._open_ledger()
+        else:
+            await self._discard_member()
+
+    async def stop(self) -> None:
+        await self._stop_member()
+        await self._client.aclose()
+
+    def _set_reason(self, reason: str) -> None:
+        if reason != self.reason:
+            logger.info("replica: %s", reason)
+        self.reason = reason
+
+    async def run_cycle(self) -> None:
+        if self.fatal_error is None:
+            try:
+                await self._run_cycle()
+            except (OSError, Unavailable) as error:
+                self._set_reason(f"Recovery failed and will be retried: {error}.")
+                raise
+
+    async def halt(self, reason: str) -> None:
+        """Stop taking part until the process is restarted."""
+        self.fatal_error = self.reason = reason
+        logger.critical("replica: %s", reason)
+        await self._stop_member()
+
+    async def _run_cycle(self) -> None:
+        self._process.limit_log_size()
+        if self._store.is_damaged:
+            await self._stop_member()
+            await self._store.reset_database()
+            await self._discard_member()
+        if not self._process.is_running:
+            if (free_bytes := self._store.get_free_bytes()) < MIN_FREE_BYTES:
+                await self._stop_member()
+                self._set_reason(f"The disk is full: {free_bytes >> 20} MiB are free.")
+                return
+            if self._store.state.generation:
+                await self._restart_member()
+        own = self.get_status()
+        statuses = [peer.status for peer in self._peers if peer.status]
+        is_stuck = own.generation and not own.has_quorum and len(statuses) == len(self._peers)
+        self._stuck_s = self._stuck_s + CYCLE_INTERVAL_S if is_stuck else 0.0
+        action, reason = decide_recovery(own, statuses, self._stuck_s)
+        self._set_reason(reason)
+        if action is Action.DISCARD:
+            await self._discard_member()
+        elif action is Action.FOUND:
+            await self._found_cluster()
+        elif action is Action.JOIN:
+            try:
+                self._is_joining = True
+                await self._discard_member()
+                await self._join_cluster()
+            except Exception:
+                await self._discard_member()
+                raise
+            finally:
+                self._is_joining = False
+
+    def _open_ledger(self) -> None:
+        state = self._store.state
+        self.ledger = Ledger(self._client, state.generation, self._name, state.incarnation)
+        self._renewal_task = asyncio.create_task(self._renew_lease(self.ledger))
+
+    async def _renew_lease(self, ledger: Ledger) -> None:
+        while True:
+            try:
+                await ledger.refresh()
+                ledger.has_quorum = True
+                self.bootstrap = self.accept_data_loss = False  # Each applies at most once.
+                self._copier.leader_name = ledger.leader.name
+            except Unavailable as error:
+                logger.debug("%s", error)
+                ledger.has_quorum = False
+            ledger.refreshed.set()
+            ledger.refreshed.clear()
+            await asyncio.sleep(RENEWAL_INTERVAL_S)
+
+    async def _stop_member(self) -> None:
+        if self.ledger is not None and self._renewal_task is not None:
+            self._renewal_task.cancel()
+            self.ledger.is_closed, self.ledger.has_quorum = True, False
+            self.ledger.refreshed.set()
+            self.ledger = None
+        await self._process.kill()
+
+    async def _discard_member(self) -> None:
+        """Stop acknowledging writes, and become a new incarnation that has never voted."""
+        await self._stop_member()
+        await asyncio.to_thread(self._process.delete_member_directory)
+        await self._store.update_state(generation="", incarnation=secrets.token_hex(16))
+        self._copier.reset_pin_offsets()
+        self._stuck_s = self._restart_count = 0
+
+    async def _restart_member(self) -> None:
+        logger.warning("etcd has exited; see %s", self._process.log_path)
+        if time.monotonic() - self._restarted_at > STABLE_UPTIME_S:
+            self._restart_count = 0
+        self._restart_count += 1
+        self._restarted_at = time.monotonic()
+        if self._restart_count > MAX_RESTART_COUNT:
+            await self._discard_member()
+            raise Unavailable(f"etcd exits repeatedly; see {self._process.log_path}")
+        await self._stop_member()
+        await self.start()
+
+    async def _read_inventories(self, expected_action: Action) -> list[Inventory]:
+        """Read the peers' inventories, and check the decision against their fresh statuses."""
+        inventories = await run_all(peer.call("inventory", None, Inventory) for peer in self._peers)
+        statuses = [inventory.status for inventory in inventories]
+        if decide_recovery(self.get_status(), statuses).action is not expected_action:
+            raise Unavailable("the state of a peer has changed")
+        return inventories
+
+    async def _copy_data(
+        self, history: str, inventories: list[Inventory], committed_heads: Iterable[Entry] = ()
+    ) -> None:
+        """Copy everything that this replica may have acknowledged or promised."""
+        term = max(self._store.state.term, *(inventory.status.term for inventory in inventories))
+        await self._store.update_state(history=history, term=term)
+        for peer, inventory in zip(self._peers, inventories, strict=True):
+            await self._store.merge_notes(_NO_GENERATION, list(inventory.notes.values()))
+            for head in inventory.heads.values():
+                await self._copier.advance_log(_NO_GENERATION, head)
+            status = inventory.status
+            await self._copier.copy_pins(_NO_GENERATION, peer, status.incarnation, status.pin_count)
+        for head in committed_heads:
+            await self._copier.advance_log(_NO_GENERATION, head)
+
+    async def _found_cluster(self) -> None:
+        inventories = await self._read_inventories(Action.FOUND)
+        statuses = [self.get_status(), *(inventory.status for inventory in inventories)]
+        generation = compute_generation(statuses)
+        await self._copy_data((list_histories(statuses) or [generation])[0], inventories)
+        await asyncio.to_thread(self._process.create_member_directory)
+        await self._store.update_state(generation=generation, is_complete=True)
+        self._process.start(generation, "new")
+        self._open_ledger()
+
+    async def _join_cluster(self) -> None:
+        peer = self._peers[0]
+        client = EtcdClient(self._credentials, peer.name, peer.address.host)
+        async with aclosing(client):
+            target = (await self._read_inventories(Action.JOIN))[0].status
+            # From this write on, no commit can count on a blob held by an earlier incarnation.
+            ledger = Ledger(client, target.generation, self._name, self._store.state.incarnation)
+            await ledger.refresh()
+            inventories = await self._read_inventories(Action.JOIN)
+            if inventories[0].status.generation != target.generation:
+                raise Unavailable("the peers have founded a new etcd cluster")
+            await self._copy_data(target.history, inventories, ledger.heads.values())
+            await self._store.update_state(is_complete=True)
+            member_id = await self._replace_member(client)
+            await asyncio.to_thread(self._process.create_member_directory)
+            self._process.start(target.generation, "existing")
+            await self._promote_learner(client, member_id)
+        await self._store.update_state(generation=target.generation)
+        self._open_ledger()
+
+    async def _replace_member(self, client: EtcdClient) -> str:
+        url = get_peer_url(self._credentials.cluster.get_coordinator(self._name))
+        for member in (await client.call("cluster/member/list", {}))["members"]:
+            if url in member["peerURLs"]:
+                await client.call("cluster/member/remove", {"ID": member["ID"]})
+        reply = await client.call("cluster/member/add", {"peerURLs": [url], "isLearner": True})
+        return reply["member"]["ID"]
+
+    async def _promote_learner(self, client: EtcdClient, member_id: str) -> None:
+        deadline = time.monotonic() + PROMOTION_TIMEOUT_S
+        while self._process.is_running and time.monotonic() < deadline:
+            with suppress(Unavailable):  # etcd refuses until the learner has caught up.
+                await client.call("cluster/member/promote", {"ID": member_id})
+            for member in (await client.call("cluster/member/list", {}))["members"]:
+                if member["ID"] == member_id and not member.get("isLearner"):
+                    return
+            await asyncio.sleep(CYCLE_INTERVAL_S)
+        raise Unavailable(f"the etcd learner was not promoted; see {self._process.log_path}")

@@ -1,0 +1,56 @@
+"""The bodies of the requests and replies between replicas."""
+
+from msgspec import Struct
+
+from gradcode.storage.entry import Entry, Note
+
+PATH_PREFIX = "/v1/"
+
+
+class Status(Struct, frozen=True):
+    name: str
+    incarnation: str
+    history: str = ""  # Empty until the replica has adopted one.
+    generation: str = ""  # Empty if the replica has no etcd member, and so accepts no write.
+    term: int = 0
+    pin_count: int = 0
+    has_data: bool = False
+    is_complete: bool = False
+    is_joining: bool = False
+    has_quorum: bool = False
+    bootstrap: bool = False
+    accept_data_loss: bool = False
+
+
+class Inventory(Struct, frozen=True):
+    status: Status
+    heads: dict[str, Entry]
+    notes: dict[str, Note]
+
+
+class Fence(Struct, frozen=True):
+    """A replica acknowledges a write only in this generation, and before it promises more."""
+
+    generation: str
+    term: int | None = None  # None for writes that need no leader.
+
+
+class EntryWrite(Struct, frozen=True):
+    fence: Fence
+    entry: Entry
+
+
+class NoteWrite(Struct, frozen=True):
+    fence: Fence
+    note: Note
+
+
+class EntryRange(Struct, frozen=True):
+    stream: str
+    first: int
+    last: int
+
+
+class SnapshotList(Struct, frozen=True):
+    snapshots: list[tuple[int, str]]  # Index and digest, newest first.
+    pruned_before: int

@@ -1,0 +1,162 @@
+"""HTTPS clients of the other two replicas, and replication to the faster of them."""
+
+import asyncio
+import math
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from gradcode.cluster import CoordinatorAddress
+from gradcode.hashing import Buffer
+from gradcode.storage.entry import LeadershipLost, Unavailable
+from gradcode.storage.etcd_process import format_url
+from gradcode.storage.messages import PATH_PREFIX, Status
+from gradcode.transport.credentials import Credentials
+
+T = TypeVar("T")
+
+CHUNK_SIZE = 1 << 18
+READ_BUFFER_SIZE = 1 << 20
+POLL_TIMEOUT_S = 2.0
+REQUEST_TIMEOUT_S = 900.0
+RETRY_INTERVAL_S = 0.05
+# A peer with this many requests that have outlived their quorum is sent no more.
+MAX_STRAGGLER_COUNT = 8
+
+
+@dataclass
+class Traffic:
+    """Bytes in the bodies of requests and replies between replicas."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
+
+
+async def read_body(content: aiohttp.StreamReader, on_progress: Callable[[int], object]) -> bytes:
+    chunks = []
+    async for chunk in content.iter_any():
+        chunks.append(chunk)
+        on_progress(len(chunk))
+    if len(chunks) > 64:  # bytes.join releases the GIL.
+        return await asyncio.to_thread(b"".join, chunks)
+    return b"".join(chunks)
+
+
+class Peer:
+    def __init__(
+        self, credentials: Credentials, address: CoordinatorAddress, traffic: Traffic
+    ) -> None:
+        self.name = address.name
+        self.address = address
+        self.status: Status | None = None  # None while the peer does not answer.
+        self.answered_at = -math.inf
+        self.refused_at = -math.inf  # Start of the last poll that found the port closed.
+        self.stragglers: set[asyncio.Task[Any]] = set()
+        self._traffic = traffic
+        self._context = credentials.create_client_context()
+        self._session = self._create_session()
+
+    def _create_session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            format_url(self.address.host, self.address.storage_port),
+            connector=aiohttp.TCPConnector(ssl=self._context),
+            timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S),
+            read_bufsize=READ_BUFFER_SIZE,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def poll_status(self) -> None:
+        """Keep status current. Requests to a silent peer are aborted here, whatever their size."""
+        timeout_count = 0
+        while True:
+            started_at = time.monotonic()
+            try:
+                async with asyncio.timeout(POLL_TIMEOUT_S):
+                    self.status = await self.call("status", None, Status)
+                self.answered_at, timeout_count = time.monotonic(), 0
+            except Unavailable as error:
+                self.status = None
+                if isinstance(getattr(error.__cause__, "os_error", None), ConnectionRefusedError):
+                    self.refused_at = started_at
+            except TimeoutError:
+                self.status, timeout_count = None, timeout_count + 1
+                if timeout_count > 1:
+                    session, self._session = self._session, self._create_session()
+                    await session.close()
+            await asyncio.sleep(0.2 if self.status and self.status.has_quorum else 0.1)
+
+    async def _stream_body(self, view: memoryview) -> AsyncIterator[memoryview]:
+        for start in range(0, len(view), CHUNK_SIZE):
+            yield view[start : start + CHUNK_SIZE]
+
+    def _count_received(self, size: int) -> None:
+        self._traffic.received_bytes += size
+
+    async def request(self, method: str, path: str, body: Buffer = b"") -> bytes:
+        """Return the reply's body. Raise KeyError if the peer lacks the resource."""
+        view = memoryview(body).cast("B")
+        self._traffic.sent_bytes += len(view)
+        try:
+            async with self._session.request(
+                method,
+                PATH_PREFIX + path,
+                data=self._stream_body(view) if len(view) > CHUNK_SIZE else bytes(view),
+                headers={"Content-Length": str(len(view))},
+                server_hostname=self.name,
+            ) as response:
+                reply = await read_body(response.content, self._count_received)
+        except (aiohttp.ClientError, OSError, RuntimeError) as error:  # RuntimeError: aborted.
+            raise Unavailable(f"{self.name}: {path}: {error!r}") from error
+        if response.status == HTTPStatus.OK:
+            return reply
+        message = f"{self.name}: {path}: {reply[:300].decode(errors='replace')}"
+        if response.status == HTTPStatus.GONE:
+            raise KeyError(message)
+        if response.status == HTTPStatus.CONFLICT:
+            raise LeadershipLost(message)
+        raise Unavailable(message)
+
+    async def call(self, path: str, argument: object, reply_type: type[T]) -> T:
+        reply = await self.request("POST", path, msgspec.msgpack.encode(argument))
+        return msgspec.msgpack.decode(reply, type=reply_type)
+
+
+async def call_fastest(peers: list[Peer], function: Callable[[Peer], Awaitable[T]]) -> T:
+    """Call function on every peer, with retries, and return the first result.
+
+    A request that is in flight by then continues in the background.
+    """
+    result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+
+    async def call_peer(peer: Peer) -> None:
+        while True:
+            if peer.status is not None and len(peer.stragglers) < MAX_STRAGGLER_COUNT:
+                try:
+                    value = await function(peer)
+                    if not result.done():
+                        result.set_result(value)
+                except Unavailable:
+                    pass
+                except Exception as error:
+                    if not result.done():
+                        result.set_exception(error)
+            await asyncio.wait([result], timeout=RETRY_INTERVAL_S)
+            if result.done():
+                return
+
+    tasks = [asyncio.create_task(call_peer(peer)) for peer in peers]
+    try:
+        return await result
+    finally:
+        for peer, task in zip(peers, tasks, strict=True):
+            if peer.status is None:
+                task.cancel()
+            peer.stragglers.add(task)
+            task.add_done_callback(peer.stragglers.discard)

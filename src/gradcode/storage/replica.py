@@ -1,0 +1,295 @@
+"""The public interface of the replicated log. docs/storage.md describes the protocol.
+
+A replica runs on its own thread and event loop, so that a stall of the caller's loop neither
+costs the lease nor delays the peers. The methods here may be awaited from one other loop.
+"""
+
+import asyncio
+import concurrent.futures
+import threading
+import time
+from collections.abc import Coroutine, Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import uvloop
+
+from gradcode.errors import GradcodeError, InputError
+from gradcode.hashing import Buffer
+from gradcode.storage.entry import (
+    MAX_BODY_SIZE,
+    MAX_NOTE_SIZE,
+    BlobUnavailable,
+    Entry,
+    LeadershipLost,
+    Unavailable,
+    check_size,
+    check_stream_name,
+)
+from gradcode.storage.etcd_binary import find_etcd
+from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY
+from gradcode.storage.peers import Traffic
+from gradcode.storage.service import ServiceOptions, StorageService
+from gradcode.storage.term import Term
+from gradcode.transport.credentials import Credentials
+
+__all__ = ["BlobUnavailable", "Entry", "Leadership", "LeadershipLost", "Replica", "Unavailable"]
+
+T = TypeVar("T")
+REPLICA_COUNT = 3
+
+
+class _LoopBridge:
+    """Runs coroutines on the storage loop for a caller on another loop."""
+
+    def __init__(self) -> None:
+        self.loop: asyncio.AbstractEventLoop | None = None
+        self._pending: set[concurrent.futures.Future[Any]] = set()
+
+    async def run(
+        self, operation: Coroutine[Any, Any, T], stop_error: type[GradcodeError] = Unavailable
+    ) -> T:
+        if self.loop is None:
+            operation.close()
+            raise stop_error("the replica is stopped")
+        future = asyncio.run_coroutine_threadsafe(operation, self.loop)
+        self._pending.add(future)
+        try:
+            return await asyncio.wrap_future(future)
+        except asyncio.CancelledError:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            raise stop_error("the replica is stopped") from None
+        finally:
+            self._pending.discard(future)
+
+    def close(self) -> None:
+        self.loop = None
+        for future in self._pending:
+            future.cancel()
+
+
+class Leadership:
+    """The right to write during one term. A buffer must not change after it is passed in."""
+
+    def __init__(self, term: Term, bridge: _LoopBridge, lost: asyncio.Event) -> None:
+        self.term = term.record.term
+        self.lost = lost
+        self._term = term
+        self._bridge = bridge
+
+    async def _run(self, operation: Coroutine[Any, Any, T]) -> T:
+        try:
+            if self._bridge.loop is None:
+                operation.close()
+            return await self._bridge.run(self._term.run(operation), LeadershipLost)
+        except LeadershipLost:
+            self.lost.set()
+            raise
+
+    async def stage_blob(self, data: Buffer) -> str:
+        """Make data durable on two replicas ahead of append, and return its digest."""
+        return await self._run(self._term.stage_blob(data))
+
+    async def append(self, stream: str, body: bytes, blobs: Sequence[Buffer | str] = ()) -> Entry:
+        """Return the new entry once it is saved. Cancelling the call does not stop the append.
+
+        A str in blobs is the digest of a staged or stored blob.
+        """
+        check_stream_name(stream)
+        check_size("the body of an entry", len(body), MAX_BODY_SIZE)
+        return await self._run(self._term.append(stream, bytes(body), list(blobs)))
+
+    async def put_note(self, key: str, value: bytes) -> None:
+        """Overwrite the note key on a majority. Of concurrent calls, the last one wins."""
+        check_size(f"note {key!r}", len(key) + len(value), MAX_NOTE_SIZE)
+        await self._run(self._term.put_note(key, bytes(value)))
+
+    async def read_notes(self) -> dict[str, bytes]:
+        return await self._run(self._term.read_notes())
+
+    async def resign(self) -> None:
+        """End the term. The replica keeps running and may campaign again."""
+
+        async def end_term() -> None:
+            self._term.end("the leader has resigned")
+
+        with suppress(Unavailable):
+            await self._bridge.run(end_term())
+        self.lost.set()
+
+
+class Replica:
+    def __init__(
+        self,
+        credentials: Credentials,
+        data_directory: Path | str,
+        *,
+        bootstrap: bool,
+        etcd_path: str | None = None,
+        listen_host: str,
+        accept_data_loss: bool = False,
+        mark_directory: Path = DEFAULT_MARK_DIRECTORY,
+    ) -> None:
+        """mark_directory must be volatile storage that is never restored from a backup.
+
+        accept_data_loss lets the replicas recover although two data directories are empty or
+        old. It is off because saved entries may then be rolled back; turn it on for one start
+        when those disks are gone for good (journal/replica-recovery.md).
+        """
+        if (count := len(credentials.cluster.coordinators)) != REPLICA_COUNT:
+            raise InputError(f"the cluster has {count} coordinators; it needs {REPLICA_COUNT}")
+        if (role := credentials.identity.role) != "coordinator":
+            raise InputError(f"{credentials.directory} holds the role {role}, not coordinator")
+        self.traffic = Traffic()
+        self._credentials = credentials
+        self._etcd_path = etcd_path
+        self._options = ServiceOptions(
+            Path(data_directory).resolve(), mark_directory, listen_host, bootstrap, accept_data_loss
+        )
+        self._bridge = _LoopBridge()
+        self._service: StorageService | None = None
+        self._thread: threading.Thread | None = None
+        self._stop_request: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._heartbeat: asyncio.TimerHandle | None = None
+
+    async def start(self) -> None:
+        """Open the data directory and the storage port. Recovery continues in the background."""
+        started: concurrent.futures.Future[None] = concurrent.futures.Future()
+        started.set_running_or_notify_cancel()
+        self._thread = threading.Thread(
+            target=self._run_thread, args=[started], name="storage", daemon=True
+        )
+        self._thread.start()
+        try:
+            await asyncio.wrap_future(started)
+        except BaseException:
+            await self.stop()
+            raise
+        self._report_liveness()
+
+    def _report_liveness(self) -> None:
+        self._get_service().election.application_ran_at = time.monotonic()
+        self._heartbeat = asyncio.get_running_loop().call_later(1.0, self._report_liveness)
+
+    def _run_thread(self, started: concurrent.futures.Future[None]) -> None:
+        async def serve() -> None:
+            etcd = find_etcd(self._etcd_path)
+            self._service = StorageService(self._credentials, self._options, etcd, self.traffic)
+            async with self._service.serve():
+                self._bridge.loop = asyncio.get_running_loop()
+                started.set_result(None)
+                await asyncio.wrap_future(self._stop_request)
+
+        try:
+            with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+                runner.run(serve())
+        except Exception as error:
+            if started.done():
+                raise
+            started.set_exception(error)
+        finally:
+            if self._service is not None:
+                self._service.store.close()
+
+    async def stop(self) -> None:
+        """Resign, stop etcd and close the data directory. A replica cannot be started again."""
+        self._bridge.close()
+        if self._heartbeat is not None:
+            self._heartbeat.cancel()
+        if not self._stop_request.done():
+            self._stop_request.set_result(None)
+        if self._thread is not None:
+            await asyncio.to_thread(self._thread.join)
+
+    def _get_service(self) -> StorageService:
+        if self._service is None:
+            raise Unavailable("the replica has not been started")
+        return self._service
+
+    @property
+    def state(self) -> str:
+        """One sentence: what the replica is doing, and why."""
+        is_running = self._bridge.loop is not None
+        return self._get_service().membership.reason if is_running else "Not running."
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether this replica has recovered and is a voting member."""
+        return self._service is not None and self._service.membership.is_ready
+
+    @property
+    def leader_name(self) -> str | None:
+        ledger = self._service.membership.ledger if self._service else None
+        return ledger.leader.name or None if ledger and ledger.has_quorum else None
+
+    async def wait_until_ready(self) -> None:
+        await self._bridge.run(self._get_service().wait_until_ready())
+
+    async def campaign(self) -> Leadership:
+        """Return once this replica leads and holds every committed entry, each one saved."""
+        caller_loop, lost = asyncio.get_running_loop(), asyncio.Event()
+        election = self._get_service().election
+        won: concurrent.futures.Future[Term] = concurrent.futures.Future()
+
+        def notify_loss() -> None:
+            with suppress(RuntimeError):  # The caller's loop is closed.
+                caller_loop.call_soon_threadsafe(lost.set)
+
+        async def win_term() -> Term:
+            term = await election.campaign()
+            term.on_end = notify_loss
+            if term.end_reason is not None:
+                notify_loss()
+            won.set_result(term)
+            return term
+
+        try:
+            return Leadership(await self._bridge.run(win_term()), self._bridge, lost)
+        except asyncio.CancelledError:
+            if loop := self._bridge.loop:  # The cancellation may have arrived after the victory.
+                reason = "the campaign was cancelled"
+                loop.call_soon_threadsafe(won.add_done_callback, lambda _: won.result().end(reason))
+            raise
+
+    async def read_head(self, stream: str) -> Entry | None:
+        """Return the last entry: linearizable, and durable on a majority. Raise Unavailable."""
+        return await self._bridge.run(self._get_service().read_head(stream))
+
+    def get_local_head(self, stream: str) -> Entry | None:
+        """Return the last committed entry in the local log. It may be behind, or not yet saved."""
+        return self._service.store.database.heads.get(stream) if self._service else None
+
+    def list_streams(self) -> list[str]:
+        return sorted(self._service.store.database.heads) if self._service else []
+
+    async def wait_for_entry(self, stream: str, index: int) -> Entry:
+        if index < 1:
+            raise InputError(f"index {index} is below 1, the first index of a stream")
+        return await self._bridge.run(self._get_service().wait_for_entry(stream, index))
+
+    async def read_entries(self, stream: str, first: int, last: int) -> list[Entry]:
+        """Return the entries of the local log with first <= index <= last."""
+        return await self._bridge.run(self._get_service().copier.read_entries(stream, first, last))
+
+    async def read_blob(self, digest: str) -> bytes:
+        """Raise KeyError if no replica has it; BlobUnavailable is a KeyError."""
+        return await self._bridge.run(self._get_service().copier.read_blob(digest))
+
+    async def store_blob(self, data: Buffer) -> str:
+        """Make data durable on a majority, outside any stream, and return its digest."""
+        return await self._bridge.run(self._get_service().store_blob(data))
+
+    async def write_snapshot(self, stream: str, index: int, buffers: Iterable[Buffer]) -> None:
+        """Store, locally, the state after the committed entry index."""
+        files = self._get_service().store.files
+        await asyncio.to_thread(files.write_snapshot, stream, index, buffers)
+
+    async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None:
+        """Return an intact snapshot whose index is at most that of the local head."""
+        return await self._bridge.run(self._get_service().copier.read_snapshot(stream))
+
+    async def prune_blobs(self, stream: str, before_index: int) -> None:
+        """Delete local blobs of entries below before_index and not after the oldest snapshot."""
+        await self._bridge.run(self._get_service().prune_blobs(stream, before_index))

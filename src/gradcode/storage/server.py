@@ -1,0 +1,205 @@
+"""The HTTPS server through which the other replicas read and write. Coordinators only."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+from weakref import WeakSet
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from gradcode.errors import GradcodeError
+from gradcode.hashing import compute_digest
+from gradcode.storage.copier import BATCH_SIZE, STALLED_UPLOAD_TIMEOUT_S, Copier
+from gradcode.storage.entry import (
+    DIGEST_PATTERN,
+    MAX_BLOB_SIZE,
+    MAX_NOTE_SIZE,
+    Entry,
+    LeadershipLost,
+    Unavailable,
+)
+from gradcode.storage.membership import Membership
+from gradcode.storage.messages import (
+    PATH_PREFIX,
+    EntryRange,
+    EntryWrite,
+    Fence,
+    Inventory,
+    NoteWrite,
+    SnapshotList,
+    Status,
+)
+from gradcode.storage.peers import READ_BUFFER_SIZE, Traffic, read_body
+from gradcode.storage.store import LocalStore
+from gradcode.transport.credentials import Credentials, get_peer_identity
+
+logger = logging.getLogger(__name__)
+
+MAX_CALL_SIZE = MAX_NOTE_SIZE + (1 << 16)
+UPLOAD_IDLE_TIMEOUT_S = 30.0
+
+
+class StorageServer:
+    def __init__(
+        self, store: LocalStore, copier: Copier, membership: Membership, traffic: Traffic
+    ) -> None:
+        self._store = store
+        self._copier = copier
+        self._membership = membership
+        self._traffic = traffic
+        self._authorized_connections: WeakSet[Any] = WeakSet()
+        application = web.Application(middlewares=[self._guard], client_max_size=MAX_CALL_SIZE)
+        calls: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
+            "status": (None, self._get_status),
+            "inventory": (None, self._get_inventory),
+            "entries": (EntryRange, self._read_entries),
+            "snapshots": (str, self._list_snapshots),
+            "pins": (int, lambda offset: store.list_pins(offset, BATCH_SIZE)),
+            "promise": (Fence, self._promise_term),
+            "entry": (EntryWrite, self._write_entry),
+            "note": (NoteWrite, self._write_note),
+            "pin": (tuple[Fence, str], self._pin_blob),
+        }
+        router = application.router
+        for name, (argument_type, function) in calls.items():
+            router.add_post(PATH_PREFIX + name, self._create_handler(argument_type, function))
+        digest = f"{{digest:{DIGEST_PATTERN}}}"
+        router.add_put(f"{PATH_PREFIX}blobs/{digest}", self._receive_blob)
+        router.add_get(f"{PATH_PREFIX}blobs/{digest}", self._send_blob)
+        router.add_get(
+            rf"{PATH_PREFIX}snapshots/{{stream}}/{{index:\d+}}/{digest}", self._send_snapshot
+        )
+        self._runner = web.AppRunner(
+            application,
+            access_log=None,
+            shutdown_timeout=0.01,
+            read_bufsize=READ_BUFFER_SIZE,
+            keepalive_timeout=60,
+        )
+
+    async def start(self, credentials: Credentials, listen_ip: str) -> None:
+        port = credentials.cluster.get_coordinator(credentials.identity.name).storage_port
+        await self._runner.setup()
+        context = credentials.create_server_context()
+        await web.TCPSite(self._runner, listen_ip, port, ssl_context=context).start()
+
+    async def stop(self) -> None:
+        await self._runner.cleanup()
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        ssl_object = request.get_extra_info("ssl_object")
+        if ssl_object not in self._authorized_connections:
+            if ssl_object is None or get_peer_identity(ssl_object).role != "coordinator":
+                raise web.HTTPForbidden(text="only coordinators may use the storage port")
+            self._authorized_connections.add(ssl_object)
+        self._traffic.received_bytes += request.content_length or 0
+        try:
+            return await handler(request)
+        except msgspec.DecodeError as error:
+            return web.Response(status=HTTPStatus.BAD_REQUEST, text=str(error))
+        except LeadershipLost as error:
+            return web.Response(status=HTTPStatus.CONFLICT, text=str(error))
+        except (GradcodeError, OSError) as error:
+            return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE, text=str(error))
+
+    def _create_reply(self, value: object) -> web.Response:
+        body = msgspec.msgpack.encode(value)
+        self._traffic.sent_bytes += len(body)
+        return web.Response(body=body)
+
+    def _create_handler(
+        self, argument_type: Any, function: Callable[[Any], Awaitable[object]]
+    ) -> Handler:
+        decoder = msgspec.msgpack.Decoder(argument_type)
+
+        async def handle(request: web.Request) -> web.Response:
+            return self._create_reply(await function(decoder.decode(await request.read())))
+
+        return handle
+
+    async def _get_status(self, _: None) -> Status:
+        return self._membership.get_status()
+
+    async def _get_inventory(self, _: None) -> Inventory:
+        return self._membership.get_inventory()
+
+    async def _read_entries(self, request: EntryRange) -> dict[int, Entry]:
+        last = min(request.last, request.first + BATCH_SIZE - 1)
+        return await self._store.execute(
+            lambda database: database.read_entries(request.stream, request.first, last)
+        )
+
+    async def _list_snapshots(self, stream: str) -> SnapshotList:
+        snapshots = await asyncio.to_thread(self._store.files.list_snapshots, stream)
+        return SnapshotList(snapshots, self._store.database.pruned_before.get(stream, 0))
+
+    async def _promise_term(self, fence: Fence) -> Inventory:
+        self._membership.get_ready_ledger()
+        await self._store.promise_term(fence)
+        return self._membership.get_inventory()
+
+    async def _write_entry(self, request: EntryWrite) -> Entry | None:
+        """Record a committed entry. Return the local head if it is further."""
+        self._membership.get_ready_ledger()
+        await self._copier.advance_log(request.fence, request.entry)
+        self._store.check_fence(request.fence)
+        head = self._store.database.heads[request.entry.stream]
+        return head if head.index > request.entry.index else None
+
+    async def _write_note(self, request: NoteWrite) -> None:
+        self._membership.get_ready_ledger()
+        await self._store.merge_notes(request.fence, [request.note])
+
+    async def _pin_blob(self, request: tuple[Fence, str]) -> None:
+        self._membership.get_ready_ledger()
+        if not self._store.files.get_blob_path(request[1]).exists():
+            raise Unavailable(f"blob {request[1]} is missing")
+        await self._store.add_pins(request[0], [request[1]])
+
+    async def _receive_blob(self, request: web.Request) -> web.Response:
+        """Make a blob durable, and reply with the incarnation that holds it."""
+        digest, deadlines = request.match_info["digest"], self._copier.upload_deadlines
+        if request.content_length is None or request.content_length > MAX_BLOB_SIZE:
+            raise web.HTTPBadRequest(text=f"Content-Length must be at most {MAX_BLOB_SIZE}")
+        ledger = self._membership.get_ready_ledger()
+        loop = asyncio.get_running_loop()
+
+        def extend_deadlines(_: int) -> None:
+            deadlines[digest] = time.monotonic() + STALLED_UPLOAD_TIMEOUT_S
+            timeout.reschedule(loop.time() + UPLOAD_IDLE_TIMEOUT_S)
+
+        try:
+            async with asyncio.timeout(None) as timeout:
+                extend_deadlines(0)
+                data = await read_body(request.content, extend_deadlines)
+            deadlines[digest] = math.inf
+            if await asyncio.to_thread(compute_digest, data) != digest:
+                raise web.HTTPBadRequest(text=f"the body does not have the digest {digest}")
+            await self._store.write_blob(digest, data)
+        finally:
+            deadlines.pop(digest, None)
+        return self._create_reply(ledger.incarnation)
+
+    def _send_file(self, path: Path) -> web.StreamResponse:
+        """The receiver verifies the digest."""
+        try:
+            self._traffic.sent_bytes += path.stat().st_size
+        except FileNotFoundError:
+            return web.Response(status=HTTPStatus.GONE, text="not stored here")
+        return web.FileResponse(path, chunk_size=READ_BUFFER_SIZE)
+
+    async def _send_blob(self, request: web.Request) -> web.StreamResponse:
+        return self._send_file(self._store.files.get_blob_path(request.match_info["digest"]))
+
+    async def _send_snapshot(self, request: web.Request) -> web.StreamResponse:
+        match = request.match_info
+        snapshot = (int(match["index"]), match["digest"])
+        return self._send_file(self._store.files.get_snapshot_path(match["stream"], snapshot))

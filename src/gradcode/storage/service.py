@@ -1,0 +1,173 @@
+"""Assembles the parts of a replica and runs its background tasks, on the storage event loop."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from gradcode.errors import GradcodeError
+from gradcode.hashing import Buffer
+from gradcode.storage.copier import Copier
+from gradcode.storage.election import Election
+from gradcode.storage.entry import DivergedLog, Entry, Unavailable, get_index
+from gradcode.storage.majority import MajorityWriter, hash_blob
+from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
+from gradcode.storage.peers import Peer, Traffic
+from gradcode.storage.scrubber import ORPHAN_AGE_S, SCRUB_INTERVAL_S, Scrubber
+from gradcode.storage.server import StorageServer
+from gradcode.storage.store import LocalStore
+from gradcode.transport.credentials import Credentials
+
+logger = logging.getLogger(__name__)
+
+READ_TIMEOUT_S = 5.0
+STORE_TIMEOUT_S = 60.0
+FAILED_TASK_BACKOFF_S = 0.5
+PIN_COPY_INTERVAL_S = 0.5
+SCRUB_DELAY_S = 5.0
+
+
+@dataclass(frozen=True)
+class ServiceOptions:
+    data_directory: Path
+    mark_directory: Path
+    listen_host: str
+    bootstrap: bool
+    accept_data_loss: bool
+
+
+class StorageService:
+    def __init__(
+        self, credentials: Credentials, options: ServiceOptions, etcd: Path, traffic: Traffic
+    ) -> None:
+        name, cluster = credentials.identity.name, credentials.cluster
+        self._credentials = credentials
+        self._listen_ip = str(socket.getaddrinfo(options.listen_host, None)[0][4][0])
+        owner = f"{name} of cluster {cluster.cluster_id}"
+        self.store = store = LocalStore(options.data_directory, owner, options.mark_directory)
+        self._peers = peers = [
+            Peer(credentials, address, traffic)
+            for address in cluster.coordinators
+            if address.name != name
+        ]
+        self.copier = copier = Copier(store, peers)
+        self.scrubber = Scrubber(store, copier)
+        self._writer = MajorityWriter(store, peers, copier)
+        self.membership = Membership(credentials, store, peers, copier, etcd, self._listen_ip)
+        self.membership.bootstrap = options.bootstrap
+        self.membership.accept_data_loss = options.accept_data_loss
+        self.election = Election(store, peers, copier, self._writer, self.membership)
+        self._server = StorageServer(store, copier, self.membership, traffic)
+
+    @asynccontextmanager
+    async def serve(self) -> AsyncIterator[None]:
+        async with AsyncExitStack() as stack:
+            for peer in self._peers:
+                stack.push_async_callback(peer.close)
+            stack.push_async_callback(self._server.stop)
+            stack.push_async_callback(self.membership.stop)
+            await self.membership.start()
+            await self._server.start(self._credentials, self._listen_ip)
+            stack.push_async_callback(self.election.resign)
+            for function, interval_s in [
+                *((peer.poll_status, 0.0) for peer in self._peers),
+                (self.membership.run_cycle, CYCLE_INTERVAL_S),
+                (self.election.watch_term, 0.0),
+                (self.election.release_unused_lease, 0.0),
+                (self.election.follow_leader, 0.0),
+                (self._copy_committed_entries, 0.0),
+                (self._copy_pins, PIN_COPY_INTERVAL_S),
+                (self._verify_data, SCRUB_INTERVAL_S),
+                (self._delete_orphans, 0.0),
+            ]:
+                stack.callback(asyncio.create_task(self._repeat(function, interval_s)).cancel)
+            yield
+
+    async def _repeat(self, function: Callable[[], Awaitable[None]], interval_s: float) -> None:
+        last_message = ""
+        while True:
+            try:
+                await function()
+                last_message = ""
+                await asyncio.sleep(interval_s)
+            except DivergedLog as error:
+                await self.membership.halt(f"Halted, because {error}; empty the data directory.")
+                return
+            except Exception as error:
+                if (message := f"{function.__name__} failed: {error}") != last_message:
+                    is_expected = isinstance(error, OSError | GradcodeError)
+                    logger.warning("%s", message, exc_info=not is_expected)
+                last_message = message
+                await asyncio.sleep(FAILED_TASK_BACKOFF_S)
+
+    async def wait_until_ready(self) -> None:
+        while not self.membership.is_ready:
+            await asyncio.sleep(CYCLE_INTERVAL_S / 2)
+
+    async def _copy_committed_entries(self) -> None:
+        await self.wait_until_ready()
+        ledger = self.membership.get_ready_ledger()
+        heads = list(ledger.heads.values())
+        await asyncio.sleep(RENEWAL_INTERVAL_S)  # The leader usually delivers them meanwhile.
+        for head in heads:
+            local = self.store.database.heads.get(head.stream)
+            if get_index(local) <= head.index and local != head:
+                await self.copier.advance_log(ledger.fence, head)
+
+    async def _copy_pins(self) -> None:
+        await self.wait_until_ready()
+        fence = self.membership.get_ready_ledger().fence
+        for peer in self.copier.list_sources():
+            if status := peer.status:
+                await self.copier.copy_pins(fence, peer, status.incarnation, status.pin_count)
+
+    async def _verify_data(self) -> None:
+        await self.wait_until_ready()
+        await asyncio.sleep(SCRUB_DELAY_S)
+        await self.scrubber.verify_data()
+
+    async def _delete_orphans(self) -> None:
+        await asyncio.sleep(ORPHAN_AGE_S)
+        ledger = self.membership.get_ready_ledger()
+        await ledger.refresh()
+        for head in list(ledger.heads.values()):
+            await self.copier.advance_log(ledger.fence, head)
+        await self.scrubber.delete_orphans()
+
+    async def read_head(self, stream: str) -> Entry | None:
+        try:
+            async with asyncio.timeout(READ_TIMEOUT_S):
+                ledger = self.membership.get_ready_ledger()
+                await ledger.refresh()
+                # The local log is ahead of a new etcd cluster until a leader has taken over.
+                heads = ledger.heads.get(stream), self.store.database.heads.get(stream)
+                head = max(heads, key=get_index)
+                if head and (further_head := await self._writer.write_entry(ledger.fence, head)):
+                    await self.copier.advance_log(ledger.fence, further_head)
+                    return further_head
+                return head
+        except OSError as error:
+            raise Unavailable(f"cannot read the head of {stream!r}: {error!r}") from error
+
+    async def wait_for_entry(self, stream: str, index: int) -> Entry:
+        while get_index(head := self.store.database.heads.get(stream)) < index:
+            await self.store.head_changed.wait()
+        if head and head.index == index:
+            return head
+        return (await self.copier.read_entries(stream, index, index))[0]
+
+    async def store_blob(self, data: Buffer) -> str:
+        digest = await hash_blob(data)
+        try:
+            async with asyncio.timeout(STORE_TIMEOUT_S):
+                await self._writer.pin_blob(self.membership.get_ready_ledger().fence, digest, data)
+        except OSError as error:
+            raise Unavailable(f"cannot store blob {digest} on a majority: {error!r}") from error
+        return digest
+
+    async def prune_blobs(self, stream: str, before_index: int) -> None:
+        if snapshots := await asyncio.to_thread(self.store.files.list_snapshots, stream):
+            await self.store.prune_blobs(stream, min(before_index, snapshots[-1][0] + 1))

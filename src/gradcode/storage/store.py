@@ -1,0 +1,208 @@
+"""Asynchronous access to the local data directory. All blocking calls run in threads."""
+
+import asyncio
+import fcntl
+import logging
+import math
+import shutil
+import sqlite3
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from gradcode.errors import InputError
+from gradcode.hashing import Buffer
+from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
+from gradcode.storage.decisions import DiskState, assess_disk
+from gradcode.storage.entry import Entry, LeadershipLost, Note, Unavailable
+from gradcode.storage.etcd_process import read_etcd_identity
+from gradcode.storage.files import FileStore, create_directory
+from gradcode.storage.mark import Mark, MarkFile
+from gradcode.storage.messages import Fence
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+class LocalStore:
+    def __init__(self, directory: Path, owner: str, mark_directory: Path) -> None:
+        """Lock, open and assess the data directory. This blocks."""
+        self.directory = directory
+        self.files = FileStore(directory)
+        self.is_damaged = False
+        self.failed_write_at = -math.inf
+        self.head_changed = asyncio.Event()  # Set and cleared at once.
+        # Blobs that were written but that no entry references yet. Pruning must not delete them.
+        self.staged_digests: set[str] = set()
+        self._owner = owner
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="storage-database")
+        create_directory(directory)
+        self._lock_file = (directory / "lock").open("a")
+        try:
+            fcntl.flock(self._lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self._lock_file.close()
+            raise InputError(f"another process uses the data directory {directory}") from None
+        try:
+            self._open(mark_directory)
+        except BaseException:
+            self._lock_file.close()
+            raise
+
+    def _open(self, mark_directory: Path) -> None:
+        try:
+            self.database = Database(self.directory)
+        except sqlite3.Error as error:
+            if not is_corruption(error):
+                raise OSError(f"cannot open {self.directory / DATABASE_FILE}: {error}") from error
+            self._replace_database()
+        if self.state.owner not in ("", self._owner):
+            self.database.close()
+            raise InputError(f"{self.directory} belongs to {self.state.owner}, not {self._owner}")
+        self.files.prepare_directories()
+        self._mark_file = MarkFile(mark_directory, self._owner, self.directory)
+        self._etcd_identity = read_etcd_identity(self.directory)
+        mark = self._mark_file.read_mark()
+        disk, reason = assess_disk(self._get_mark(), self.state.is_complete, mark)
+        logger.info("disk is %s: %s", disk.name.lower(), reason)
+        # This commit also fsyncs whatever a crashed process left in the page cache.
+        self._execute(
+            lambda database: database.update_state(
+                owner=self._owner,
+                is_complete=disk is not DiskState.INCOMPLETE,
+                generation=self.state.generation if disk is DiskState.CURRENT else "",
+                write_count=max(self.state.write_count, mark.write_count if mark else 0) + 1,
+            )
+        )
+
+    def _replace_database(self) -> None:
+        logger.error("%s is corrupt; renaming it", self.directory / DATABASE_FILE)
+        for path in sorted(self.directory.glob(f"{DATABASE_FILE}*")):
+            path.replace(path.with_name(f"corrupt-{path.name}"))
+        self.database = Database(self.directory)
+
+    def close(self) -> None:
+        self._executor.shutdown()
+        self.database.close()
+        self._mark_file.close()
+        self._lock_file.close()
+
+    @property
+    def state(self) -> ReplicaState:
+        return self.database.state
+
+    def _get_mark(self) -> Mark:
+        return Mark(self.state.incarnation, self.state.write_count, self._etcd_identity)
+
+    def _execute(self, function: Callable[[Database], T]) -> T:
+        state = self.state
+        try:
+            return function(self.database)
+        except sqlite3.Error as error:
+            self.is_damaged |= is_corruption(error)
+            self.failed_write_at = time.monotonic()
+            raise OSError(f"{self.database.path}: {error}") from error
+        finally:
+            if self.state is not state:
+                self._mark_file.write_mark(self._get_mark())
+
+    async def execute(self, function: Callable[[Database], T]) -> T:
+        """Call function in the database thread, which serializes every call."""
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._executor, self._execute, function)
+
+    async def update_state(self, **changes: object) -> None:
+        def update(database: Database) -> None:
+            self._etcd_identity = read_etcd_identity(self.directory)
+            database.update_state(**changes)
+
+        await self.execute(update)
+
+    async def reset_database(self) -> None:
+        def reset(database: Database) -> None:
+            write_count = database.state.write_count + 1
+            database.close()
+            self._replace_database()
+            self.database.update_state(owner=self._owner, write_count=write_count)
+            self.is_damaged = False
+
+        await self.execute(reset)
+
+    def check_fence(self, fence: Fence) -> None:
+        if fence.generation != self.state.generation:
+            raise Unavailable(f"{self._owner} is not in generation {fence.generation!r}")
+        if fence.term is not None and fence.term < self.state.term:
+            raise LeadershipLost(f"term {fence.term} is below the promised {self.state.term}")
+
+    async def _write_fenced(self, fence: Fence, function: Callable[[Database], T]) -> T:
+        def write(database: Database) -> T:
+            self.check_fence(fence)
+            return function(database)
+
+        return await self.execute(write)
+
+    async def promise_term(self, fence: Fence) -> None:
+        """Refuse the writes of lower terms from now on. Each term is promised at most once."""
+
+        def promise(database: Database) -> None:
+            if fence.term is None or fence.term == database.state.term:
+                raise Unavailable(f"term {fence.term} is already promised")
+            database.update_state(term=fence.term)
+
+        await self._write_fenced(fence, promise)
+
+    async def append_entries(self, fence: Fence, entries: Sequence[Entry]) -> None:
+        loop = asyncio.get_running_loop()
+
+        def append(database: Database) -> None:
+            database.append_entries(entries)
+            loop.call_soon_threadsafe(self._publish_entries, entries)
+
+        await self._write_fenced(fence, append)
+
+    def _publish_entries(self, entries: Sequence[Entry]) -> None:
+        self.staged_digests.difference_update(*(entry.blobs for entry in entries))
+        self.head_changed.set()
+        self.head_changed.clear()
+
+    async def merge_notes(self, fence: Fence, notes: Sequence[Note]) -> None:
+        await self._write_fenced(fence, lambda database: database.merge_notes(notes))
+
+    async def add_pins(self, fence: Fence, digests: Sequence[str]) -> None:
+        await self._write_fenced(fence, lambda database: database.add_pins(digests))
+        self.staged_digests.difference_update(digests)
+
+    async def find_unpinned(self, digests: Sequence[str]) -> list[str]:
+        return await self.execute(lambda database: database.find_unpinned(digests))
+
+    async def find_unreferenced(self, digests: Sequence[str]) -> list[str]:
+        return await self.execute(lambda database: database.find_unreferenced(digests))
+
+    async def list_pins(self, offset: int, count: int) -> list[str]:
+        return await self.execute(lambda database: database.list_pins(offset, count))
+
+    async def write_blob(self, digest: str, data: Buffer) -> None:
+        self.staged_digests.add(digest)
+        try:
+            await asyncio.to_thread(self.files.write_blob, digest, data)
+        except OSError:
+            self.failed_write_at = time.monotonic()
+            raise
+
+    async def prune_blobs(self, stream: str, before_index: int) -> None:
+        """Delete the blobs of entries below before_index, which a snapshot must replace."""
+
+        def prune(database: Database) -> list[str]:
+            return database.prune_references(stream, before_index)
+
+        def delete(digests: list[str]) -> None:
+            for digest in digests:
+                if digest not in self.staged_digests:
+                    self.files.get_blob_path(digest).unlink(missing_ok=True)
+
+        await asyncio.to_thread(delete, await self.execute(prune))
+
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.directory).free
