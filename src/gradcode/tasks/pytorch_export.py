@@ -1,0 +1,102 @@
+"""The export of a PyTorch model: its state dict, its factory and what it knows of the history."""
+
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import safetensors.torch
+import torch
+from msgspec import Struct
+
+from gradcode.config import DataConfig
+from gradcode.data.blobs import read_file, write_file
+from gradcode.data.dataset import FORMAT_VERSION, decode_document
+from gradcode.errors import InputError
+from gradcode.tasks.forecast_features import FeatureSpec
+from gradcode.tasks.forecast_model import WEIGHTS_FILE
+from gradcode.tasks.pytorch_model import Factory, Tensors, copy_tensors
+from gradcode.torch import SeriesEmbedding
+
+DESCRIPTION_FILE = "torch_model.json"
+
+
+class HistoryDescription(Struct, frozen=True):
+    data: DataConfig
+    features: FeatureSpec
+    has_negative_target: bool
+    series_ids: list[str]  # One per row of a SeriesEmbedding.
+
+
+class ExportDescription(Struct, frozen=True):
+    format_version: int
+    file_name: str
+    function_name: str
+    arguments: dict[str, Any]
+    history: HistoryDescription | None
+
+
+class Export(Struct, frozen=True):
+    directory: str
+    tensors: Tensors
+    description: ExportDescription | None  # None for a plain safetensors file.
+
+    @property
+    def history(self) -> HistoryDescription | None:
+        return None if self.description is None else self.description.history
+
+
+def write_export(
+    directory: Path, module: torch.nn.Module, factory: Factory, history: HistoryDescription | None
+) -> None:
+    metadata = {"format": "pt", "format_version": str(FORMAT_VERSION)}
+    description = ExportDescription(
+        FORMAT_VERSION, factory.file_name, factory.function_name, factory.arguments, history
+    )
+    files = {
+        WEIGHTS_FILE: safetensors.torch.save(copy_tensors(module.state_dict()), metadata),
+        factory.file_name: factory.source,
+        DESCRIPTION_FILE: msgspec.json.encode(description),
+    }
+    for name, data in files.items():
+        write_file(str(directory), name, data)
+
+
+def read_export(location: str) -> Export:
+    """Read an export, the run directory that contains one, or a safetensors file."""
+    parent, _, name = location.rpartition("/")
+    is_file = name.endswith(".safetensors")
+    for directory in [parent or "."] if is_file else [location, f"{location}/model"]:
+        if (data := read_file(directory, name if is_file else WEIGHTS_FILE)) is not None:
+            break
+    else:
+        raise InputError(f"{location} is not a safetensors file and has no {WEIGHTS_FILE}")
+    try:
+        tensors = safetensors.torch.load(data)
+    except safetensors.SafetensorError as error:
+        raise InputError(f"the safetensors file of {location} is malformed: {error}") from error
+    document = None if is_file and name != WEIGHTS_FILE else read_file(directory, DESCRIPTION_FILE)
+    if document is None:
+        return Export(directory, tensors, None)
+    path = f"{directory}/{DESCRIPTION_FILE}"
+    return Export(directory, tensors, decode_document(document, ExportDescription, path))
+
+
+def load_export(module: torch.nn.Module, export: Export, series_ids: list[str]) -> None:
+    """Load export into module. The embedding row of a new series keeps its initial value."""
+    tensors = dict(export.tensors)
+    if export.history is not None:
+        old_rows = {series_id: row for row, series_id in enumerate(export.history.series_ids)}
+        rows = [row for row, series_id in enumerate(series_ids) if series_id in old_rows]
+        source_rows = [old_rows[series_ids[row]] for row in rows]
+        for prefix, item in module.named_modules(remove_duplicate=False):
+            name = f"{prefix}.weight".removeprefix(".")
+            if not isinstance(item, SeriesEmbedding) or name not in tensors:
+                continue
+            if tensors[name].shape == (len(old_rows), item.embedding_dim):
+                table = item.weight.detach().clone()
+                table[rows] = tensors[name][source_rows]
+                tensors[name] = table
+    try:
+        module.load_state_dict(tensors)
+    except RuntimeError as error:
+        raise InputError(f"the weights in {export.directory} do not fit: {error}") from error

@@ -1,0 +1,236 @@
+"""The task that trains a user's PyTorch model."""
+
+from collections.abc import Iterator, Sequence
+from copy import deepcopy
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import safetensors.torch
+import torch
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.data.blobs import read_chunks
+from gradcode.data.dataset import Dataset, decode_document
+from gradcode.data.sources import merge_dataset_config
+from gradcode.data.windows import Windows
+from gradcode.errors import GradcodeError, InputError
+from gradcode.hashing import derive_seed
+from gradcode.job import JobInputs, JobSpec
+from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
+from gradcode.tasks.forecaster import forecast_seasonal_naive
+from gradcode.tasks.pytorch_export import HistoryDescription, write_export
+from gradcode.tasks.pytorch_model import (
+    Factory,
+    FlatModel,
+    Tensors,
+    call_factory,
+    collate_samples,
+)
+from gradcode.tasks.pytorch_numerics import check_numerics, compute_reproducibly, seed_generators
+from gradcode.torch import History, Training, WindowDataset
+
+# With the default momentum of batch normalization, 0.1% of the initial statistics remains.
+CALIBRATION_BATCH_COUNT = 64
+CALIBRATION_BATCH_SIZE = 128
+VALIDATION_BATCH_SIZE = 256
+
+
+class TorchManifest(Struct, frozen=True, tag_field="task", tag="pytorch"):
+    format_version: int
+    torch_version: str
+    file_name: str
+    function_name: str
+    source: str
+    # The chunks of the flat weights, and of safetensors files for the other tensors.
+    initial_weights: list[str]
+    frozen_parameters: list[str]
+    buffers: list[str]
+    has_changing_buffers: bool
+    sample_count: int | None  # None for the windows of a history.
+    dataset: str | None
+    features: FeatureSpec | None
+
+
+class Batch(Struct, frozen=True):
+    values: Sequence[Any]  # (*inputs, targets)
+    sample_count: int
+    seed: int  # Of dropout and of other random operators.
+
+
+def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:
+    return decode_document(read_blob(inputs.manifest), TorchManifest, "the job manifest")
+
+
+def draw_samples(dataset: Any, sample_count: int, seed: int) -> Sequence[Any]:
+    """Return a batch drawn with replacement from all of dataset, a pure function of seed."""
+    if isinstance(dataset, WindowDataset):
+        series = range(dataset.reader.dataset.manifest.series_count)
+        return dataset.build_tensors(dataset.reader.sample_windows(series, sample_count, seed))[0]
+    indices = np.random.PCG64(seed).random_raw(sample_count) % np.uint64(len(dataset))
+    with seed_generators(seed):
+        return collate_samples(dataset, indices.tolist())
+
+
+def compute_batch_gradient(
+    model: FlatModel,
+    weights: FloatArray,
+    buffers: Tensors,
+    batch: Batch,
+    batch_size: int,
+    gradient: FloatArray,
+) -> float:
+    """Overwrite gradient and return the loss, weighted by the batch's share of batch_size."""
+    with seed_generators(batch.seed):
+        model.load_state(weights, buffers, is_training=True)
+        values = deepcopy(batch.values)  # A model may modify its inputs in place.
+        with compute_reproducibly(batch.seed), torch.enable_grad():
+            loss = model.compute_loss(values)[1] * (batch.sample_count / batch_size)
+            loss.backward()
+        model.move_gradient(gradient)
+    return loss.item()
+
+
+def compute_point_forecast(
+    training: Training, outputs: Any, windows: Windows, batch: ForecastBatch, is_signed: bool
+) -> FloatArray | None:
+    """Return the forecast in the data's units, or None if outputs do not determine one."""
+    forecast = outputs if training.forecast is None else training.forecast(outputs)
+    if not isinstance(forecast, torch.Tensor) or forecast.shape != batch.targets.shape:
+        if training.forecast is not None:
+            raise InputError(f"forecast must return a tensor of shape {list(batch.targets.shape)}")
+        return None
+    values = batch.centers + batch.scales * forecast.float().numpy(force=True)
+    may_be_negative = is_signed | (windows.history < 0).any(axis=1, keepdims=True)
+    return np.where(may_be_negative, values, np.maximum(values, 0))
+
+
+class TorchTask:
+    """Implements tasks.base.Task. Concurrent calls take turns on one module."""
+
+    def __init__(self, spec: JobSpec, read_blob: BlobReader) -> None:
+        self._spec, self._read_blob = spec, read_blob
+        self._manifest = manifest = read_manifest(spec.inputs, read_blob)
+        source, arguments = bytes(read_blob(manifest.source)), spec.config.model.arguments
+        self._factory = Factory(manifest.file_name, manifest.function_name, source, arguments)
+        self._dataset = history = None
+        if manifest.dataset is not None and manifest.features is not None:
+            self._dataset = Dataset(manifest.dataset, read_blob)
+            history = History(self._dataset, manifest.features, self._dataset.manifest.series_count)
+        function = self._factory.load_function()
+        self._training = call_factory(function, arguments, history, spec.config.seed)
+        self._model = FlatModel(self._training)
+        if self._model.regions != spec.inputs.regions:
+            raise GradcodeError(f"{self._factory} builds a different model on this machine")
+        if manifest.sample_count not in (None, count_samples(self._training.dataset)):
+            raise GradcodeError(
+                f"the dataset of {self._factory} has {count_samples(self._training.dataset)} "
+                f"samples on this machine, but {manifest.sample_count} when the job was prepared"
+            )
+        self._model.load_frozen_parameters(self._read_tensors(manifest.frozen_parameters))
+        self._buffers = self._read_tensors(manifest.buffers)
+
+    def _read_tensors(self, chunks: list[str]) -> Tensors:
+        return safetensors.torch.load(read_chunks(self._read_blob, chunks))
+
+    def create_weights(self) -> FloatArray:
+        data = read_chunks(self._read_blob, self._manifest.initial_weights)
+        return np.frombuffer(data, np.float32).copy()
+
+    def load_batch(self, version: int, shard: int) -> Batch:
+        spec, config, dataset = self._spec, self._spec.config, self._training.dataset
+        sample_count = spec.get_sample_count(shard)
+        values: Sequence[Any]
+        if isinstance(dataset, WindowDataset):
+            values, _ = dataset.build_tensors(dataset.reader.sample_batch(spec, version, shard))
+        else:
+            batch_version = 0 if config.training.fixed_batches else version
+            seed = derive_seed("batch", config.seed, batch_version, shard)
+            values = draw_samples(dataset, sample_count, seed)
+        return Batch(values, sample_count, derive_seed("dropout", config.seed, version, shard))
+
+    def compute_gradient(self, weights: FloatArray, batch: Batch, gradient: FloatArray) -> float:
+        check_numerics(self._manifest.torch_version)
+        batch_size = self._spec.config.training.batch_size
+        return compute_batch_gradient(
+            self._model, weights, self._buffers, batch, batch_size, gradient
+        )
+
+    def _calibrate_buffers(self, weights: FloatArray) -> Tensors:
+        """Return the buffers after forward passes over fixed training batches."""
+        buffers = self._buffers
+        for index in range(CALIBRATION_BATCH_COUNT * self._manifest.has_changing_buffers):
+            seed = derive_seed("calibration", self._spec.config.seed, index)
+            values = draw_samples(self._training.dataset, CALIBRATION_BATCH_SIZE, seed)
+            with compute_reproducibly(seed), torch.no_grad():
+                self._model.load_state(weights, buffers, is_training=True)
+                self._model.compute_loss(values)
+                buffers = self._model.read_buffers()
+        return buffers
+
+    def _iterate_validation_batches(self) -> Iterator[tuple[Sequence[Any], int]]:
+        dataset = self._training.validation
+        for start in range(0, len(dataset), VALIDATION_BATCH_SIZE):
+            indices = list(range(start, min(start + VALIDATION_BATCH_SIZE, len(dataset))))
+            with seed_generators(start):
+                values = collate_samples(dataset, indices)
+            yield values, len(indices)
+
+    def evaluate(self, weights: FloatArray) -> dict[str, float]:
+        """Return validation_loss, and for a point forecast of a history also the two WAPEs."""
+        dataset = self._training.dataset
+        if self._training.validation is None:
+            has_windows = isinstance(dataset, WindowDataset)
+            return self._evaluate_windows(dataset, weights) if has_windows else {}
+        buffers, total_loss = self._calibrate_buffers(weights), 0.0
+        for values, sample_count in self._iterate_validation_batches():
+            with compute_reproducibly(0), torch.no_grad():
+                self._model.load_state(weights, buffers, is_training=False)
+                total_loss += self._model.compute_loss(values)[1].item() * sample_count
+        return {"validation_loss": total_loss / len(self._training.validation)}
+
+    def _evaluate_windows(self, dataset: WindowDataset, weights: FloatArray) -> dict[str, float]:
+        buffers, features = self._calibrate_buffers(weights), dataset.features
+        is_signed = dataset.reader.dataset.manifest.has_negative_target
+        total_loss, sample_count, totals = 0.0, 0, np.zeros(4)
+        for windows in dataset.reader.iterate_validation_windows():
+            values, batch = dataset.build_tensors(windows)
+            with compute_reproducibly(0), torch.no_grad():
+                self._model.load_state(weights, buffers, is_training=False)
+                outputs, loss = self._model.compute_loss(values)
+                median = compute_point_forecast(self._training, outputs, windows, batch, is_signed)
+            total_loss += loss.item() * len(windows.ids)
+            sample_count += len(windows.ids)
+            if median is not None:
+                targets, is_present = windows.targets, ~np.isnan(windows.targets)
+                naive = forecast_seasonal_naive(
+                    windows.history, features.season_length, features.horizon
+                )
+                terms = [median - targets, naive - targets, targets, is_present]
+                totals += [np.abs(term[is_present]).sum(dtype=np.float64) for term in terms]
+        metrics = {"validation_loss": total_loss / max(sample_count, 1)}
+        error, naive_error, volume, target_count = totals.tolist()
+        if target_count:
+            metrics["validation_wape"] = error / (volume or target_count)
+            metrics["seasonal_naive_wape"] = naive_error / (volume or target_count)
+        return metrics
+
+    def export(self, weights: FloatArray, output_directory: Path) -> None:
+        history = None
+        if self._dataset is not None and self._manifest.features is not None:
+            history = HistoryDescription(
+                replace(merge_dataset_config(self._dataset, self._spec.config.data), path=None),
+                self._manifest.features,
+                self._dataset.manifest.has_negative_target,
+                self._dataset.list_series_ids(),
+            )
+        buffers = self._calibrate_buffers(weights)
+        with seed_generators(0):
+            self._model.load_state(weights, buffers, is_training=False)
+            write_export(output_directory, self._model.module, self._factory, history)
+
+
+def count_samples(dataset: Any) -> int | None:
+    return None if isinstance(dataset, WindowDataset) else len(dataset)

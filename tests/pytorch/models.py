@@ -1,0 +1,101 @@
+"""Model factories for the tests."""
+
+import random
+
+import numpy as np
+import torch
+from torch import nn
+from torch.nn import functional
+from torch.utils.data import TensorDataset
+
+from gradcode.torch import mask_loss
+
+
+def create_regression_data(sample_count):
+    inputs = torch.randn(sample_count, 8) + 3
+    return TensorDataset(inputs, inputs[:, :2] * inputs[:, 2:4])
+
+
+def create_mlp(width=32, dropout=0.0, sample_count=300):
+    model = nn.Sequential(
+        nn.Linear(8, width), nn.BatchNorm1d(width), nn.Dropout(dropout), nn.Linear(width, 2)
+    )
+    return model, nn.MSELoss(), create_regression_data(sample_count), create_regression_data(300)
+
+
+class MixedModel(nn.Module):
+    """Embedding, convolution, recurrence, attention, and tied, frozen and unused parameters."""
+
+    def __init__(self, dropout):
+        super().__init__()
+        self.embedding = nn.Embedding(130, 36, sparse=True)
+        self.frozen = nn.Parameter(torch.randn(36), requires_grad=False)
+        self.unused = nn.Parameter(torch.ones(3))
+        self.register_buffer("positions", torch.randn(45, 36), persistent=False)
+        self.convolution = nn.Sequential(nn.Conv1d(36, 36, 3, padding=1), nn.BatchNorm1d(36))
+        self.lstm = nn.LSTM(36, 36, batch_first=True)
+        self.attention = nn.TransformerEncoderLayer(36, 1, 50, dropout, "gelu", batch_first=True)
+        self.first = nn.Linear(36, 36)
+        self.second = nn.Linear(36, 36, bias=False)
+        self.second.weight = self.first.weight
+        self.head = nn.Sequential(nn.ELU(inplace=True), nn.Linear(36, 5))
+
+    def forward(self, tokens, noise):
+        states = self.embedding(tokens) * self.frozen + self.positions + noise.mul_(0.1)
+        states = self.attention(functional.mish(self.convolution(states.mT)).mT)
+        states = self.first(self.lstm(states[:, -5:])[0].mean(1))
+        return self.head(self.second((functional.softplus(states) + 1).sqrt()))
+
+
+class AugmentedDataset:
+    def __len__(self):
+        return 100
+
+    def __getitem__(self, index):
+        tokens = np.random.randint(130, size=45)
+        return tokens, torch.randn(45, 36), index % 5
+
+
+def create_mixed_model(dropout=0.1):
+    return MixedModel(dropout), nn.CrossEntropyLoss(), AugmentedDataset()
+
+
+class SeriesModel(nn.Module):
+    def __init__(self, history, feature_count):
+        super().__init__()
+        self.embedding = history.create_embedding(history.horizon)
+        self.linear = nn.Linear(feature_count, history.horizon)
+
+    def forward(self, features, series):
+        return self.linear(features) + 0.01 * self.embedding(series)
+
+
+def create_series_model(history):
+    windows = history.create_windows(28, inputs=["features", "series"])
+    loss = mask_loss(nn.L1Loss(reduction="none"))
+    return SeriesModel(history, windows.feature_count), loss, windows
+
+
+def create_faulty_model(fault):
+    model, loss, dataset, _ = create_mlp()
+
+    def raise_on_large_batch(outputs, targets):
+        if len(targets) > 20:
+            raise ArithmeticError("the batch is too large")
+        return loss(outputs, targets)
+
+    return {
+        "no_tuple": model,
+        "no_module": (len, loss, dataset),
+        "iterator": (model, loss, iter(dataset)),
+        "empty_dataset": (model, loss, []),
+        "no_targets": (model, loss, dataset.tensors[0]),
+        "float64": (nn.Linear(8, 2).double(), loss, dataset),
+        "no_parameters": (nn.ReLU(), loss, dataset),
+        "wrong_shape": (nn.Linear(9, 2), loss, dataset),
+        "vector_loss": (model, nn.MSELoss(reduction="none"), dataset),
+        "nan_loss": (model, lambda *batch: loss(*batch) * torch.nan, dataset),
+        "python_random": (model, lambda *batch: loss(*batch) * random.random(), dataset),
+        "raising_loss": (model, lambda *batch: loss(*batch) + {}["missing"], dataset),
+        "large_batch": (model, raise_on_large_batch, dataset),
+    }[fault]

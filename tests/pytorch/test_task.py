@@ -1,0 +1,182 @@
+import runpy
+import shutil
+import traceback
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch_jobs import MODELS_FILE, compute_gradient, load_task, prepare_job
+
+from gradcode.errors import InputError
+from gradcode.job_file import load_job_config
+from gradcode.torch import mask_loss
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+def write_history(path, series_names):
+    """Write a weekly pattern with noise and a few absent days for each series."""
+    generator, lines = np.random.default_rng(0), ["unique_id,ds,y"]
+    for index, name in enumerate(series_names):
+        for day in range(200):
+            if generator.random() > 0.03:
+                value = (index + 1) * (20 + 3 * (day % 7) + generator.normal(0, 3))
+                lines.append(f"{name},{np.datetime64('2024-01-01') + day},{value:.2f}")
+    path.write_text("\n".join(lines))
+    return {"path": str(path)}
+
+
+def export_task(task, weights, directory):
+    directory.mkdir()
+    task.export(weights, directory)
+    return load_file(directory / "model.safetensors")
+
+
+def test_nodes_need_only_the_blobs(tmp_path):
+    file = shutil.copy(MODELS_FILE, tmp_path)
+    spec = prepare_job(tmp_path / "first", "create_mlp", file=file)
+    Path(file).unlink()
+    assert prepare_job(tmp_path / "second", "create_mlp").inputs.manifest == spec.inputs.manifest
+    assert prepare_job(tmp_path, "create_mlp", seed=1).inputs.manifest != spec.inputs.manifest
+    task = load_task(spec)
+    assert np.isfinite(compute_gradient(task, task.create_weights())[1]).all()
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+def test_batches_depend_on_version_unless_fixed(tmp_path, is_fixed):
+    training = {"batch_size": 65, "fixed_batches": is_fixed}
+    task = load_task(prepare_job(tmp_path, "create_mlp", training=training))
+    first, second, other = (task.load_batch(*key).values[0] for key in [(1, 0), (2, 0), (1, 1)])
+    assert (len(first), len(other)) == (33, 32)
+    assert torch.equal(first, second) == is_fixed
+    assert not torch.equal(first[:32], other)
+
+
+def test_export_loads_and_has_calibrated_buffers(tmp_path):
+    task = load_task(prepare_job(tmp_path, "create_mlp"))
+    weights = task.create_weights() * 2
+    tensors = export_task(task, weights, tmp_path / "model")
+    model, loss, _, _ = runpy.run_path(tmp_path / "model" / "models.py")["create_mlp"]()
+    model.load_state_dict(tensors)
+    assert np.array_equal(torch.nn.utils.parameters_to_vector(model.parameters()).detach(), weights)
+    expected_mean = model[0](task._training.dataset.tensors[0]).mean(0)
+    assert torch.allclose(model[1].running_mean, expected_mean, atol=0.15)
+    inputs, targets = task._training.validation.tensors
+    expected_loss = loss(model.eval()(inputs), targets).item()
+    assert task.evaluate(weights) == {"validation_loss": pytest.approx(expected_loss, rel=1e-5)}
+
+
+def test_evaluation_and_export_do_not_change_gradients(tmp_path):
+    task = load_task(prepare_job(tmp_path, "create_mlp", {"dropout": 0.5}))
+    weights = task.create_weights()
+    expected = compute_gradient(task, weights)[1]
+    task.evaluate(weights + 1)
+    export_task(task, weights + 1, tmp_path / "model")
+    assert np.array_equal(compute_gradient(task, weights)[1], expected)
+
+
+@pytest.mark.parametrize("relative_path", ["", "model", "model/model.safetensors"])
+def test_warm_start_restores_every_tensor(tmp_path, monkeypatch, relative_path):
+    monkeypatch.setattr("gradcode.tasks.pytorch_task.CALIBRATION_BATCH_COUNT", 1)
+    task = load_task(prepare_job(tmp_path, "create_mixed_model"))
+    weights = task.create_weights() * 0.5
+    tensors = export_task(task, weights, tmp_path / "model")
+    spec = prepare_job(tmp_path, "create_mixed_model", warm_start=tmp_path / relative_path, seed=1)
+    task = load_task(spec)
+    assert np.array_equal(task.create_weights(), weights)
+    assert torch.equal(task._model.module.frozen, tensors["frozen"])
+    name = "convolution.1.running_var"
+    assert torch.equal(task._buffers[name], tensors[name])
+
+
+def test_unusable_warm_start_is_refused(tmp_path):
+    with pytest.raises(InputError, match=r"model\.warm_start.*has no model\.safetensors"):
+        prepare_job(tmp_path, "create_mlp", warm_start=tmp_path)
+    task = load_task(prepare_job(tmp_path, "create_mlp"))
+    export_task(task, task.create_weights(), tmp_path / "model")
+    with pytest.raises(InputError, match=r"size mismatch for 0\.weight"):
+        prepare_job(tmp_path, "create_mlp", {"width": 5}, warm_start=tmp_path)
+
+
+def test_warm_start_matches_embedding_rows_by_series_id(tmp_path):
+    data = write_history(tmp_path / "old.csv", ["b", "c", "d"])
+    task = load_task(prepare_job(tmp_path, "create_series_model", data=data))
+    old_table = export_task(task, task.create_weights() + 9, tmp_path / "old")["embedding.weight"]
+    data = write_history(tmp_path / "new.csv", ["a", "aa", "b", "d"])
+    spec = prepare_job(tmp_path, "create_series_model", data=data, warm_start=tmp_path / "old")
+    task = load_task(spec)
+    new_table = export_task(task, task.create_weights(), tmp_path / "new")["embedding.weight"]
+    assert torch.equal(new_table[2:], old_table[[0, 2]])
+    assert new_table[:2].abs().max() < 5
+
+
+@pytest.mark.parametrize("example", ["torch_mlp", "torch_lstm", "gluonts_patch_tst"])
+def test_example_learns_to_beat_seasonal_naive(tmp_path, example):
+    if example.startswith("gluonts"):
+        pytest.importorskip("gluonts")
+    factory = load_job_config(EXAMPLES_DIRECTORY / example / "job.toml", []).model.factory
+    file, _, function = factory.rpartition(":")
+    data = write_history(tmp_path / "history.csv", range(20))
+    task = load_task(prepare_job(tmp_path, function, {"width": 32}, file=file, data=data))
+    weights, momentum = task.create_weights(), 0
+    for version in range(1, 121):
+        momentum = 0.9 * momentum + compute_gradient(task, weights, version, version % 2)[1]
+        weights -= 0.5 * momentum / max(np.linalg.norm(momentum), 1) * min(1, 30 / version)
+    metrics = task.evaluate(weights)
+    assert metrics["validation_wape"] < metrics["seasonal_naive_wape"]
+
+
+def test_masked_loss_ignores_absent_targets():
+    outputs, targets = torch.zeros(4, requires_grad=True), torch.tensor([2, torch.nan, -2, 4])
+    loss = mask_loss(torch.nn.MSELoss(reduction="none"))(outputs, targets)
+    assert loss.item() == 6
+    assert torch.autograd.grad(loss, outputs)[0].tolist() == [-1, 0, 1, -2]
+    with pytest.raises(ValueError, match="reduction='none'"):
+        mask_loss(torch.nn.MSELoss())(outputs, targets)
+
+
+@pytest.mark.parametrize(
+    ("fault", "reason"),
+    [
+        ("no_tuple", r"must return \(model, loss, dataset"),
+        ("no_module", r"not a torch\.nn\.Module"),
+        ("iterator", "not a map-style dataset"),
+        ("empty_dataset", "dataset is empty"),
+        ("no_targets", r"must be a tuple \(\*inputs, targets\)"),
+        ("float64", r"parameter weight is torch\.float64"),
+        ("no_parameters", "no trainable parameter"),
+        ("wrong_shape", "16x8 and 9x2"),
+        ("vector_loss", "scalar tensor"),
+        ("nan_loss", "not finite"),
+        ("python_random", "different gradients"),
+        ("raising_loss", r'(?s)models\.py", line \d+.*\{\}\["missing"\].*KeyError'),
+    ],
+)
+def test_faulty_model_is_refused_before_training(tmp_path, fault, reason):
+    with pytest.raises(InputError, match=reason):
+        prepare_job(tmp_path, "create_faulty_model", {"fault": fault})
+
+
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"function": ""}, r"FILE\.py:FUNCTION"),
+        ({"function": "absent"}, "no function 'absent'"),
+        ({"function": "create_mlp", "file": "absent.py"}, r"cannot read absent\.py"),
+        ({"function": "create_mlp", "arguments": {"depth": 3}}, r"model\.arguments.*'depth'"),
+        ({"function": "create_mlp", "data": {"path": "a.csv"}}, "no parameter named history"),
+    ],
+)
+def test_invalid_setting_is_named(tmp_path, options, reason):
+    with pytest.raises(InputError, match=reason):
+        prepare_job(tmp_path, **options)
+
+
+def test_exception_during_training_shows_the_source_line(tmp_path):
+    task = load_task(prepare_job(tmp_path, "create_faulty_model", {"fault": "large_batch"}))
+    with pytest.raises(ArithmeticError) as caught:
+        compute_gradient(task, task.create_weights())
+    text = "".join(traceback.format_exception(caught.value))
+    assert 'raise ArithmeticError("the batch is too large")' in text
