@@ -1,5 +1,13 @@
 /* Compiled once per instruction set, with KERNEL_TABLE defined as the name of the table. */
 #include "kernels.h"
+#include "field.h"
+#include "fingerprint.h"
 #include "matrix.h"
+#include "optimizer.h"
+#include "rotation.h"
 
-const KernelTable KERNEL_TABLE = {multiply_matrices};
+const KernelTable KERNEL_TABLE = {
+    multiply_matrices, encode_blocks,      decode_blocks,       lift_residues,
+    pack_integers,     unpack_integers,    compute_fingerprint, measure_energy,
+    quantize_segment,  dequantize_segment, optimize_segment,    update_segment,
+};

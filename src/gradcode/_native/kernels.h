@@ -2,6 +2,18 @@
 #pragma once
 #include <stdint.h>
 
+enum {
+  BLOCK_LENGTH = 256, /* The unit of striping, bit packing and update scales. */
+  MIN_SEGMENT_LENGTH = 4096,
+  MAX_SEGMENT_LENGTH = 65536,
+  SIGN_TABLE_SIZE = MAX_SEGMENT_LENGTH / 8,
+  UPDATE_BLOCK_SIZE = 4 + BLOCK_LENGTH / 2, /* A float32 scale and 4 bits per value. */
+  MAX_PACKED_BLOCK_SIZE = 1 + 4 * BLOCK_LENGTH,
+  KEY_COUNT = 7,
+  KEY_LENGTH = 2048,
+  MULTIPLIER_COUNT = KEY_COUNT * MAX_SEGMENT_LENGTH / KEY_LENGTH,
+};
+
 typedef struct {
   float *data;
   long row_count, column_count;
@@ -14,8 +26,57 @@ typedef struct {
   int relu, accumulate;
 } Product;
 
+/* A row of Layout.table. */
+typedef struct {
+  int64_t offset, length;              /* In the padded, rotated vector. */
+  int64_t weight_offset, weight_count; /* In the flat weights. */
+  int64_t row_length, first_column;    /* Of an embedding table; otherwise 0. */
+} Segment;
+
+/* A matrix over GF(prime), applied to the blocks from start to stop of each message. */
+typedef struct {
+  const void **inputs;
+  long input_count;
+  const int32_t *coefficients;
+  long row_count, stripe_count;
+  int prime, symbol_bits;
+  long vector_block_count, start, stop;
+} Code;
+
+typedef struct {
+  float learning_rate, first_decay, second_decay, epsilon, noise_threshold;
+  const float *weights, *moments; /* moments: per block, the error feedback and Adam's moments. */
+  float *new_weights, *new_moments;
+  int moment_count; /* 1 for SGD, 3 for Adam. */
+  uint8_t *update;
+} Optimizer;
+
+/* Returned by multiply_matrices and decode_blocks if an allocation fails. */
+enum { OUT_OF_MEMORY = -2 };
+
 typedef struct {
   int (*multiply_matrices)(const Product *product);
+  void (*encode_blocks)(const Code *code, uint8_t *message);
+  long (*decode_blocks)(const Code *code, uint16_t *residues);
+  void (*lift_residues)(const uint16_t *residues, const int32_t *reference, int32_t *output,
+                        long length, int prime, int accumulate);
+  long (*pack_integers)(const int32_t *values, long block_count, uint8_t *output);
+  int (*unpack_integers)(const uint8_t *data, long size, long block_count, int32_t *values);
+  uint64_t (*compute_fingerprint)(const void *values, int item_size, long length,
+                                  const int16_t *keys, const uint64_t *multipliers);
+  double (*measure_energy)(const int32_t *values, long length);
+  float (*quantize_segment)(const Segment *segment, const float *gradient, const uint32_t *signs,
+                            float scale, uint64_t dither_seed, int negate_dither, int16_t *values,
+                            float *energy, float *scratch);
+  void (*dequantize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
+                             float scale, float *gradient, float *scratch);
+  void (*optimize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
+                           float scale, const Optimizer *optimizer, float *scratch);
+  void (*update_segment)(const Segment *segment, const uint8_t *blocks, const float *weights,
+                         float *new_weights);
 } KernelTable;
+
+/* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */
+enum { SCRATCH_LENGTH = MAX_SEGMENT_LENGTH };
 
 extern const KernelTable scalar_kernels, avx2_kernels, avx512_kernels;

@@ -1,6 +1,90 @@
-from typing import Any
+"""The C extension. Buffers must be contiguous and aligned; their lengths are checked.
+
+table is a range of rows of Layout.table. Per-segment buffers have one entry for each of its rows.
+"""
+
+from numpy.typing import NDArray
+
+from gradcode.hashing import Buffer
+
+BLOCK_LENGTH: int
+MIN_SEGMENT_LENGTH: int
+MAX_SEGMENT_LENGTH: int
+SIGN_TABLE_SIZE: int
+UPDATE_BLOCK_SIZE: int
+MAX_PACKED_BLOCK_SIZE: int
+KEY_COUNT: int
+KEY_LENGTH: int
+MULTIPLIER_COUNT: int
 
 def get_instruction_set() -> str: ...
 def multiply_matrices(
-    a: Any, b: Any, out: Any, bias: Any, relu: bool, accumulate: bool, /
+    a: NDArray, b: NDArray, out: NDArray, bias: NDArray | None, relu: bool, accumulate: bool, /
+) -> None: ...
+def encode_blocks(
+    vectors: tuple[NDArray, ...],
+    coefficients: NDArray,
+    length: int,
+    stripe_count: int,
+    prime: int,
+    message: NDArray,
+    start: int,
+    stop: int,
+    /,
+) -> None: ...
+def decode_blocks(
+    messages: tuple[Buffer, ...],
+    coefficients: NDArray,
+    stripe_count: int,
+    prime: int,
+    residues: NDArray,
+    start: int,
+    stop: int,
+    /,
+) -> int: ...
+def lift_residues(
+    residues: NDArray, reference: NDArray | None, output: NDArray, prime: int, accumulate: bool, /
+) -> None: ...
+def pack_integers(values: NDArray, output: NDArray, /) -> int: ...
+def unpack_integers(data: Buffer, values: NDArray, /) -> bool: ...
+def compute_fingerprints(
+    table: NDArray,
+    values: NDArray,
+    item_size: int,
+    keys: NDArray,
+    multipliers: NDArray,
+    fingerprints: NDArray,
+    /,
+) -> None: ...
+def measure_energies(table: NDArray, values: NDArray, energies: NDArray, /) -> None: ...
+def quantize_segments(
+    table: NDArray,
+    signs: NDArray,
+    scales: NDArray,
+    gradient: NDArray,
+    dither_seed: int,
+    negate_dither: bool,
+    values: NDArray,
+    energies: NDArray,
+    peaks: NDArray,
+    /,
+) -> None: ...
+def dequantize_segments(
+    table: NDArray, signs: NDArray, scales: NDArray, total: NDArray, gradient: NDArray, /
+) -> None: ...
+def optimize_segments(
+    table: NDArray,
+    signs: NDArray,
+    scales: NDArray,
+    total: NDArray,
+    settings: tuple[float, float, float, float, float],
+    weights: NDArray,
+    moments: NDArray,
+    new_weights: NDArray,
+    new_moments: NDArray,
+    update: NDArray,
+    /,
+) -> None: ...
+def update_segments(
+    table: NDArray, chunk: Buffer, weights: NDArray, new_weights: NDArray, /
 ) -> None: ...

@@ -1,11 +1,41 @@
+/* Python bindings: check every bound, release the GIL and call the selected kernels.
+   kernels.pyi documents the arguments. Callers check element types and alignment. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
-#include <string.h>
 #include <stdlib.h>
+#include <string.h>
+
 #include "kernels.h"
 
-static const KernelTable *kernels = &scalar_kernels;
-static const char *instruction_set = "scalar";
+static const KernelTable *kernels;
+static const char *instruction_set;
+
+/* The buffers and memory of one call, released when the variable leaves its scope. */
+typedef struct {
+  Py_buffer views[9];
+  Py_buffer *inputs;
+  long input_count;
+  void *memory;
+} Resources;
+
+static void release_resources(Resources *resources) {
+  for (int i = 0; i < 9; i++) PyBuffer_Release(&resources->views[i]);
+  for (long i = 0; i < resources->input_count; i++) PyBuffer_Release(&resources->inputs[i]);
+  free(resources->inputs);
+  free(resources->memory);
+}
+
+#define BINDING(name) static PyObject *name(PyObject *module, PyObject *arguments)
+#define PARSE(format, ...) \
+  __attribute__((cleanup(release_resources))) Resources resources = {0}; \
+  Py_buffer *views = resources.views; \
+  if (!PyArg_ParseTuple(arguments, format, __VA_ARGS__)) return NULL
+#define REQUIRE(condition) \
+  if (!(condition)) \
+  return PyErr_Occurred() ? NULL : PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
+#define WITHOUT_GIL(...) Py_BEGIN_ALLOW_THREADS __VA_ARGS__; Py_END_ALLOW_THREADS
+#define ALLOCATE_SCRATCH() \
+  if (!(resources.memory = aligned_alloc(64, SCRATCH_LENGTH * sizeof(float)))) return PyErr_NoMemory()
 
 static int get_matrix(PyObject *object, int flags, Py_buffer *view, Matrix *matrix) {
   if (PyObject_GetBuffer(object, view, flags | PyBUF_STRIDES | PyBUF_FORMAT) < 0) return 0;
@@ -17,32 +47,246 @@ static int get_matrix(PyObject *object, int flags, Py_buffer *view, Matrix *matr
   return 1;
 }
 
-static PyObject *multiply_matrices(PyObject *module, PyObject *arguments) {
+BINDING(multiply_matrices) {
   PyObject *a, *b, *output;
-  Py_buffer views[4] = {0};
-  Product p;
-  if (!PyArg_ParseTuple(arguments, "OOOz*pp", &a, &b, &output, &views[3], &p.relu, &p.accumulate)) return NULL;
-  p.bias = views[3].buf;
-  if (get_matrix(a, 0, &views[0], &p.a) && get_matrix(b, 0, &views[1], &p.b) && get_matrix(output, PyBUF_WRITABLE, &views[2], &p.output)) {
-    if (p.a.column_count != p.b.row_count || p.output.row_count != p.a.row_count || p.output.column_count != p.b.column_count || (p.output.column_stride != 1 && p.output.column_count > 1 && p.output.row_count) || (p.bias && views[3].len != 4 * p.b.column_count))
-      PyErr_SetString(PyExc_ValueError, "the shapes of a, b, out and bias do not match");
-    else {
-      int status;
-      Py_BEGIN_ALLOW_THREADS status = kernels->multiply_matrices(&p); Py_END_ALLOW_THREADS
-      if (status < 0) PyErr_NoMemory();
-    }
-  }
-  for (int i = 0; i < 4; i++) PyBuffer_Release(&views[i]);
-  return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+  Product product;
+  PARSE("OOOz*pp", &a, &b, &output, &views[3], &product.relu, &product.accumulate);
+  product.bias = views[3].buf;
+  REQUIRE(get_matrix(a, 0, &views[0], &product.a) && get_matrix(b, 0, &views[1], &product.b));
+  REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
+  REQUIRE(product.a.column_count == product.b.row_count);
+  REQUIRE(product.output.row_count == product.a.row_count);
+  REQUIRE(product.output.column_count == product.b.column_count);
+  REQUIRE(!product.bias || views[3].len == 4 * product.b.column_count);
+  if (views[2].len == 0) Py_RETURN_NONE;
+  REQUIRE(product.output.column_stride == 1 || product.output.column_count == 1);
+  int status;
+  WITHOUT_GIL(status = kernels->multiply_matrices(&product));
+  if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
+  Py_RETURN_NONE;
 }
-static PyObject *get_instruction_set(PyObject *m, PyObject *a) { return PyUnicode_FromString(instruction_set); }
-static PyMethodDef methods[] = {{"multiply_matrices", multiply_matrices, METH_VARARGS}, {"get_instruction_set", get_instruction_set, METH_NOARGS}, {NULL}};
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
-PyMODINIT_FUNC PyInit_kernels(void) {
+
+static int is_valid_prime(int prime) { return 53 <= prime && prime <= 4093; }
+
+/* Complete code from its inputs and coefficients, and return the size of a message, or -1. */
+static long prepare_code(Code *code, Resources *resources, PyObject *inputs, long length) {
+  Py_buffer *coefficients = &resources->views[0];
+  if (!is_valid_prime(code->prime) || code->stripe_count < 1 || code->stripe_count > 4096) return -1;
+  if (length < 0 || length > 1L << 40 || length % BLOCK_LENGTH) return -1;
+  code->coefficients = coefficients->buf;
+  for (long i = 0; i < coefficients->len / 4; i++)
+    if (labs(code->coefficients[i]) > code->prime / 2) return -1;
+  code->symbol_bits = 32 - __builtin_clz(code->prime);
+  code->vector_block_count = length / BLOCK_LENGTH;
+  long block_count = (code->vector_block_count + code->stripe_count - 1) / code->stripe_count;
+  if (code->start < 0 || code->stop > block_count) return -1;
+
+  code->input_count = PyTuple_Size(inputs);
+  resources->inputs = calloc(code->input_count + 1, sizeof(Py_buffer));
+  code->inputs = resources->memory = calloc(code->input_count + 1, sizeof(void *));
+  if (!resources->inputs || !code->inputs) return PyErr_NoMemory(), -1;
+  for (long i = 0; i < code->input_count; i++, resources->input_count++) {
+    if (PyObject_GetBuffer(PyTuple_GetItem(inputs, i), &resources->inputs[i], PyBUF_SIMPLE) < 0) return -1;
+    code->inputs[i] = resources->inputs[i].buf;
+  }
+  return block_count * BLOCK_LENGTH / 8 * code->symbol_bits;
+}
+
+BINDING(encode_blocks) {
+  PyObject *vectors;
+  Code code;
+  long length, message_size;
+  PARSE("O!y*lliw*ll", &PyTuple_Type, &vectors, &views[0], &length, &code.stripe_count, &code.prime,
+        &views[1], &code.start, &code.stop);
+  REQUIRE((message_size = prepare_code(&code, &resources, vectors, length)) >= 0);
+  REQUIRE(views[0].len == 4 * code.input_count * code.stripe_count && views[1].len == message_size);
+  for (long i = 0; i < code.input_count; i++) REQUIRE(resources.inputs[i].len == 2 * length);
+  WITHOUT_GIL(kernels->encode_blocks(&code, views[1].buf));
+  Py_RETURN_NONE;
+}
+
+BINDING(decode_blocks) {
+  PyObject *messages;
+  Code code;
+  long message_size, failed_index;
+  PARSE("O!y*liw*ll", &PyTuple_Type, &messages, &views[0], &code.stripe_count, &code.prime,
+        &views[1], &code.start, &code.stop);
+  REQUIRE((message_size = prepare_code(&code, &resources, messages, views[1].len / 2)) >= 0);
+  REQUIRE(code.input_count > 0);
+  code.row_count = views[0].len / 4 / code.input_count;
+  REQUIRE(code.row_count >= code.stripe_count);
+  for (long i = 0; i < code.input_count; i++) REQUIRE(resources.inputs[i].len == message_size);
+  WITHOUT_GIL(failed_index = kernels->decode_blocks(&code, views[1].buf));
+  return failed_index == OUT_OF_MEMORY ? PyErr_NoMemory() : PyLong_FromLong(failed_index);
+}
+
+BINDING(lift_residues) {
+  int prime, accumulate;
+  PARSE("y*z*w*ip", &views[0], &views[1], &views[2], &prime, &accumulate);
+  long length = views[0].len / 2;
+  REQUIRE(is_valid_prime(prime) && views[2].len == 4 * length);
+  REQUIRE(!views[1].buf || views[1].len == 4 * length);
+  WITHOUT_GIL(kernels->lift_residues(views[0].buf, views[1].buf, views[2].buf, length, prime, accumulate));
+  Py_RETURN_NONE;
+}
+
+BINDING(pack_integers) {
+  PARSE("y*w*", &views[0], &views[1]);
+  long block_count = views[0].len / (4 * BLOCK_LENGTH), size;
+  REQUIRE(views[0].len % (4 * BLOCK_LENGTH) == 0 && views[1].len >= block_count * MAX_PACKED_BLOCK_SIZE);
+  WITHOUT_GIL(size = kernels->pack_integers(views[0].buf, block_count, views[1].buf));
+  return PyLong_FromLong(size);
+}
+
+BINDING(unpack_integers) {
+  PARSE("y*w*", &views[0], &views[1]);
+  REQUIRE(views[1].len % (4 * BLOCK_LENGTH) == 0);
+  long block_count = views[1].len / (4 * BLOCK_LENGTH), is_valid;
+  WITHOUT_GIL(is_valid = kernels->unpack_integers(views[0].buf, views[0].len, block_count, views[1].buf));
+  return PyBool_FromLong(is_valid);
+}
+
+/* Return the number of segments in table, or -1 if one lies outside the given lengths. */
+static long count_segments(const Py_buffer *table, long padded_length, long parameter_count) {
+  long count = table->len / sizeof(Segment);
+  for (const Segment *s = table->buf; s < (const Segment *)table->buf + count; s++)
+    if (s->length < MIN_SEGMENT_LENGTH || s->length > MAX_SEGMENT_LENGTH || s->length & (s->length - 1) ||
+        s->offset < 0 || s->offset % MIN_SEGMENT_LENGTH || s->offset > padded_length - s->length ||
+        s->weight_count < 0 || s->weight_count > s->length || s->weight_offset < 0 ||
+        s->weight_offset > parameter_count - s->weight_count || s->row_length < 0 ||
+        s->row_length > INT32_MAX || s->first_column < 0 || s->first_column > s->row_length)
+      return -1;
+  return count;
+}
+
+#define PARSE_SEGMENTS(padded_length, parameter_count) \
+  const Segment *segments = views[0].buf; \
+  long segment_count = count_segments(&views[0], padded_length, parameter_count); \
+  REQUIRE(segment_count >= 0)
+#define FOR_EACH_SEGMENT(...) WITHOUT_GIL(for (long i = 0; i < segment_count; i++) { __VA_ARGS__; })
+
+BINDING(compute_fingerprints) {
+  int item_size;
+  PARSE("y*y*iy*y*w*", &views[0], &views[1], &item_size, &views[2], &views[3], &views[4]);
+  REQUIRE(item_size == 2 || item_size == 4);
+  PARSE_SEGMENTS(views[1].len / item_size, LONG_MAX);
+  REQUIRE(views[2].len == 2 * KEY_COUNT * KEY_LENGTH && views[3].len == 8 * MULTIPLIER_COUNT);
+  REQUIRE(views[4].len == 8 * segment_count);
+  const char *values = views[1].buf;
+  uint64_t *fingerprints = views[4].buf;
+  FOR_EACH_SEGMENT(fingerprints[i] = kernels->compute_fingerprint(
+      values + segments[i].offset * item_size, item_size, segments[i].length, views[2].buf, views[3].buf));
+  Py_RETURN_NONE;
+}
+
+BINDING(measure_energies) {
+  PARSE("y*y*w*", &views[0], &views[1], &views[2]);
+  PARSE_SEGMENTS(views[1].len / 4, LONG_MAX);
+  REQUIRE(views[2].len == 8 * segment_count);
+  const int32_t *values = views[1].buf;
+  double *energies = views[2].buf;
+  FOR_EACH_SEGMENT(energies[i] = kernels->measure_energy(values + segments[i].offset, segments[i].length));
+  Py_RETURN_NONE;
+}
+
+/* The rotation's bindings start with the same arguments: table, signs and scales. */
+#define PARSE_ROTATION(padded_length, parameter_count) \
+  PARSE_SEGMENTS(padded_length, parameter_count); \
+  REQUIRE(views[1].len == SIGN_TABLE_SIZE && views[2].len == 4 * segment_count); \
+  const uint32_t *signs = views[1].buf; \
+  const float *scales = views[2].buf; \
+  ALLOCATE_SCRATCH()
+
+BINDING(quantize_segments) {
+  unsigned long long dither_seed;
+  int negate_dither;
+  PARSE("y*y*y*y*Kpw*w*w*", &views[0], &views[1], &views[2], &views[3], &dither_seed, &negate_dither,
+        &views[4], &views[5], &views[6]);
+  PARSE_ROTATION(views[4].len / 2, views[3].len / 4);
+  REQUIRE(views[5].len == 4 * segment_count && views[6].len == 4 * segment_count);
+  float *energies = views[5].buf, *peaks = views[6].buf;
+  FOR_EACH_SEGMENT(peaks[i] = kernels->quantize_segment(&segments[i], views[3].buf, signs, scales[i],
+      dither_seed, negate_dither, views[4].buf, &energies[i], resources.memory));
+  Py_RETURN_NONE;
+}
+
+BINDING(dequantize_segments) {
+  PARSE("y*y*y*y*w*", &views[0], &views[1], &views[2], &views[3], &views[4]);
+  PARSE_ROTATION(views[3].len / 4, views[4].len / 4);
+  FOR_EACH_SEGMENT(kernels->dequantize_segment(&segments[i], views[3].buf, signs, scales[i],
+      views[4].buf, resources.memory));
+  Py_RETURN_NONE;
+}
+
+BINDING(optimize_segments) {
+  Optimizer optimizer;
+  PARSE("y*y*y*y*(fffff)y*y*w*w*w*", &views[0], &views[1], &views[2], &views[3],
+        &optimizer.learning_rate, &optimizer.first_decay, &optimizer.second_decay, &optimizer.epsilon,
+        &optimizer.noise_threshold, &views[4], &views[5], &views[6], &views[7], &views[8]);
+  PARSE_ROTATION(views[3].len / 4, views[4].len / 4);
+  REQUIRE(views[5].len == views[3].len || views[5].len == 3 * views[3].len);
+  REQUIRE(views[6].len == views[4].len && views[7].len == views[5].len);
+  REQUIRE(views[8].len == views[3].len / 4 / BLOCK_LENGTH * UPDATE_BLOCK_SIZE);
+  optimizer.moment_count = views[5].len == views[3].len ? 1 : 3;
+  optimizer.weights = views[4].buf, optimizer.moments = views[5].buf;
+  optimizer.new_weights = views[6].buf, optimizer.new_moments = views[7].buf;
+  optimizer.update = views[8].buf;
+  FOR_EACH_SEGMENT(kernels->optimize_segment(&segments[i], views[3].buf, signs, scales[i], &optimizer,
+      resources.memory));
+  Py_RETURN_NONE;
+}
+
+BINDING(update_segments) {
+  PARSE("y*y*y*w*", &views[0], &views[1], &views[2], &views[3]);
+  PARSE_SEGMENTS(LONG_MAX, views[2].len / 4);
+  long block_count = 0;
+  for (long i = 0; i < segment_count; i++) block_count += segments[i].length / BLOCK_LENGTH;
+  REQUIRE(views[1].len == block_count * UPDATE_BLOCK_SIZE && views[3].len == views[2].len);
+  const uint8_t *blocks = views[1].buf;
+  FOR_EACH_SEGMENT(kernels->update_segment(&segments[i], blocks, views[2].buf, views[3].buf);
+                   blocks += segments[i].length / BLOCK_LENGTH * UPDATE_BLOCK_SIZE);
+  Py_RETURN_NONE;
+}
+
+BINDING(get_instruction_set) { return PyUnicode_FromString(instruction_set); }
+
+/* Select the widest supported instruction set, or the one that GRADCODE_ISA names. */
+static int select_kernels(void) {
+  const char *requested = getenv("GRADCODE_ISA");
+  struct { const char *name; const KernelTable *table; int is_supported; } choices[] = {
 #ifdef __x86_64__
-  const char *name = getenv("GRADCODE_ISA");
-  if (__builtin_cpu_supports("avx512bw") && (!name || !strcmp(name, "avx512"))) kernels = &avx512_kernels, instruction_set = "avx512";
-  else if (__builtin_cpu_supports("avx2") && (!name || !strcmp(name, "avx2"))) kernels = &avx2_kernels, instruction_set = "avx2";
+#define HAS(feature) __builtin_cpu_supports(feature)
+      {"avx512", &avx512_kernels, HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl")},
+      {"avx2", &avx2_kernels, HAS("avx2") && HAS("fma") && HAS("bmi2")},
 #endif
-  return PyModule_Create(&definition);
+      {"scalar", &scalar_kernels, 1},
+  };
+  for (size_t i = 0; i < sizeof choices / sizeof *choices; i++)
+    if (choices[i].is_supported && (!requested || !*requested || !strcmp(requested, choices[i].name))) {
+      kernels = choices[i].table, instruction_set = choices[i].name;
+      return 1;
+    }
+  PyErr_Format(PyExc_ImportError,
+               "GRADCODE_ISA = %s must be one of avx512, avx2 and scalar that this CPU supports", requested);
+  return 0;
+}
+
+#define METHOD(name) {#name, name, METH_VARARGS}
+static PyMethodDef methods[] = {
+    METHOD(multiply_matrices), METHOD(encode_blocks),       METHOD(decode_blocks),
+    METHOD(lift_residues),     METHOD(pack_integers),       METHOD(unpack_integers),
+    METHOD(measure_energies),  METHOD(compute_fingerprints), METHOD(quantize_segments),
+    METHOD(update_segments),   METHOD(dequantize_segments), METHOD(optimize_segments),
+    METHOD(get_instruction_set), {NULL},
+};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit_kernels(void) {
+  PyObject *module = select_kernels() ? PyModule_Create(&definition) : NULL;
+#define EXPORT(name) PyModule_AddIntMacro(module, name)
+  if (module && (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
+                 EXPORT(SIGN_TABLE_SIZE) || EXPORT(UPDATE_BLOCK_SIZE) || EXPORT(MAX_PACKED_BLOCK_SIZE) ||
+                 EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) || EXPORT(MULTIPLIER_COUNT)))
+    Py_CLEAR(module);
+  return module;
 }

@@ -34,9 +34,6 @@ typedef __m256i integer_register;
 typedef float f32v VECTOR_OF(4 * LANES);
 typedef int32_t i32v VECTOR_OF(4 * LANES);
 typedef uint32_t u32v VECTOR_OF(4 * LANES);
-typedef int16_t i16v VECTOR_OF(4 * LANES);
-typedef uint16_t u16v VECTOR_OF(4 * LANES);
-typedef int16_t i16half VECTOR_OF(2 * LANES);
 #define AT(type, pointer) (*(type *)(pointer))
 
 #define CONSTANT_LANE(lane, x) (x)
@@ -66,4 +63,38 @@ INLINE void transpose_vectors(f32v rows[LANES]) {
     }
     UNROLL for (int i = 0; i < LANES; i++) rows[i] = zipped[i];
   }
+}
+
+/* Request the size bytes that a sequential pass reaches PREFETCH_DISTANCE bytes after address.
+   Prefetching never faults, so the range may lie past the end of a buffer. */
+enum { PREFETCH_DISTANCE = 4096 };
+INLINE void prefetch_ahead(const void *address, long size) {
+  for (long i = 0; i < size; i += 64)
+    __builtin_prefetch((const void *)((uintptr_t)address + PREFETCH_DISTANCE + i));
+}
+
+INLINE uint32_t get_bits(float value) {
+  uint32_t bits;
+  memcpy(&bits, &value, sizeof bits);
+  return bits;
+}
+
+INLINE float get_float(uint32_t bits) {
+  float value;
+  memcpy(&value, &bits, sizeof value);
+  return value;
+}
+
+/* Round to the nearest integer, ties to even, for |value| < 2^22. */
+INLINE int32_t round_to_integer(float value) {
+  return (int32_t)(get_bits(value + 0x1.8p23f) - get_bits(0x1.8p23f));
+}
+
+/* Multiply 16-bit lanes and add adjacent products. */
+INLINE i32v multiply_pairs(i32v a, i32v b) {
+#ifdef INTRINSIC
+  return (i32v)INTRINSIC(madd_epi16)((integer_register)a, (integer_register)b);
+#else
+  return (a << 16 >> 16) * (b << 16 >> 16) + (a >> 16) * (b >> 16);
+#endif
 }

@@ -1,0 +1,25 @@
+"""Allocation and validation of the arrays that kernels take."""
+
+from math import prod
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+CACHE_LINE_SIZE = 64
+
+
+def allocate_array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray:
+    """Return an uninitialized array that starts on a cache line, so no vector spans two."""
+    size = (shape if isinstance(shape, int) else prod(shape)) * np.dtype(dtype).itemsize
+    memory = np.empty(size + CACHE_LINE_SIZE, np.uint8)
+    start = -memory.__array_interface__["data"][0] % CACHE_LINE_SIZE
+    return memory[start : start + size].view(dtype).reshape(shape)
+
+
+def require_vector(name: str, array: NDArray, dtype: DTypeLike, length: int) -> NDArray:
+    """Return array, or a copy if it is not contiguous and aligned."""
+    if array.dtype != dtype or array.shape != (length,):
+        raise ValueError(
+            f"{name} is {array.dtype}{list(array.shape)}, expected {np.dtype(dtype)}[{length}]"
+        )
+    return array if array.flags.c_contiguous and array.flags.aligned else array.copy()

@@ -1,0 +1,114 @@
+/* Linear combinations of blocks over GF(prime), for 53 <= prime <= 4093. */
+#pragma once
+#include "packing.h"
+
+/* With |coefficient| < 2^11, this many products and one residue fit in an int32. */
+enum { MAX_INT16_TERMS = 16, MAX_SYMBOL_TERMS = 128 };
+
+/* Return value mod prime in [0, prime). The first quotient is inexact, the second exact. */
+INLINE int32_t reduce(int32_t value, int32_t prime, float inverse) {
+  value -= (int32_t)((float)value * inverse) * prime;
+  value += 16 * prime;
+  return value - (int32_t)(((float)value + 0.5f) * inverse) * prime;
+}
+
+INLINE void reduce_block(int32_t *sums, int prime) {
+  float inverse = 1.0f / prime;
+  for (int i = 0; i < BLOCK_LENGTH; i++) sums[i] = reduce(sums[i], prime, inverse);
+}
+
+/* code->coefficients is [input_count, stripe_count]; the inputs are int16 vectors. */
+static void encode_blocks(const Code *code, uint8_t *message) {
+  for (long block = code->start; block < code->stop; block++) {
+    int32_t sums[BLOCK_LENGTH] ALIGNED = {0};
+    long first = block * code->stripe_count, term_count = 0;
+    long stripe_count = MIN(code->stripe_count, code->vector_block_count - first);
+    for (long input = 0; input < code->input_count; input++)
+      for (long stripe = 0; stripe < stripe_count; stripe++) {
+        const int16_t *values = (const int16_t *)code->inputs[input] + (first + stripe) * BLOCK_LENGTH;
+        int32_t coefficient = code->coefficients[input * code->stripe_count + stripe];
+        if (coefficient == 0) continue;
+        if (term_count++ == MAX_INT16_TERMS) reduce_block(sums, code->prime), term_count = 1;
+        prefetch_ahead(values, BLOCK_LENGTH * sizeof *values);
+        for (int i = 0; i < BLOCK_LENGTH; i++) sums[i] += coefficient * values[i];
+      }
+    reduce_block(sums, code->prime);
+    pack_block((uint32_t *)sums, code->symbol_bits, message + block * get_block_size(code->symbol_bits));
+  }
+}
+
+/* Store the symbols of two messages in the low and high halves of pairs. */
+INLINE void unpack_pair(const uint8_t *restrict low, const uint8_t *restrict high, int bits,
+                        uint32_t *restrict pairs) {
+  prefetch_ahead(low, get_block_size(bits));
+  prefetch_ahead(high, get_block_size(bits));
+  if (bits == 8) {
+    for (int i = 0; i < BLOCK_LENGTH; i++) pairs[i] = low[i] | (uint32_t)high[i] << 16;
+    return;
+  }
+  uint32_t symbols[BLOCK_LENGTH] ALIGNED;
+  unpack_block(low, bits, pairs);
+  unpack_block(high, bits, symbols);
+  for (int i = 0; i < BLOCK_LENGTH; i++) pairs[i] |= symbols[i] << 16;
+}
+
+INLINE void combine_pairs(const uint32_t *pairs, const int32_t *coefficients, long input_count,
+                          int prime, int32_t *sums) {
+  memset(sums, 0, BLOCK_LENGTH * sizeof *sums);
+  for (long first = 0; first < input_count; first += MAX_SYMBOL_TERMS) {
+    for (int i = 0; i < BLOCK_LENGTH; i += 8 * LANES) {
+      i32v partial[8];
+      UNROLL for (int v = 0; v < 8; v++) partial[v] = AT(i32v, sums + i + v * LANES);
+      for (long input = first; input < MIN(input_count, first + MAX_SYMBOL_TERMS); input += 2) {
+        uint32_t high = input + 1 < input_count ? coefficients[input + 1] : 0;
+        i32v factors = (i32v){0} + (int32_t)((uint16_t)coefficients[input] | high << 16);
+        UNROLL for (int v = 0; v < 8; v++)
+          partial[v] += multiply_pairs(AT(i32v, pairs + input / 2 * BLOCK_LENGTH + i + v * LANES), factors);
+      }
+      UNROLL for (int v = 0; v < 8; v++) AT(i32v, sums + i + v * LANES) = partial[v];
+    }
+    reduce_block(sums, prime);
+  }
+}
+
+/* code->coefficients is [row_count, input_count]: one row per stripe, then the parity checks.
+   Return the index of a symbol that fails a parity check, or -1. */
+static long decode_blocks(const Code *code, uint16_t *residues) {
+  long input_count = code->input_count, failed_index = -1;
+  uint32_t *pairs = aligned_alloc(64, (input_count / 2 + 1) * BLOCK_LENGTH * sizeof *pairs);
+  if (!pairs) return OUT_OF_MEMORY;
+  for (long block = code->start; block < code->stop && failed_index < 0; block++) {
+    long offset = block * get_block_size(code->symbol_bits);
+    for (long input = 0; input < input_count; input += 2)
+      unpack_pair((const uint8_t *)code->inputs[input] + offset,
+                  (const uint8_t *)code->inputs[MIN(input + 1, input_count - 1)] + offset,
+                  code->symbol_bits, pairs + input / 2 * BLOCK_LENGTH);
+    for (long row = 0; row < code->row_count; row++) {
+      int32_t sums[BLOCK_LENGTH] ALIGNED, syndromes = 0;
+      long output_block = block * code->stripe_count + row;
+      combine_pairs(pairs, code->coefficients + row * input_count, input_count, code->prime, sums);
+      if (row >= code->stripe_count) {
+        for (int i = 0; i < BLOCK_LENGTH; i++) syndromes |= sums[i];
+        for (int i = 0; syndromes && i < BLOCK_LENGTH; i++)
+          if (sums[i]) failed_index = block * BLOCK_LENGTH + i;
+      } else if (output_block < code->vector_block_count) {
+        for (int i = 0; i < BLOCK_LENGTH; i++) residues[output_block * BLOCK_LENGTH + i] = sums[i];
+      }
+    }
+  }
+  free(pairs);
+  return failed_index;
+}
+
+static void lift_residues(const uint16_t *residues, const int32_t *reference, int32_t *output,
+                          long length, int prime, int accumulate) {
+  float inverse = 1.0f / prime;
+  for (long i = 0; i < length; i++) {
+    int32_t value = residues[i] > prime / 2 ? residues[i] - prime : residues[i];
+    if (reference) {
+      int32_t lowest = reference[i] - prime / 2;
+      value = lowest + reduce(residues[i] - lowest, prime, inverse);
+    }
+    output[i] = accumulate ? output[i] + value : value;
+  }
+}

@@ -1,0 +1,73 @@
+/* Bit packing of blocks of BLOCK_LENGTH integers. A width is split into planes of 8, 4, 2 and 1
+   bits, lowest bits first, so that every loop is a vertical vector operation. */
+#pragma once
+#include "kernels.h"
+#include "vector.h"
+
+INLINE void pack_plane(const uint32_t *restrict values, int shift, const int width,
+                       uint8_t *restrict output) {
+  const int size = BLOCK_LENGTH / 8 * width;
+  for (int i = 0; i < size; i++) {
+    uint32_t byte = 0;
+    UNROLL for (int part = 0; part < 8 / width; part++)
+      byte |= (values[part * size + i] >> shift & ((1 << width) - 1)) << part * width;
+    output[i] = byte;
+  }
+}
+
+INLINE void unpack_plane(const uint8_t *restrict data, int shift, const int width,
+                         uint32_t *restrict values) {
+  const int size = BLOCK_LENGTH / 8 * width;
+  UNROLL for (int part = 0; part < 8 / width; part++)
+    for (int i = 0; i < size; i++) {
+      uint32_t bits = (uint32_t)data[i] >> part * width & ((1 << width) - 1);
+      values[part * size + i] = shift ? values[part * size + i] | bits << shift : bits;
+    }
+}
+
+INLINE long get_block_size(int bits) { return BLOCK_LENGTH / 8 * bits; }
+
+INLINE void pack_block(const uint32_t *values, int bits, uint8_t *output) {
+  int shift = 0;
+  for (; shift + 8 <= bits; shift += 8) pack_plane(values, shift, 8, output + get_block_size(shift));
+  UNROLL for (int width = 4; width; width /= 2)
+    if (bits & width) pack_plane(values, shift, width, output + get_block_size(shift)), shift += width;
+}
+
+INLINE void unpack_block(const uint8_t *data, int bits, uint32_t *values) {
+  int shift = 0;
+  if (bits == 0) memset(values, 0, BLOCK_LENGTH * sizeof *values);
+  for (; shift + 8 <= bits; shift += 8) unpack_plane(data + get_block_size(shift), shift, 8, values);
+  UNROLL for (int width = 4; width; width /= 2)
+    if (bits & width) unpack_plane(data + get_block_size(shift), shift, width, values), shift += width;
+}
+
+/* Write each block as one byte of bit width and its zigzag-encoded values. Return the size. */
+static long pack_integers(const int32_t *values, long block_count, uint8_t *output) {
+  long size = 0;
+  for (long block = 0; block < block_count; block++, values += BLOCK_LENGTH) {
+    uint32_t encoded[BLOCK_LENGTH] ALIGNED, used_bits = 0;
+    prefetch_ahead(values, BLOCK_LENGTH * sizeof *values);
+    for (int i = 0; i < BLOCK_LENGTH; i++)
+      used_bits |= encoded[i] = (uint32_t)values[i] << 1 ^ (uint32_t)(values[i] >> 31);
+    int bits = used_bits ? 32 - __builtin_clz(used_bits) : 0;
+    output[size] = bits;
+    pack_block(encoded, bits, output + size + 1);
+    size += 1 + get_block_size(bits);
+  }
+  return size;
+}
+
+/* Return whether data holds exactly block_count well-formed blocks. */
+static int unpack_integers(const uint8_t *data, long size, long block_count, int32_t *values) {
+  for (long block = 0; block < block_count; block++, values += BLOCK_LENGTH) {
+    int bits = size > 0 ? data[0] : 0;
+    long block_size = 1 + get_block_size(bits);
+    if (bits > 32 || block_size > size) return 0;
+    uint32_t encoded[BLOCK_LENGTH] ALIGNED;
+    unpack_block(data + 1, bits, encoded);
+    for (int i = 0; i < BLOCK_LENGTH; i++) values[i] = encoded[i] >> 1 ^ -(encoded[i] & 1);
+    data += block_size, size -= block_size;
+  }
+  return size == 0;
+}

@@ -1,0 +1,53 @@
+"""Messages: linear combinations of block-interleaved stripes, bit-packed.
+
+Block k of a vector belongs to stripe k % stripe_count and to message block k // stripe_count.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode._native import kernels
+from gradcode._native.arrays import allocate_array, require_vector
+from gradcode._native.kernels import BLOCK_LENGTH
+from gradcode.coding.field import center_coefficients
+from gradcode.parallel import run_in_ranges
+
+
+def get_symbol_count(length: int, stripe_count: int) -> int:
+    """Return the number of symbols in a message. It is the vector length of a patch."""
+    return -(-length // (BLOCK_LENGTH * stripe_count)) * BLOCK_LENGTH
+
+
+def get_message_size(length: int, stripe_count: int, prime: int) -> int:
+    return get_symbol_count(length, stripe_count) * prime.bit_length() // 8
+
+
+def encode_message(
+    vectors: Sequence[NDArray[np.int16]],
+    coefficients: NDArray,
+    prime: int,
+    length: int | None = None,
+) -> memoryview:
+    """Return the sum of coefficients[vector, stripe] times that stripe, modulo prime.
+
+    length, a multiple of 256, is needed only if vectors is empty.
+    """
+    length = len(vectors[0]) if length is None else length
+    inputs = tuple(require_vector("vector", vector, np.int16, length) for vector in vectors)
+    factors = center_coefficients(coefficients, prime)
+    stripe_count = factors.shape[1]
+    message = allocate_array(get_message_size(length, stripe_count, prime), np.uint8)
+    run_in_ranges(
+        partial(kernels.encode_blocks, inputs, factors, length, stripe_count, prime, message),
+        get_symbol_count(length, stripe_count) // BLOCK_LENGTH,
+    )
+    return message.data
+
+
+def pack_residues(residues: NDArray[np.uint16], prime: int) -> memoryview:
+    """Return the message whose symbols are residues."""
+    residues = require_vector("residues", residues, np.uint16, len(residues))
+    return encode_message([residues.view(np.int16)], np.ones((1, 1), np.int32), prime)

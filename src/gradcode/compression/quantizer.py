@@ -1,0 +1,140 @@
+"""Randomized Hadamard rotation and rounding with antithetic dither."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from gradcode._native import kernels
+from gradcode._native.arrays import allocate_array, require_vector
+from gradcode.compression.layout import Layout
+from gradcode.errors import InputError
+from gradcode.hashing import derive_seed
+from gradcode.job import JobSpec
+from gradcode.parallel import run_in_ranges
+from gradcode.tasks.base import FloatArray
+
+# The stated bound, in units of the expected L2 error. See docs/compression.md.
+ERROR_BOUND_FACTOR = 1.3
+# Below this limit, dither alone would use most of a shard's range.
+MIN_VALUE_LIMIT = 8
+
+
+@dataclass(frozen=True, eq=False)
+class QuantizedShard:
+    values: NDArray[np.int16]
+    energies: FloatArray  # The sum of squares of values, per segment.
+
+
+class QuantizationOverflow(Exception):
+    """A quantized value in each of these segments would exceed Quantizer.value_limit."""
+
+    def __init__(self, segments: list[int]) -> None:
+        super().__init__(segments)
+        self.segments = segments
+
+
+class NonFiniteGradient(Exception):
+    """The gradient holds NaN or infinity, or its rotation exceeds the float32 range."""
+
+
+def compute_value_limit(spec: JobSpec) -> int:
+    """Return the largest magnitude of a shard's integers.
+
+    It keeps each group sum within the range that a wraparound repair recovers. A reference, which
+    is clipped to the largest possible sum, takes half of that range.
+    """
+    repair_range = spec.code.prime * spec.code.repair_prime // 2
+    if spec.config.compression.reference == "diana":
+        repair_range //= 2
+    limit = min(repair_range // spec.shards_per_group, (2**31 - 1) // spec.shard_count, 2**15 - 1)
+    if limit < MIN_VALUE_LIMIT:
+        raise InputError(
+            f"coding.shards_per_group = {spec.shards_per_group} is too large for "
+            f"compression.prime = {spec.code.prime}"
+        )
+    return limit
+
+
+def measure_energies(layout: Layout, values: NDArray[np.int32]) -> NDArray[np.float64]:
+    """Return the sum of squares of each segment."""
+    values = require_vector("values", values, np.int32, layout.padded_length)
+    energies = np.empty(layout.segment_count)
+    run_in_ranges(
+        lambda start, stop: kernels.measure_energies(
+            layout.table[start:stop], values, energies[start:stop]
+        ),
+        layout.segment_count,
+    )
+    return energies
+
+
+class Quantizer:
+    """Maps gradients to integers and back. The rotation is fixed by the job's seed."""
+
+    def __init__(self, spec: JobSpec) -> None:
+        self.spec = spec
+        self.layout = Layout(spec.inputs.regions)
+        self.value_limit = compute_value_limit(spec)
+        sign_hash = blake3(f"rotation signs {spec.config.seed}".encode())
+        self.signs = np.frombuffer(sign_hash.digest(kernels.SIGN_TABLE_SIZE), np.uint32)
+
+    def check_scales(self, scales: FloatArray) -> FloatArray:
+        scales = require_vector("scales", scales, np.float32, self.layout.segment_count)
+        if not ((scales > 0) & (scales < np.inf)).all():
+            raise ValueError("scales must be positive and finite")
+        return scales
+
+    def quantize(
+        self, gradient: FloatArray, version: int, shard: int, scales: FloatArray
+    ) -> QuantizedShard:
+        layout, scales = self.layout, self.check_scales(scales)
+        gradient = require_vector("gradient", gradient, np.float32, layout.parameter_count)
+        values = allocate_array(layout.padded_length, np.int16)
+        energies, peaks = np.empty_like(scales), np.empty_like(scales)
+        dither_seed = derive_seed("dither", self.spec.config.seed, int(version), int(shard) // 2)
+
+        def quantize_range(start: int, stop: int) -> None:
+            rows = slice(start, stop)
+            kernels.quantize_segments(
+                layout.table[rows],
+                self.signs,
+                scales[rows],
+                gradient,
+                dither_seed,
+                shard % 2 == 1,
+                values,
+                energies[rows],
+                peaks[rows],
+            )
+
+        run_in_ranges(quantize_range, layout.segment_count)
+        if np.isnan(peaks).any():
+            raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
+        if (overflows := peaks > self.value_limit - 1).any():
+            raise QuantizationOverflow(np.flatnonzero(overflows).tolist())
+        return QuantizedShard(values, energies)
+
+    def dequantize(self, total: NDArray[np.int32], version: int, scales: FloatArray) -> FloatArray:
+        layout, scales = self.layout, self.check_scales(scales)
+        total = require_vector("total", total, np.int32, layout.padded_length)
+        gradient = allocate_array(layout.parameter_count, np.float32)
+        run_in_ranges(
+            lambda start, stop: kernels.dequantize_segments(
+                layout.table[start:stop], self.signs, scales[start:stop], total, gradient
+            ),
+            layout.segment_count,
+        )
+        return gradient
+
+    def compute_error_bounds(self, scales: FloatArray) -> NDArray[np.float64]:
+        """Return the bound on each segment's L2 distance from the true full gradient."""
+        expected_errors = np.sqrt(self.spec.shard_count * self.layout.lengths / 12) * scales
+        return ERROR_BOUND_FACTOR * expected_errors
+
+    def measure_errors(
+        self, total: NDArray[np.int32], version: int, scales: FloatArray, true_gradient: NDArray
+    ) -> NDArray[np.float64]:
+        errors = np.subtract(self.dequantize(total, version, scales), true_gradient, dtype=float)
+        return np.sqrt(np.add.reduceat(errors * errors, self.layout.weight_offsets[:-1]))

@@ -1,0 +1,131 @@
+"""The scale rule: the finest scales at which group sums rarely wrap modulo the prime.
+
+Every input is a verified integer, and every operation is correctly rounded, so all replicas
+derive the same scales. journal/scale-rule.md has the measurements behind the constants.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode.compression.quantizer import NonFiniteGradient, Quantizer, measure_energies
+from gradcode.tasks.base import FloatArray
+
+Variances = NDArray[np.float64]
+
+# The half range of a residue, in predicted standard deviations of a group sum.
+HEADROOM = 12.0
+# A scale shrinks by at most this factor per step.
+SCALE_DECAY = 0.9
+# The first scale is an upper bound, so the first steps may shrink faster.
+INITIAL_SCALE_DECAY = 0.7
+INITIAL_STEP_COUNT = 4
+OVERFLOW_FACTOR = 16
+MIN_SCALE = 2.0**-80
+MAX_SCALE = 2.0**100
+
+
+@dataclass(frozen=True, eq=False)
+class ScaleState:
+    """Per-segment statistics of the last steps. Variances exclude dither noise."""
+
+    scales: FloatArray  # Of the last step; at version 0, of the first step.
+    variances: Variances  # Of the last total.
+    previous_variances: Variances  # Of the total before it.
+    # Largest over the groups' last sums less their references; zero without references.
+    residual_variances: Variances
+
+
+def enlarge_scales(scales: FloatArray, segments: Sequence[int]) -> FloatArray:
+    """Return the scales with which to retry after a QuantizationOverflow in segments."""
+    enlarged = scales.copy()
+    enlarged[list(segments)] *= OVERFLOW_FACTOR
+    if enlarged.max() > MAX_SCALE:
+        raise NonFiniteGradient(f"the gradient needs a scale above {MAX_SCALE:.3g}")
+    return enlarged
+
+
+class ScaleRule:
+    def __init__(self, quantizer: Quantizer) -> None:
+        self._spec = spec = quantizer.spec
+        self._layout = quantizer.layout
+        self._value_limit = quantizer.value_limit
+        self._has_reference = spec.config.compression.reference == "diana"
+        group_size, shard_count = spec.shards_per_group, spec.shard_count
+        # The fraction of all pairs of shards that lie in one given group.
+        self._pair_fraction = group_size * (group_size - 1) / (shard_count * (shard_count - 1))
+
+    def _convert_to_scales(self, group_variances: Variances) -> FloatArray:
+        scales = 2 * HEADROOM / self._spec.code.prime * np.sqrt(group_variances)
+        return np.clip(scales, MIN_SCALE, MAX_SCALE).astype(np.float32)
+
+    def _measure_variances(self, values: NDArray[np.int32], noise_variance: float) -> Variances:
+        """Return variances in squared scale units: a quarter of the noise's or more."""
+        variances = measure_energies(self._layout, values) / self._layout.lengths
+        return np.maximum(variances - noise_variance, noise_variance / 4)
+
+    def create_state(self, probe_gradient: FloatArray) -> ScaleState:
+        """Bound the first group sums by assuming that all shards equal the probe shard."""
+        squares = np.square(probe_gradient, dtype=np.float64)
+        if not np.isfinite(squares).all():
+            raise NonFiniteGradient("the gradient of shard 0 is not finite")
+        # A cumulative sum has one order of additions on every CPU.
+        segments = np.split(squares, self._layout.weight_offsets[1:-1])
+        variances = np.array([np.cumsum(part)[-1] for part in segments]) / self._layout.lengths
+        # Other shards, or the next step, may have a gradient where the probe has none.
+        variances[variances == 0] = variances.max() or 1e-12
+        zeros = np.zeros_like(variances)
+        scales = self._convert_to_scales(variances * self._spec.shards_per_group**2)
+        return ScaleState(scales, zeros, zeros, zeros)
+
+    def advance_state(
+        self,
+        state: ScaleState,
+        total: NDArray[np.int32],
+        scales: FloatArray,
+        residuals: Sequence[NDArray[np.int32]],
+    ) -> ScaleState:
+        """Record a step. residuals holds each group's sum less its reference, if there is one."""
+        units = np.square(scales, dtype=np.float64)
+        variances = self._measure_variances(total, self._spec.shard_count / 12)
+        residual_variances = np.zeros_like(variances)
+        for residual in residuals:
+            measured = self._measure_variances(residual, self._spec.shards_per_group / 6)
+            residual_variances = np.maximum(residual_variances, measured)
+        return ScaleState(scales, variances * units, state.variances, residual_variances * units)
+
+    def compute_group_ratios(self, total: NDArray[np.int32], energies: FloatArray) -> FloatArray:
+        """Return the variance that the scale must cover, divided by the variance of total."""
+        spec = self._spec
+        total_variances = self._measure_variances(total, spec.shard_count / 12)
+        shard_variances = np.maximum(energies / self._layout.lengths - 1 / 6, 0)
+        # At this variance the largest shard has the same headroom below the value limit.
+        range_ratio = spec.code.prime / (2 * self._value_limit)
+        required = shard_variances.max(axis=0) * (range_ratio * range_ratio)
+        if not self._has_reference:
+            by_group = shard_variances.reshape(spec.group_count, spec.shards_per_group, -1)
+            own_variances = by_group.cumsum(axis=1)[:, -1]
+            covariances = total_variances - own_variances.cumsum(axis=0)[-1]
+            estimates = own_variances.max(axis=0) + self._pair_fraction * covariances
+            required = np.maximum(required, estimates)
+        return (required / total_variances).astype(np.float32)
+
+    def get_scales(
+        self, state: ScaleState, version: int, previous_ratios: FloatArray | None
+    ) -> FloatArray:
+        """Return the scales of step version + 1. previous_ratios belong to step version - 1."""
+        if version == 0:
+            return state.scales
+        lagged = 0 if previous_ratios is None else previous_ratios * state.previous_variances
+        if self._has_reference:
+            predicted = np.maximum(state.residual_variances, lagged)
+        elif previous_ratios is None:
+            predicted = state.variances / self._spec.group_count
+        else:
+            # The shards' own variance is one step old; their covariance is current.
+            own_variances = np.maximum(lagged - self._pair_fraction * state.previous_variances, 0)
+            predicted = own_variances + self._pair_fraction * state.variances
+        decay = INITIAL_SCALE_DECAY if version <= INITIAL_STEP_COUNT else SCALE_DECAY
+        return np.maximum(self._convert_to_scales(predicted), state.scales * np.float32(decay))

@@ -1,0 +1,160 @@
+"""The arithmetic of a training step, as pure functions of the job's specification."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode._native.arrays import require_vector
+from gradcode.compression.packing import pack_integer_parts, unpack_integers
+from gradcode.compression.quantizer import (
+    NonFiniteGradient,
+    QuantizationOverflow,
+    QuantizedShard,
+    Quantizer,
+)
+from gradcode.compression.reference import advance_reference, round_reference
+from gradcode.compression.scales import ScaleRule, ScaleState, enlarge_scales
+from gradcode.hashing import Buffer
+from gradcode.job import JobSpec
+from gradcode.tasks.base import FloatArray
+from gradcode.training.optimizer import Optimizer, Update
+from gradcode.training.serialization import decode_sections, encode_sections, read_array
+
+__all__ = [
+    "NonFiniteGradient",
+    "Numerics",
+    "Payload",
+    "QuantizationOverflow",
+    "QuantizedShard",
+    "TrainingState",
+    "Update",
+]
+
+
+@dataclass(frozen=True, eq=False)
+class TrainingState:
+    """Everything that later steps depend on. Its arrays must not be modified."""
+
+    version: int
+    weights: FloatArray
+    moments: FloatArray  # Error feedback and optimizer moments.
+    scale_state: ScaleState
+    references: tuple[FloatArray, ...]  # One per group in DIANA mode, else empty.
+
+
+@dataclass(frozen=True, eq=False)
+class Payload:
+    """The verified result of a step, from which the next state follows."""
+
+    scales: FloatArray
+    total: NDArray[np.int32]
+    group_ratios: FloatArray
+    group_sums: list[NDArray[np.int32]] | None = None  # DIANA mode only.
+
+
+class Numerics(Quantizer):
+    """Adds the scale rule, the optimizer and the stored formats to a job's Quantizer."""
+
+    def __init__(self, spec: JobSpec) -> None:
+        super().__init__(spec)
+        self._scale_rule = ScaleRule(self)
+        self._optimizer = Optimizer(self)
+        self._reference_count = spec.group_count * (spec.config.compression.reference == "diana")
+        self.chunk_sizes = self._optimizer.chunk_sizes
+
+    def create_state(self, weights: FloatArray, probe_gradient: FloatArray) -> TrainingState:
+        """Return version 0. probe_gradient is the gradient of shard 0 for version 1."""
+        layout = self.layout
+        return TrainingState(
+            0,
+            require_vector("weights", weights, np.float32, layout.parameter_count),
+            np.zeros(self._optimizer.moment_length, np.float32),
+            self._scale_rule.create_state(probe_gradient),
+            (np.zeros(layout.padded_length, np.float32),) * self._reference_count,
+        )
+
+    def get_scales(self, state: TrainingState, previous_ratios: FloatArray | None) -> FloatArray:
+        """Return the scales of step state.version + 1, given the ratios of state.version - 1."""
+        return self._scale_rule.get_scales(state.scale_state, state.version, previous_ratios)
+
+    def compute_group_ratios(self, total: NDArray[np.int32], energies: FloatArray) -> FloatArray:
+        """Summarize energies[shard, segment] for the scale rule."""
+        return self._scale_rule.compute_group_ratios(total, np.asarray(energies, np.float32))
+
+    enlarge_scales = staticmethod(enlarge_scales)
+
+    def get_reference(
+        self, state: TrainingState, group: int, scales: FloatArray
+    ) -> NDArray[np.int32] | None:
+        """Return the integers around which the next sum of group is lifted, if not zeros."""
+        return round_reference(self, state.references[group], scales) if state.references else None
+
+    def apply_step(
+        self,
+        state: TrainingState,
+        total: NDArray[np.int32],
+        scales: FloatArray,
+        group_sums: Sequence[NDArray[np.int32]] | None = None,
+    ) -> tuple[TrainingState, Update]:
+        """Return the next state, and the update that turns state.weights into its weights."""
+        version, scales = state.version + 1, self.check_scales(scales)
+        weights, moments, update = self._optimizer.apply_gradient(
+            state.weights, state.moments, version, total, scales
+        )
+        residuals, references = [], []
+        if state.references:
+            for reference, group_sum in zip(state.references, group_sums or (), strict=True):
+                residuals.append(group_sum - round_reference(self, reference, scales))
+                references.append(advance_reference(self, reference, group_sum, scales))
+        scale_state = self._scale_rule.advance_state(state.scale_state, total, scales, residuals)
+        return TrainingState(version, weights, moments, scale_state, tuple(references)), update
+
+    def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
+        """Return new weights, with the same bits as those of the state that apply_step returned."""
+        return self._optimizer.apply_update(weights, update)
+
+    def encode_payload(self, payload: Payload) -> bytes:
+        vectors = [payload.total]
+        if self._reference_count:
+            vectors += payload.group_sums or []
+        sections = [[payload.scales], [payload.group_ratios]]
+        return b"".join(encode_sections(b"payload", [*sections, *map(pack_integer_parts, vectors)]))
+
+    def decode_payload(self, data: Buffer) -> Payload:
+        """Invert encode_payload. Raise ValueError if data is malformed."""
+        layout = self.layout
+        sections = decode_sections(b"payload", data, 3 + self._reference_count)
+        scales, ratios = (read_array(s, np.float32, layout.segment_count) for s in sections[:2])
+        total, *group_sums = (unpack_integers(s, layout.padded_length) for s in sections[2:])
+        return Payload(self.check_scales(scales), total, ratios, group_sums or None)
+
+    def encode_state(self, state: TrainingState) -> list[memoryview]:
+        scale_state = state.scale_state
+        arrays = [
+            np.array([state.version], np.int64),
+            state.weights,
+            state.moments,
+            scale_state.scales,
+            scale_state.variances,
+            scale_state.previous_variances,
+            scale_state.residual_variances,
+            *state.references,
+        ]
+        return encode_sections(b"state", [[array] for array in arrays])
+
+    def decode_state(self, data: Buffer) -> TrainingState:
+        """Invert encode_state. Raise ValueError if data is malformed."""
+        layout = self.layout
+        sections = decode_sections(b"state", data, 7 + self._reference_count)
+        return TrainingState(
+            int(read_array(sections[0], np.int64, 1)[0]),
+            read_array(sections[1], np.float32, layout.parameter_count),
+            read_array(sections[2], np.float32, self._optimizer.moment_length),
+            ScaleState(
+                read_array(sections[3], np.float32, layout.segment_count),
+                *(read_array(s, np.float64, layout.segment_count) for s in sections[4:7]),
+            ),
+            tuple(read_array(s, np.float32, layout.padded_length) for s in sections[7:]),
+        )
