@@ -77,7 +77,7 @@ class Copier:
             logger.error("repairing a blob: %s", error)
         data = await self._download(f"blobs/{digest}", digest)
         with suppress(OSError):  # A full disk must not fail a read.
-            await self._store.write_blob(digest, data)
+            await asyncio.to_thread(self._store.files.write_blob, digest, data)
         return data
 
     async def _copy_blob(self, digest: str) -> None:

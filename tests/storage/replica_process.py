@@ -1,0 +1,66 @@
+"""A replica in its own process, which appends whenever it leads and reads all the time.
+
+Usage: replica_process.py CREDENTIALS DATA MARKS HOST. Prints one JSON event per line.
+"""
+
+import asyncio
+import json
+import logging
+import os
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from gradcode.storage.replica import LeadershipLost, Replica, Unavailable
+from gradcode.transport.credentials import Credentials
+
+STREAM = "job"
+
+
+def print_event(kind, started_at, **fields):
+    print(json.dumps({"kind": kind, "start": started_at, "end": time.time(), **fields}), flush=True)
+
+
+async def append_forever(replica):
+    while True:
+        leadership = await replica.campaign()
+        started_at = time.time()
+        with suppress(LeadershipLost):
+            note = (await leadership.read_notes()).get("index", b"0")
+            print_event("lead", started_at, term=leadership.term, note=int(note))
+            while True:
+                started_at = time.time()
+                entry = await leadership.append(STREAM, os.urandom(8), [os.urandom(20000)])
+                print_event("save", started_at, index=entry.index, digest=entry.digest)
+                await leadership.put_note("index", b"%d" % entry.index)
+                print_event("note", started_at, index=entry.index)
+                await asyncio.sleep(0.03)
+        print_event("lose", started_at, term=leadership.term)
+
+
+async def read_forever(replica):
+    while True:
+        started_at = time.time()
+        with suppress(Unavailable):
+            head = await replica.read_head(STREAM)
+            index, digest = (head.index, head.digest) if head else (0, "")
+            print_event("read", started_at, index=index, digest=digest)
+        await asyncio.sleep(0.1)
+
+
+async def run_replica(credentials_directory, data_directory, mark_directory, host):
+    replica = Replica(
+        Credentials.load(credentials_directory),
+        data_directory,
+        bootstrap=True,
+        listen_host=host,
+        mark_directory=Path(mark_directory),
+    )
+    await replica.start()
+    await asyncio.gather(append_forever(replica), read_forever(replica))
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    asyncio.run(run_replica(*sys.argv[1:]))
