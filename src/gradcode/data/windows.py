@@ -18,7 +18,7 @@ from gradcode.tasks.base import FloatArray
 
 # A batch is drawn from at most MAX_DRAW_COUNT blocks, which bounds what an auditor must read.
 MAX_DRAW_COUNT = 4
-MIN_SAMPLES_PER_DRAW = 32
+SAMPLES_PER_DRAW = 128
 MAX_VALIDATION_PANELS = 128
 PARTS_PER_BATCH = 8
 
@@ -81,7 +81,7 @@ class WindowReader:
 
     def sample_windows(self, series: range, sample_count: int, seed: int) -> Windows:
         """Return sample_count random training windows of series, a pure function of seed."""
-        draw_count = min(-(-sample_count // MIN_SAMPLES_PER_DRAW), MAX_DRAW_COUNT)
+        draw_count = min(-(-sample_count // SAMPLES_PER_DRAW), MAX_DRAW_COUNT)
         # NumPy keeps the raw stream of a bit generator stable across releases.
         raw_numbers = np.random.PCG64(seed).random_raw(2 * draw_count + sample_count)
         numbers = (raw_numbers >> np.uint64(1)).astype(np.int64)
@@ -137,8 +137,11 @@ class WindowReader:
         low, (start, stop) = min(row_list), self._get_span(origins)
         values = self.dataset.read_values(panel, slice(low, max(row_list) + 1), start, stop)
         length = self.context_length + self.horizon
-        views = np.lib.stride_tricks.sliding_window_view(values, length, axis=2)
-        windows = views.transpose(1, 2, 0, 3)[rows - low, origins - (start + self.context_length)]
+        # A sliding window view as [row, window, channel, time], without its costly validation.
+        shape = (values.shape[1], stop - start - length + 1, len(values), length)
+        strides = [values.strides[axis] for axis in (1, 2, 0, 2)]
+        views = np.ndarray(shape, np.float32, values, strides=strides)
+        windows = views[rows - low, origins - (start + self.context_length)]
         return Windows(
             rows + panel.first_series,
             origins,

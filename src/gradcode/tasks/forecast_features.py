@@ -16,6 +16,7 @@ MIN_SCALE = 1e-30
 YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
 LEVEL_FEATURE_COUNT = 3
+_IDENTITY = np.eye(24, dtype=np.float32)
 
 
 class FeatureSpec(Struct, frozen=True):
@@ -61,7 +62,7 @@ def choose_context_length(season_length: int, horizon: int) -> int:
 
 
 def _encode_one_hot(codes: IntegerArray, count: int) -> FloatArray:
-    return np.eye(count, dtype=np.float32).take(codes % count, axis=0)
+    return _IDENTITY[codes % count, :count]
 
 
 def compute_calendar_features(frequency: Frequency, origins: IntegerArray) -> list[FloatArray]:
@@ -112,7 +113,7 @@ def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
         values = windows.covariates[:, index, -spec.covariate_length :]
         parts.append(standardize_covariate(covariate, values))
     features = np.concatenate(parts, axis=1)
-    np.clip(features, -MAX_INPUT, MAX_INPUT, out=features)
+    features.clip(-MAX_INPUT, MAX_INPUT, out=features)
     has_target = ~np.isnan(windows.targets) & has_scale
     limits = MAX_TARGET * divisors
     targets = (

@@ -1,0 +1,100 @@
+"""Tables, tasks and a training loop for the data and forecaster tests."""
+
+import argparse
+import csv
+from datetime import date, timedelta
+
+import numpy as np
+
+from gradcode.cli.data_commands import add_commands
+from gradcode.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
+from gradcode.data.blobs import open_input_reader
+from gradcode.data.prepare import prepare_dataset
+from gradcode.job import JobSpec, choose_code
+from gradcode.tasks.registry import create_task, prepare_inputs
+from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
+from gradcode.training.numerics import Numerics
+
+HEADER = ("unique_id", "ds", "y")
+FIRST_DATE = date(2024, 1, 1)
+
+
+def get_date(day):
+    return FIRST_DATE + timedelta(day)
+
+
+def build_rows(ids=("a", "b"), days=range(60)):
+    """Return rows whose target identifies the series and the day: 1000 * index + day."""
+    return [
+        (name, get_date(day), 1000 * index + day) for index, name in enumerate(ids) for day in days
+    ]
+
+
+def write_csv(path, rows, header=HEADER, **dialect):
+    with open(path, "w", newline="", encoding="utf-8") as file:
+        csv.writer(file, **dialect).writerows([header, *rows])
+    return str(path)
+
+
+def read_csv(path):
+    with open(path, newline="", encoding="utf-8") as file:
+        return list(csv.DictReader(file))
+
+
+def prepare_table(table, location, **data):
+    return prepare_dataset(str(table), str(location), DataConfig(**data)).dataset
+
+
+def read_series(dataset):
+    """Return {id: {time: target}} for every target in dataset."""
+    series = {}
+    for panel in dataset.map_panels(lambda panel: panel):
+        indices = np.arange(panel.starts.min(), panel.ends.max())
+        times = dataset.manifest.frequency.format_indices(indices)
+        values = dataset.read_values(panel, slice(None), indices[0], indices[-1] + 1)[0]
+        for name, row in zip(panel.header.ids, values.tolist(), strict=True):
+            series[name] = {t: y for t, y in zip(times, row, strict=True) if not np.isnan(y)}
+    return series
+
+
+def create_spec(
+    work_directory, table=None, *, shard_count=4, model=None, training=None, seed=0, **data
+):
+    config = JobConfig(
+        seed=seed,
+        model=ModelConfig(**{"parameters": 20_000, **(model or {})}),
+        training=TrainingConfig(**{"batch_size": 256, **(training or {})}),
+        data=DataConfig(path=table and str(table), **data),
+    )
+    inputs = prepare_inputs(config, work_directory)
+    return JobSpec("job", config, inputs, choose_code(config), 1, shard_count)
+
+
+def open_task(spec):
+    return create_task(spec, open_input_reader(spec.inputs))
+
+
+def train_weights(spec, step_count):
+    """Return the weights after step_count quantized steps, as a cluster would save them."""
+
+    task, numerics = open_task(spec), Numerics(spec)
+    checkpoint = create_checkpoint(numerics, task)
+    for _ in range(step_count):
+        result = compute_step(numerics, task, checkpoint)
+        assert np.isfinite(result.loss)
+        checkpoint = advance_checkpoint(numerics, checkpoint, result.payload)
+    return checkpoint.state.weights
+
+
+def export_model(spec, output_directory, step_count=3):
+    weights = train_weights(spec, step_count)
+    output_directory.mkdir()
+    open_task(spec).export(weights, output_directory)
+    return weights
+
+
+def run_command(*arguments):
+    parser = argparse.ArgumentParser()
+    add_commands(parser.add_subparsers())
+    namespace = parser.parse_args([str(argument) for argument in arguments])
+    assert namespace.run(namespace) == 0

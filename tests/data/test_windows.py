@@ -1,0 +1,98 @@
+"""Shards, sampling, the validation split and the block cache."""
+
+import numpy as np
+import pytest
+from data.data_fixtures import FIRST_DATE, build_rows, create_spec, prepare_table, write_csv
+
+from gradcode.data import dataset as dataset_module
+from gradcode.data.blobs import open_blob_reader
+from gradcode.data.dataset import Dataset
+from gradcode.data.windows import WindowReader, concatenate_windows, get_shard_series
+
+DAY_COUNT, CONTEXT_LENGTH, HORIZON = 600, 56, 14
+FIRST_INDEX = np.datetime64(FIRST_DATE).astype(int)
+
+
+@pytest.fixture(scope="module")
+def location(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("windows")
+    rows = build_rows([f"lane-{index:03d}" for index in range(150)], range(DAY_COUNT))
+    prepare_table(write_csv(directory / "table.csv", rows), directory)
+    return directory
+
+
+def open_reader(location, digests=None):
+    read_blob = open_blob_reader(str(location))
+
+    def record_read(digest):
+        if digests is not None:
+            digests.append(digest)
+        return read_blob(digest)
+
+    digest = dataset_module.find_dataset(str(location)).digest
+    return WindowReader(Dataset(digest, record_read), CONTEXT_LENGTH, HORIZON)
+
+
+def check_values(windows, last_day):
+    days = (windows.origins - FIRST_INDEX)[:, None] + np.arange(-CONTEXT_LENGTH, HORIZON)
+    expected = np.where(
+        (days >= 0) & (days <= last_day), 1000 * windows.series[:, None] + days, np.nan
+    )
+    np.testing.assert_array_equal(np.hstack([windows.history, windows.targets]), expected)
+
+
+@pytest.mark.parametrize(("series_count", "shard_count"), [(1000, 10), (150, 48), (3, 1000)])
+def test_shards_cover_every_series_evenly(series_count, shard_count):
+    shards = [get_shard_series(series_count, shard, shard_count) for shard in range(shard_count)]
+    counts = np.bincount([index for series in shards for index in series])
+    assert len(counts) == series_count
+    assert counts.min() >= max(counts.max() - 1, 1)
+    assert max(map(len, shards)) - min(map(len, shards)) <= 1
+
+
+def test_training_windows_never_contain_validation_targets(location):
+    reader = open_reader(location)
+    parts = [reader.sample_windows(range(50, 140), 300, seed) for seed in range(60)]
+    windows = concatenate_windows(parts)
+    assert len(windows.series) == 300 * 60
+    check_values(windows, last_day=DAY_COUNT - HORIZON - 1)
+    assert set(windows.series.tolist()) == set(range(50, 140))
+    assert set((windows.origins - FIRST_INDEX).tolist()) == set(range(1, DAY_COUNT - HORIZON))
+
+
+def test_validation_windows_are_the_last_horizon(location):
+    windows = concatenate_windows(list(open_reader(location).iterate_validation_windows()))
+    assert windows.series.tolist() == list(range(150))
+    assert (windows.origins == FIRST_INDEX + DAY_COUNT - HORIZON).all()
+    check_values(windows, last_day=DAY_COUNT - 1)
+
+
+@pytest.mark.parametrize("fixed_batches", [False, True])
+def test_batch_depends_on_seed_version_and_shard(location, tmp_path, fixed_batches):
+    def sample_origins(seed, version, shard):
+        spec = create_spec(tmp_path, location, seed=seed, training={"fixed_batches": fixed_batches})
+        return open_reader(location).sample_batch(spec, version, shard).origins.tolist()
+
+    origins = sample_origins(0, 1, 0)
+    assert origins == sample_origins(0, 1, 0)
+    assert origins != sample_origins(1, 1, 0)
+    assert origins != sample_origins(0, 1, 1)
+    assert (origins == sample_origins(0, 2, 0)) == fixed_batches
+
+
+def test_small_batch_reads_one_panel_and_at_most_three_blocks(location):
+    for seed in range(20):
+        digests = []
+        open_reader(location, digests).sample_windows(range(150), 68, seed)
+        assert 3 <= len(digests) <= 5  # With the manifest.
+
+
+def test_block_cache_evicts_beyond_its_size(location, monkeypatch):
+    monkeypatch.setattr(dataset_module, "BLOCK_CACHE_SIZE", 2 * 4 * 64 * 256)
+    digests = []
+    dataset = open_reader(location, digests).dataset
+    first, second, third, *_ = dataset.read_panel(0).header.blocks.values()
+    digests.clear()
+    for digest in (first, second, first, third, first, second):
+        dataset.read_block(digest)
+    assert digests == [first, second, third, second]
