@@ -91,7 +91,6 @@ def test_cost_file_overrides_constants(run_plan, tmp_path):
         ("--workers 4", "at least 7 workers"),
         ("--link-gbit nan", "--link-gbit nan"),
         ("--workers 8 --sites 9", "--sites 9"),
-        ("--steps 0", "training.steps"),
         ("--costs missing.toml", "missing.toml"),
     ],
 )

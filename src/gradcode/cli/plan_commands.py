@@ -3,14 +3,13 @@
 import argparse
 import tempfile
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
+from gradcode.cli.options import Subparsers, add_command, add_job_options, load_config, print_json
 from gradcode.config import JobConfig
 from gradcode.errors import InputError
 from gradcode.job import JobInputs, Region, create_job_spec
-from gradcode.job_file import load_job_config
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, choose_relay_count
 from gradcode.planning.plan import create_plan, format_plan
@@ -33,14 +32,10 @@ FLEET_OPTIONS = {
 }
 
 
-def add_commands(subparsers: Any) -> None:
-    description = "Show the code, bits, collusion risk, resources and step time of a job."
-    parser = subparsers.add_parser("plan", help=description, description=description)
-    parser.add_argument("job", nargs="?", type=Path, metavar="JOB.toml")
-    parser.add_argument(
-        "--set", action="append", default=[], metavar="KEY=VALUE", help="override a job key"
-    )
-    parser.add_argument("--steps", type=int, metavar="N", help="same as --set training.steps=N")
+def add_commands(subparsers: Subparsers) -> None:
+    summary = "show the code, bits, collusion risk, resources and step time of a job"
+    parser = add_command(subparsers, "plan", run_plan, summary)
+    add_job_options(parser)
     defaults = Fleet(DEFAULT_WORKER_COUNT)
     for option, (field, _, _, text) in FLEET_OPTIONS.items():
         default = getattr(defaults, field)
@@ -55,7 +50,6 @@ def add_commands(subparsers: Any) -> None:
     parser.add_argument("--colluders", type=int, metavar="N", help="coalition size (default: 10)")
     parser.add_argument("--costs", type=Path, metavar="FILE", help="TOML file of measured costs")
     parser.add_argument("--json", action="store_true", help="print JSON")
-    parser.set_defaults(run=run_plan)
 
 
 def _create_fleet(arguments: argparse.Namespace, parameter_count: int) -> Fleet:
@@ -90,8 +84,7 @@ def _describe_inputs(config: JobConfig) -> JobInputs:
 
 
 def run_plan(arguments: argparse.Namespace) -> int:
-    steps = [] if arguments.steps is None else [f"training.steps={arguments.steps}"]
-    config = load_job_config(arguments.job, arguments.set + steps)
+    config = load_config(arguments)
     costs, inputs = _load_costs(arguments.costs), _describe_inputs(config)
     fleet = _create_fleet(arguments, inputs.parameter_count)
     spec = create_job_spec("plan", config, inputs, fleet.worker_count)
@@ -99,5 +92,8 @@ def run_plan(arguments: argparse.Namespace) -> int:
     if colluder_count is None:
         colluder_count = min(DEFAULT_COLLUDER_COUNT, fleet.worker_count)
     plan = create_plan(spec, fleet, colluder_count, costs)
-    print(msgspec.json.encode(plan).decode() if arguments.json else format_plan(plan))
+    if arguments.json:
+        print_json(plan)
+    else:
+        print(format_plan(plan))
     return 0

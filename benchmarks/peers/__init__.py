@@ -1,0 +1,1 @@
+"""PyTorch DDP and torchft on the same model, batches and faults as gradcode."""

@@ -1,0 +1,105 @@
+"""Two ways to compute a rank's gradient and average it over all ranks."""
+
+from collections.abc import Callable
+from typing import Any
+from unittest.mock import patch
+
+import numpy as np
+import torch
+import torch.distributed as dist
+
+from gradcode._native import multiply_matrices
+from gradcode.tasks import forecast_network
+from gradcode.tasks.base import FloatArray
+
+from .model import Forecaster
+from .stragglers import Straggler
+from .workload import Workload
+
+
+class AutogradGradient:
+    """PyTorch's own kernels and autograd, inside a DistributedDataParallel wrapper."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        straggler: Straggler,
+        wrap_module: Callable[[torch.nn.Module], torch.nn.Module],
+    ) -> None:
+        self._workload, self._straggler = workload, straggler
+        module = Forecaster(workload.network, workload.task.create_weights())
+        self.parameters = list(module.parameters())
+        for parameter in self.parameters:
+            parameter.register_hook(self._finish_layer)
+        self._module = wrap_module(module)
+
+    def _finish_layer(self, gradient: torch.Tensor) -> None:
+        self._remaining_count -= 1
+        self._straggler.finish_layer(is_last=not self._remaining_count)
+
+    def compute_gradient(self, version: int) -> float:
+        batch = self._workload.load_batch(version)
+        self._module.zero_grad()
+        self._remaining_count = len(self.parameters)
+        self._straggler.start_step(version)
+        loss = self._module(batch)
+        loss.backward()
+        return loss.item()
+
+
+class KernelGradient:
+    """gradcode's own forward and backward pass, with bucketed allreduce in place.
+
+    This is faster than any torch module that calls the same kernel: it has no autograd, no copy
+    into buckets, and a single flat parameter for the optimizer.
+    """
+
+    def __init__(
+        self, workload: Workload, straggler: Straggler, bucket_bytes: float, use_fp16: bool
+    ) -> None:
+        self._workload, self._straggler = workload, straggler
+        self._bucket_bytes, self._use_fp16 = bucket_bytes, use_fp16
+        self._weights = workload.task.create_weights()
+        self._gradient = np.zeros_like(self._weights)
+        self._half_gradient = torch.zeros(len(self._weights) * use_fp16, dtype=torch.float16)
+        self._dense_size = workload.network.regions[0].size
+        self.parameters = [torch.from_numpy(self._weights)]
+        self.parameters[0].grad = torch.from_numpy(self._gradient)
+
+    def _start_allreduce(self, start: int, stop: int) -> None:
+        bucket = torch.from_numpy(self._gradient[start:stop])
+        if self._use_fp16:
+            bucket = self._half_gradient[start:stop].copy_(bucket)
+        self._pending_work.append(dist.all_reduce(bucket, async_op=True))
+
+    def _multiply_and_send(
+        self, a: FloatArray, b: FloatArray, out: FloatArray | None = None, **options: Any
+    ) -> FloatArray:
+        """Send the dense gradient, which the backward pass fills from its end, as it grows."""
+        result = multiply_matrices(a, b, out, **options)
+        if np.may_share_memory(result, self._gradient):
+            self._straggler.finish_layer(is_last=False)
+            start = (result.ctypes.data - self._gradient.ctypes.data) // result.itemsize
+            if start and (self._unsent_stop - start) * result.itemsize >= self._bucket_bytes:
+                self._start_allreduce(start, self._unsent_stop)
+                self._unsent_stop = start
+        return result
+
+    def compute_gradient(self, version: int) -> float:
+        workload, batch = self._workload, self._workload.load_batch(version)
+        self._pending_work: list[Any] = []
+        self._unsent_stop = self._dense_size
+        self._straggler.start_step(version)
+        with patch.object(forecast_network, "multiply_matrices", self._multiply_and_send):
+            loss = workload.task.compute_gradient(self._weights, batch, self._gradient)
+        self._straggler.finish_layer(is_last=True)
+        if self._pending_work:
+            self._start_allreduce(0, self._unsent_stop)
+            self._start_allreduce(self._dense_size, len(self._gradient))
+        else:
+            self._start_allreduce(0, len(self._gradient))
+        for work in self._pending_work:
+            work.wait()
+        if self._use_fp16:
+            torch.from_numpy(self._gradient).copy_(self._half_gradient)
+        return loss * workload.batch_size / workload.sample_count

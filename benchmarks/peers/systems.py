@@ -1,0 +1,173 @@
+"""The peers' training steps. journal/peer-tuning.md has the measurements behind each setting."""
+
+import argparse
+import socket
+import time
+from datetime import timedelta
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+from torch.nn.parallel import DistributedDataParallel
+
+from gradcode.training.optimizer import compute_learning_rate
+
+from .gradients import AutogradGradient, KernelGradient
+from .stragglers import Straggler
+from .workload import Workload
+
+# Minimizes the sum of checkpoint time and repeated steps at one preemption a minute.
+CHECKPOINT_INTERVAL_SECONDS = 2.5
+HEARTBEAT_TIMEOUT_MILLISECONDS = 1000
+
+
+class System:
+    """The model and optimizer of one rank."""
+
+    def __init__(self, workload: Workload, gradient: AutogradGradient | KernelGradient) -> None:
+        self.version = 0
+        self._gradient, self._training = gradient, workload.spec.config.training
+        self._optimizer = torch.optim.Adam(gradient.parameters, fused=True)
+
+    def get_state(self) -> dict[str, Any]:
+        weights = [parameter.detach() for parameter in self._gradient.parameters]
+        return {"version": self.version, "weights": weights, "adam": self._optimizer.state_dict()}
+
+    def load_state(self, state: dict[str, Any]) -> None:
+        self.version = state["version"]
+        for parameter, weights in zip(self._gradient.parameters, state["weights"], strict=True):
+            parameter.detach().copy_(weights)
+        self._optimizer.load_state_dict(state["adam"])
+
+    def apply_gradient(self) -> None:
+        self.version += 1
+        self._optimizer.param_groups[0]["lr"] = compute_learning_rate(self._training, self.version)
+        self._optimizer.step()
+
+
+class DdpSystem(System):
+    """Synchronous allreduce. After a failure, torchrun restarts all ranks from a checkpoint."""
+
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        workload: Workload,
+        straggler: Straggler,
+        store: dist.Store,
+    ) -> None:
+        dist.init_process_group(
+            "gloo", store=store, rank=options.rank, world_size=options.world_size
+        )
+        use_fp16 = options.system.endswith("-fp16")
+
+        def wrap_module(module: torch.nn.Module) -> torch.nn.Module:
+            module = DistributedDataParallel(
+                module,
+                init_sync=False,
+                bucket_cap_mb=options.bucket_mb,
+                gradient_as_bucket_view=True,
+            )
+            if use_fp16:
+                module.register_comm_hook(None, fp16_compress_hook)
+            return module
+
+        gradient: AutogradGradient | KernelGradient
+        if options.system.startswith("ddp-kernel"):
+            gradient = KernelGradient(workload, straggler, options.bucket_mb * 2**20, use_fp16)
+        else:
+            gradient = AutogradGradient(workload, straggler, wrap_module)
+        super().__init__(workload, gradient)
+        if options.checkpoint and options.checkpoint.exists():
+            self.load_state(torch.load(options.checkpoint))
+        self._checkpoint_path = options.checkpoint if options.rank == 0 else None
+        self._checkpoint_time = time.monotonic()
+
+    def run_step(self) -> float:
+        loss = self._gradient.compute_gradient(self.version + 1)
+        self.apply_gradient()
+        is_due = time.monotonic() - self._checkpoint_time > CHECKPOINT_INTERVAL_SECONDS
+        if self._checkpoint_path and is_due:
+            temporary_path = self._checkpoint_path.with_suffix(".tmp")
+            torch.save(self.get_state(), temporary_path)
+            temporary_path.replace(self._checkpoint_path)
+            self._checkpoint_time = time.monotonic()
+        return loss
+
+    def shut_down(self) -> None:
+        dist.barrier()
+        dist.destroy_process_group()
+
+
+class TorchftSystem(System):
+    """One replica group per rank. Rank 0 also runs the lighthouse.
+
+    While a rank is missing, the others commit steps without its samples.
+    """
+
+    def __init__(
+        self, options: argparse.Namespace, workload: Workload, straggler: Straggler
+    ) -> None:
+        import torchft
+        from torchft.coordination import LighthouseServer
+
+        lighthouse_port = options.master_port + 1
+        store_port = options.master_port + 2 + 2 * options.rank
+        timeout, host = timedelta(seconds=options.collective_timeout), socket.gethostname()
+        if options.rank == 0:
+            self._lighthouse = LighthouseServer(
+                bind=f"[::]:{lighthouse_port}",
+                min_replicas=max(options.world_size - 2, 1),
+                join_timeout_ms=int(options.collective_timeout * 1000),
+                quorum_tick_ms=10,
+                heartbeat_timeout_ms=HEARTBEAT_TIMEOUT_MILLISECONDS,
+            )
+        self._store = dist.TCPStore(host, store_port, is_master=True, wait_for_workers=False)
+
+        self._pending_work: list[Any] = []
+        pending_work = self._pending_work
+
+        class OverlappedDataParallel(torchft.DistributedDataParallel):
+            """Replaces torchft's hook, which blocks on each bucket and raises after a failure."""
+
+            @staticmethod
+            def _comm_hook(
+                state: Any, bucket: dist.GradBucket
+            ) -> torch.futures.Future[torch.Tensor]:
+                pending_work.append(state.allreduce(bucket.buffer()))
+                future: torch.futures.Future[torch.Tensor] = torch.futures.Future()
+                future.set_result(bucket.buffer())
+                return future
+
+        def wrap_module(module: torch.nn.Module) -> torch.nn.Module:
+            self._manager = torchft.Manager(
+                torchft.ProcessGroupGloo(timeout=timeout),
+                self.load_state,
+                self.get_state,
+                min_replica_size=1,
+                rank=0,
+                world_size=1,
+                store_addr=host,
+                store_port=store_port,
+                port=store_port + 1,
+                lighthouse_addr=f"http://{options.master_addr}:{lighthouse_port}",
+                replica_id=f"replica_{options.rank}",
+                init_sync=False,
+            )
+            return OverlappedDataParallel(
+                self._manager, module, bucket_cap_mb=options.bucket_mb, gradient_as_bucket_view=True
+            )
+
+        super().__init__(workload, AutogradGradient(workload, straggler, wrap_module))
+
+    def run_step(self) -> float:
+        self._manager.start_quorum()
+        loss = self._gradient.compute_gradient(self.version + 1)
+        while self._pending_work:
+            self._pending_work.pop().wait()
+        if self._manager.should_commit():
+            self.apply_gradient()
+        return loss
+
+    def shut_down(self) -> None:
+        self._manager.shutdown()

@@ -1,0 +1,112 @@
+"""The peers must train the same model on the same batches, or the comparison means nothing."""
+
+import importlib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+BENCHMARKS_DIRECTORY = Path(__file__).parents[2] / "benchmarks"
+WORKER_COUNT, SAMPLES_PER_WORKER = 3, 50
+
+
+@pytest.fixture(scope="module")
+def import_benchmark():
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.syspath_prepend(BENCHMARKS_DIRECTORY)
+        yield importlib.import_module
+
+
+@pytest.fixture(scope="module")
+def spec_path(import_benchmark, tmp_path_factory):
+    prepare_job = import_benchmark("peers.workload").prepare_job
+    return prepare_job(200_000, SAMPLES_PER_WORKER, WORKER_COUNT, tmp_path_factory.mktemp("peers"))
+
+
+@pytest.fixture(scope="module")
+def workloads(import_benchmark, spec_path):
+    workload_type = import_benchmark("peers.workload").Workload
+    return [workload_type(spec_path, rank, WORKER_COUNT) for rank in range(WORKER_COUNT)]
+
+
+def test_ranks_partition_the_global_batch(workloads):
+    task, spec = workloads[0].task, workloads[0].spec
+    expected = [task.load_batch(5, shard).features for shard in range(spec.shard_count)]
+    actual = [workload.load_batch(5).features for workload in workloads]
+    assert {len(features) for features in actual} == {SAMPLES_PER_WORKER}
+    np.testing.assert_array_equal(np.concatenate(actual), np.concatenate(expected))
+
+
+def test_speedup_is_the_lowest_over_batch_sizes_against_the_best_stock_peer(import_benchmark):
+    rates = {
+        (64, "slow_compute"): {"gradcode": 90, "ddp": 20, "torchft": 30, "ddp-kernel": 60},
+        (1024, "slow_compute"): {"gradcode": 20, "ddp": 10, "torchft": 8, "ddp-kernel": 10},
+        (1024, "clean"): {"gradcode": 20, "ddp": 80},
+    }
+    results = [
+        {"samples_per_worker": count, "case": case, "system": system, "steps_per_hour": rate}
+        for (count, case), by_system in rates.items()
+        for system, rate in by_system.items()
+    ]
+    summary = import_benchmark("compare_peers").summarize_results(results)
+    assert (summary["speedup_over_best_peer"], summary["speedup_over_same_kernel_ddp"]) == (2, 1.5)
+
+
+@pytest.mark.parametrize("kind", ["slow_compute", "slow_reply"])
+def test_one_rank_per_step_takes_five_times_as_long(import_benchmark, monkeypatch, kind):
+    module, clock, sleeps = import_benchmark("peers.stragglers"), [0.0], []
+    monkeypatch.setattr(module.time, "thread_time", lambda: clock[0])
+    monkeypatch.setattr(module.time, "sleep", sleeps.append)
+    stragglers, slow_ranks = [module.Straggler(kind, rank, 8) for rank in range(8)], set()
+    for version in range(1, 20):
+        delays = []
+        for straggler in stragglers:
+            sleeps.clear()
+            straggler.start_step(version)
+            for is_last in (False, True):
+                clock[0] += 0.5
+                straggler.finish_layer(is_last)
+            delays.append(sum(sleeps))
+        assert sorted(delays) == [0] * 7 + [4]
+        slow_ranks.add(delays.index(4))
+    assert len(slow_ranks) > 1
+
+
+def compute_reference_losses(workloads, step_count):
+    """Return rank 0's losses when one process applies Adam to the task's own gradients."""
+    import torch
+
+    from gradcode.training.optimizer import compute_learning_rate
+
+    task, training = workloads[0].task, workloads[0].spec.config.training
+    weights = torch.from_numpy(task.create_weights())
+    optimizer, losses = torch.optim.Adam([weights]), []
+    gradients = np.empty((WORKER_COUNT, len(weights)), np.float32)
+    for version in range(1, step_count + 1):
+        rank_losses = [
+            task.compute_gradient(weights.numpy(), workload.load_batch(version), gradient)
+            for workload, gradient in zip(workloads, gradients, strict=True)
+        ]
+        losses.append(rank_losses[0] * WORKER_COUNT)
+        weights.grad = torch.from_numpy(gradients.sum(axis=0))
+        optimizer.param_groups[0]["lr"] = compute_learning_rate(training, version)
+        optimizer.step()
+    return losses
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("system", ["ddp", "ddp-fp16", "ddp-kernel", "ddp-kernel-fp16", "torchft"])
+def test_peer_follows_the_reference_and_survives_a_preemption(
+    import_benchmark, spec_path, workloads, tmp_path, system
+):
+    pytest.importorskip("torchft", reason="needs the peers extra")
+    launch = import_benchmark("peers.launch")
+    run = launch.Run(tmp_path, WORKER_COUNT, "slow_compute", 20, 20, expected_step_seconds=1)
+    statistics = launch.run_peer(run, system, spec_path, bucket_mb=0.1)
+    steps = import_benchmark("peers.step_log").StepLog(tmp_path / "steps.jsonl").steps
+    tolerance = 1e-2 if system.endswith("fp16") else 1e-4
+    expected = compute_reference_losses(workloads, 6)
+    assert [step["loss"] for step in steps[:6]] == pytest.approx(expected, rel=tolerance)
+    assert [step["version"] for step in steps] == list(range(1, statistics["saved_version"] + 1))
+    output = (tmp_path / "output.log").read_text()
+    assert ("healing is required" if system == "torchft" else "exitcode: -9") in output
