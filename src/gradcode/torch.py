@@ -1,6 +1,7 @@
 """What a PyTorch model factory receives and returns. See docs/pytorch.md."""
 
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -8,10 +9,17 @@ import torch
 from msgspec.structs import replace
 
 from gradcode.data.dataset import Dataset
-from gradcode.data.windows import WindowReader, Windows
-from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch, build_batch
+from gradcode.data.windows import WindowReader
+from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
-__all__ = ["History", "SeriesEmbedding", "Training", "WindowDataset", "mask_loss"]
+__all__ = [
+    "History",
+    "SeriesEmbedding",
+    "Training",
+    "WindowDataset",
+    "mask_loss",
+    "write_forecasts",
+]
 
 Loss = Callable[[Any, Any], torch.Tensor]
 WINDOW_INPUTS = ("past", "observed", "features", "series")
@@ -57,29 +65,36 @@ class SeriesEmbedding(torch.nn.Embedding):
 class WindowDataset:
     """The windows of a history, each scaled by the mean and the deviation of its own past."""
 
-    def __init__(self, dataset: Dataset, features: FeatureSpec, inputs: Sequence[str]) -> None:
-        self.features, self.inputs = features, tuple(inputs)
+    def __init__(
+        self, dataset: Dataset | None, features: FeatureSpec, inputs: Sequence[str]
+    ) -> None:
+        self._dataset, self.features, self.inputs = dataset, features, tuple(inputs)
         self.context_length, self.feature_count = features.context_length, features.feature_count
-        self.reader = WindowReader(dataset, features.context_length, features.horizon)
 
-    def build_tensors(self, windows: Windows) -> tuple[list[torch.Tensor], ForecastBatch]:
-        """Return [*inputs, targets], and the batch that holds the centers and the scales."""
-        batch = build_batch(self.features, windows)
-        arrays = {
-            "past": batch.features[:, : self.context_length],
-            "observed": (~np.isnan(windows.history)).astype(np.float32),
+    @property
+    def reader(self) -> WindowReader:
+        if self._dataset is None:
+            raise ValueError("an exported model has no training history")
+        return WindowReader(self._dataset, self.context_length, self.features.horizon)
+
+    def build_tensors(self, batch: ForecastBatch) -> list[torch.Tensor]:
+        """Return [*inputs, targets]."""
+        length = self.context_length
+        arrays: dict[str, np.ndarray] = {
+            "past": batch.features[:, :length],
+            "observed": 1 - batch.features[:, length : 2 * length],
             "features": batch.features,
             "series": batch.series,
         }
         targets = np.where(batch.has_target, batch.targets, np.float32("nan"))
         selected = [*(arrays[name] for name in self.inputs), targets]
-        return [torch.from_numpy(array.copy()) for array in selected], batch
+        return [torch.from_numpy(array.copy()) for array in selected]
 
 
 class History:
     """The job's data.path. A factory receives it if it has a parameter named history."""
 
-    def __init__(self, dataset: Dataset, features: FeatureSpec, series_count: int) -> None:
+    def __init__(self, dataset: Dataset | None, features: FeatureSpec, series_count: int) -> None:
         self._dataset, self._features = dataset, features
         self.horizon = features.horizon
         self.season_length = features.season_length
@@ -103,3 +118,14 @@ class History:
     def create_embedding(self, width: int) -> SeriesEmbedding:
         """Return an embedding table for the "series" input."""
         return SeriesEmbedding(self.series_count, width)
+
+
+def write_forecasts(model_directory: str | Path, table: str | Path, output: str | Path) -> None:
+    """Forecast every series of table with an export, and write the CSV file output.
+
+    This runs the Python file in model_directory.
+    """
+    from gradcode.tasks.forecast_predict import predict_table
+    from gradcode.tasks.pytorch_predict import load_torch_forecaster
+
+    predict_table(load_torch_forecaster(str(model_directory)), str(table), Path(output))

@@ -1,3 +1,4 @@
+import csv
 import runpy
 import shutil
 import traceback
@@ -11,17 +12,17 @@ from torch_jobs import MODELS_FILE, compute_gradient, load_task, prepare_job
 
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
-from gradcode.torch import mask_loss
+from gradcode.torch import mask_loss, write_forecasts
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 
-def write_history(path, series_names):
+def write_history(path, series_names, absent_fraction=0.03):
     """Write a weekly pattern with noise and a few absent days for each series."""
     generator, lines = np.random.default_rng(0), ["unique_id,ds,y"]
     for index, name in enumerate(series_names):
         for day in range(200):
-            if generator.random() > 0.03:
+            if generator.random() >= absent_fraction:
                 value = (index + 1) * (20 + 3 * (day % 7) + generator.normal(0, 3))
                 lines.append(f"{name},{np.datetime64('2024-01-01') + day},{value:.2f}")
     path.write_text("\n".join(lines))
@@ -126,6 +127,39 @@ def test_example_learns_to_beat_seasonal_naive(tmp_path, example):
         weights -= 0.5 * momentum / max(np.linalg.norm(momentum), 1) * min(1, 30 / version)
     metrics = task.evaluate(weights)
     assert metrics["validation_wape"] < metrics["seasonal_naive_wape"]
+
+
+def test_forecasts_of_the_export_reproduce_the_validation_error(tmp_path):
+    data = write_history(tmp_path / "history.csv", ["a", "b", "c"], absent_fraction=0)
+    task = load_task(prepare_job(tmp_path / "run", "create_series_model", data=data))
+    weights = task.create_weights()
+    expected_wape = task.evaluate(weights)["validation_wape"]
+    export_task(task, weights, tmp_path / "model")
+    shutil.rmtree(tmp_path / "run")
+    header, *lines = Path(data["path"]).read_text().splitlines()
+    past = [line for index, line in enumerate(lines) if index % 200 < 186]
+    (tmp_path / "past.csv").write_text("\n".join([header, *past, "0-new,2024-07-04,5"]))
+    write_forecasts(tmp_path / "model", tmp_path / "past.csv", tmp_path / "forecast.csv")
+    actual = {(name, date): float(value) for name, date, value in csv.reader(lines)}
+    _, *rows = csv.reader((tmp_path / "forecast.csv").read_text().splitlines())
+    pairs = np.array([(float(row[2]), actual[*row[:2]]) for row in rows if row[0] != "0-new"])
+    assert (len(rows), len(pairs)) == (4 * 14, 3 * 14)
+    assert np.abs(np.diff(pairs)).sum() / pairs[:, 1].sum() == pytest.approx(expected_wape, 1e-4)
+
+
+def test_window_inputs_are_scaled_and_masked(tmp_path):
+    data = write_history(tmp_path / "history.csv", ["a", "b"], absent_fraction=0.3)
+    file = EXAMPLES_DIRECTORY / "torch_lstm" / "model.py"
+    spec = prepare_job(tmp_path, "create_model", {"width": 8}, file=file, data=data)
+    task = load_task(spec)
+    past, observed, series, targets = (item.numpy() for item in task.load_batch(1, 1).values)
+    windows = task._training.dataset.reader.sample_batch(spec, 1, 1)
+    centered = windows.history - np.nanmean(windows.history, axis=1, keepdims=True)
+    scales = np.nanmean(np.abs(centered), axis=1, keepdims=True)
+    assert np.allclose(past * scales, np.nan_to_num(centered), atol=1e-3)
+    assert np.array_equal(observed, ~np.isnan(windows.history))
+    assert np.array_equal(np.isnan(targets), np.isnan(windows.targets))
+    assert set(series) == {1}
 
 
 def test_masked_loss_ignores_absent_targets():

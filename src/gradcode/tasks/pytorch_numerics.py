@@ -144,7 +144,7 @@ def _select_implementation(operator: Any) -> Callable[..., Any]:
 class _ReproducibleMode(TorchDispatchMode):
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
-        return False  # The default wrapper imports torch._dynamo: about 1 s and 100 MB.
+        return False  # The default wrapper imports torch._dynamo, which is large.
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         return _select_implementation(func)(*args, **(kwargs or {}))

@@ -14,12 +14,11 @@ from msgspec.structs import replace
 from gradcode.data.blobs import read_chunks
 from gradcode.data.dataset import Dataset, decode_document
 from gradcode.data.sources import merge_dataset_config
-from gradcode.data.windows import Windows
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import derive_seed
 from gradcode.job import JobInputs, JobSpec
 from gradcode.tasks.base import BlobReader, FloatArray
-from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
+from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch, build_batch
 from gradcode.tasks.forecaster import forecast_seasonal_naive
 from gradcode.tasks.pytorch_export import HistoryDescription, write_export
 from gradcode.tasks.pytorch_model import (
@@ -68,7 +67,8 @@ def draw_samples(dataset: Any, sample_count: int, seed: int) -> Sequence[Any]:
     """Return a batch drawn with replacement from all of dataset, a pure function of seed."""
     if isinstance(dataset, WindowDataset):
         series = range(dataset.reader.dataset.manifest.series_count)
-        return dataset.build_tensors(dataset.reader.sample_windows(series, sample_count, seed))[0]
+        windows = dataset.reader.sample_windows(series, sample_count, seed)
+        return dataset.build_tensors(build_batch(dataset.features, windows))
     indices = np.random.PCG64(seed).random_raw(sample_count) % np.uint64(len(dataset))
     with seed_generators(seed):
         return collate_samples(dataset, indices.tolist())
@@ -94,17 +94,15 @@ def compute_batch_gradient(
 
 
 def compute_point_forecast(
-    training: Training, outputs: Any, windows: Windows, batch: ForecastBatch, is_signed: bool
+    training: Training, outputs: Any, batch: ForecastBatch
 ) -> FloatArray | None:
     """Return the forecast in the data's units, or None if outputs do not determine one."""
     forecast = outputs if training.forecast is None else training.forecast(outputs)
-    if not isinstance(forecast, torch.Tensor) or forecast.shape != batch.targets.shape:
-        if training.forecast is not None:
-            raise InputError(f"forecast must return a tensor of shape {list(batch.targets.shape)}")
-        return None
-    values = batch.centers + batch.scales * forecast.float().numpy(force=True)
-    may_be_negative = is_signed | (windows.history < 0).any(axis=1, keepdims=True)
-    return np.where(may_be_negative, values, np.maximum(values, 0))
+    if isinstance(forecast, torch.Tensor) and forecast.shape == batch.targets.shape:
+        return batch.centers + batch.scales * forecast.float().numpy(force=True)
+    if training.forecast is not None:
+        raise InputError(f"forecast must return a tensor of shape {list(batch.targets.shape)}")
+    return None
 
 
 class TorchTask:
@@ -144,7 +142,8 @@ class TorchTask:
         sample_count = spec.get_sample_count(shard)
         values: Sequence[Any]
         if isinstance(dataset, WindowDataset):
-            values, _ = dataset.build_tensors(dataset.reader.sample_batch(spec, version, shard))
+            windows = dataset.reader.sample_batch(spec, version, shard)
+            values = dataset.build_tensors(build_batch(dataset.features, windows))
         else:
             batch_version = 0 if config.training.fixed_batches else version
             seed = derive_seed("batch", config.seed, batch_version, shard)
@@ -196,14 +195,16 @@ class TorchTask:
         is_signed = dataset.reader.dataset.manifest.has_negative_target
         total_loss, sample_count, totals = 0.0, 0, np.zeros(4)
         for windows in dataset.reader.iterate_validation_windows():
-            values, batch = dataset.build_tensors(windows)
+            batch = build_batch(features, windows)
             with compute_reproducibly(0), torch.no_grad():
                 self._model.load_state(weights, buffers, is_training=False)
-                outputs, loss = self._model.compute_loss(values)
-                median = compute_point_forecast(self._training, outputs, windows, batch, is_signed)
+                outputs, loss = self._model.compute_loss(dataset.build_tensors(batch))
+                median = compute_point_forecast(self._training, outputs, batch)
             total_loss += loss.item() * len(windows.ids)
             sample_count += len(windows.ids)
             if median is not None:
+                has_negative_value = is_signed | (windows.history < 0).any(axis=1, keepdims=True)
+                median = np.where(has_negative_value, median, np.maximum(median, 0))
                 targets, is_present = windows.targets, ~np.isnan(windows.targets)
                 naive = forecast_seasonal_naive(
                     windows.history, features.season_length, features.horizon

@@ -1,0 +1,73 @@
+"""Presents an exported PyTorch model as a forecaster, for tasks.forecast_predict."""
+
+import numpy as np
+import torch
+
+from gradcode.data.blobs import read_file
+from gradcode.data.dataset import FORMAT_VERSION
+from gradcode.errors import InputError
+from gradcode.tasks.base import FloatArray
+from gradcode.tasks.forecast_features import ForecastBatch
+from gradcode.tasks.forecast_model import ForecastModel, ModelDescription
+from gradcode.tasks.forecast_network import Architecture, Network
+from gradcode.tasks.pytorch_export import load_export, read_export
+from gradcode.tasks.pytorch_model import Factory, call_factory
+from gradcode.tasks.pytorch_numerics import compute_reproducibly
+from gradcode.tasks.pytorch_task import compute_point_forecast
+from gradcode.torch import History, Training, WindowDataset
+
+
+class _TorchNetwork(Network):
+    """A network whose weights are in its module and whose only quantile is the point forecast."""
+
+    def __init__(self, training: Training, series_count: int) -> None:
+        self._training = training
+        self.architecture = Architecture(
+            training.dataset.features,
+            series_count,
+            embedding_width=0,
+            width=0,
+            hidden_width=0,
+            block_count=0,
+            quantiles=(0.5,),
+        )
+
+    def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
+        *inputs, _ = self._training.dataset.build_tensors(batch)
+        with compute_reproducibly(0), torch.no_grad():
+            forecast = compute_point_forecast(self._training, self._training.model(*inputs), batch)
+        if forecast is None:
+            raise InputError("the model's output is not [sample, horizon]; set Training.forecast")
+        return forecast[:, :, None]
+
+
+def load_torch_forecaster(location: str) -> ForecastModel:
+    """Run the factory stored in the export at location, and load the weights into its model."""
+    export = read_export(location)
+    description, history = export.description, export.history
+    if description is None or history is None:
+        raise InputError(f"{location} is not the export of a PyTorch model that uses history")
+    if (source := read_file(export.directory, description.file_name)) is None:
+        raise InputError(f"{export.directory}/{description.file_name} does not exist")
+    factory = Factory(description.file_name, description.function_name, source, {})
+    series_count = len(history.series_ids)
+    training = call_factory(
+        factory.load_function(),
+        description.arguments,
+        History(None, history.features, series_count),
+        seed=0,
+    )
+    if not isinstance(training.dataset, WindowDataset):
+        raise InputError(f"{factory} does not train on history.create_windows")
+    load_export(training.model.eval(), export, history.series_ids)
+    network = _TorchNetwork(training, series_count)
+    model_description = ModelDescription(
+        FORMAT_VERSION,
+        parameters=sum(parameter.numel() for parameter in training.model.parameters()),
+        architecture=network.architecture,
+        data=history.data,
+        has_negative_target=history.has_negative_target,
+        weights_digest="",
+        series_ids=history.series_ids,
+    )
+    return ForecastModel(model_description, network, weights=np.empty(0, np.float32))
