@@ -1,0 +1,58 @@
+# Transport: who drives TLS
+
+## Problem
+
+The leader holds about 1,000 connections and each worker about 10, with a budget of 80 MB a worker.
+The plan was uvloop's TLS transport with a `BufferedProtocol`, whose buffers were known to be large.
+
+## Options
+
+Raw transfer between two processes on loopback, without framing. One run a cell, shared 32-core AMD
+EPYC virtual machine, OpenSSL 3.0.19. Memory is the RSS per connection after each of 500
+connections had carried 2 MiB.
+
+| Option | GB/s, 1 connection | GB/s, 500 | Receiver, KiB | Sender, KiB |
+| --- | --- | --- | --- | --- |
+| uvloop TLS, `BufferedProtocol` | 1.08 | 0.59 | 585 | 310 |
+| **`SSLSocket`, `add_reader` and `add_writer`** | 0.90 | 0.84 | 27 | 30 |
+| `MemoryBIO`, shared receive buffer, 16 KiB pieces | 0.72 | 0.84 | 53 | 55 |
+| The same, 64 KiB pieces | 0.80 | 0.95 | 100 | 98 |
+| The same, 256 KiB pieces | 0.78 | 0.89 | 305 | 295 |
+
+The sender's rate is given for uvloop at 500 connections: its receiver's clock missed data that
+arrived during the handshakes. Under load, one connection gave 0.66 GB/s with uvloop and 0.69 with
+`SSLSocket`.
+
+Wrong guess: `SSLSocket` makes a system call for each 16 KiB record, so `MemoryBIO` with one call
+per 256 KiB should have been clearly faster. It was not. It adds copies, and a `MemoryBIO` keeps its
+largest size for good.
+
+## Choice
+
+`SSLSocket`: a twentieth of the receiver's memory, at a throughput between 0.83 and 1.4 times that
+of uvloop. It has two more benefits. OpenSSL decrypts from the socket into the payload's final
+buffer with one copy. And each call is one TLS record, so the byte counters are exact: a test finds
+`get_wire_size` equal to the kernel's `tcpi_bytes_received`.
+
+The cost is an accept loop and a handshake loop of our own, and one trap: after a socket error uvloop
+runs the callback once and closes its poll handle. A read that stops at its per-callback limit must
+therefore reschedule itself and not wait for the next event.
+
+## With framing
+
+`benchmarks/transport.py`, three runs each, while other jobs loaded the machine:
+
+| Case | Result |
+| --- | --- |
+| One connection, bursts of 1,000 small frames | 216,000–267,000 frames/s |
+| 1,000 connections, one request and one reply at a time | 15,200–19,400 frames/s, 49–65 µs of server time per pair, 57 KiB a connection |
+| One connection, 1 MB payloads | 0.47–0.59 GB/s |
+| 480 connections, 1 MB payloads into fresh memory | 0.34–0.41 GB/s |
+| Handshake, 1,000 at once | 5–7 ms of server time each |
+
+A frame that is alone in its record costs far more than one in a burst (2.5–3 µs), so batching per
+peer pays more than any tuning of the parser. Framed payloads are slower than the raw transfer; in
+one back-to-back pair it was 0.51 against 0.69 GB/s.
+
+Tried and dropped: returning after a short record, to save the read that ends in `SSLWantReadError`.
+It gave 54–56 µs against 49–56 µs.
