@@ -59,6 +59,8 @@ LOADERS = {
     "tourism-monthly": partial(load_competition, "Tourism", "monthly"),
     "tourism-quarterly": partial(load_competition, "Tourism", "quarterly"),
     "m3-monthly": partial(load_competition, "M3", "monthly"),
+    "m3-quarterly": partial(load_competition, "M3", "quarterly"),
+    "m1-monthly": partial(load_competition, "M1", "monthly"),
 }
 
 
@@ -96,9 +98,12 @@ def measure_error(name, overrides, directory):
     naive = np.concatenate([np.resize(season, horizon) for season in seasons])
     wape, naive_wape = (np.abs(f - actual).sum() / np.abs(actual).sum() for f in (median, naive))
     coverage = np.mean((lower <= actual) & (actual <= upper))
+    errors, naive_errors = (np.abs(f - actual).reshape(-1, horizon).sum(1) for f in (median, naive))
+    series_ratio = np.median(errors[naive_errors > 0] / naive_errors[naive_errors > 0])
     print(
         f"{name}: {len(ids)} series, horizon {horizon}, WAPE {wape:.4f}, seasonal naive "
-        f"{naive_wape:.4f}, ratio {wape / naive_wape:.3f}, 80% interval coverage {coverage:.2f}"
+        f"{naive_wape:.4f}, ratio {wape / naive_wape:.3f}, median ratio per series "
+        f"{series_ratio:.3f}, 80% interval coverage {coverage:.2f}"
     )
 
 

@@ -87,9 +87,13 @@ def test_ids_stay_text(model):
     assert [row["unique_id"] for row in rows[::14]] == ids
 
 
-def test_forecast_of_a_series_does_not_depend_on_the_other_series(model):
-    rows = build_rows(["a", "b"])
-    assert predict_rows(model, rows)[14:] == predict_rows(model, rows[60:])
+def test_predict_finds_the_embedding_by_series_id(tmp_path):
+    rows, model = build_rows("ab", range(300)), tmp_path / "model"
+    export_model(create_spec(tmp_path / "run", write_csv(tmp_path / "table.csv", rows)), model)
+    expected = [row["forecast"] for row in predict_rows(model, rows)[14:]]
+    assert [row["forecast"] for row in predict_rows(model, rows[300:])] == expected
+    renamed_rows = [("new", ds, y) for _, ds, y in rows[300:]]
+    assert [row["forecast"] for row in predict_rows(model, renamed_rows)] != expected
 
 
 def test_predict_reads_a_prepared_dataset(model, tmp_path):
@@ -138,9 +142,11 @@ def test_damaged_export_is_refused(model):
 
 
 def test_warm_start_matches_embedding_rows_by_series_id(tmp_path):
-    old_spec = create_spec(tmp_path / "old", write_csv(tmp_path / "old.csv", build_rows("bcd")))
+    old_spec = create_spec(
+        tmp_path / "old", write_csv(tmp_path / "old.csv", build_rows("bcd", range(300)))
+    )
     old_weights = export_model(old_spec, tmp_path / "model")
-    table = write_csv(tmp_path / "new.csv", build_rows("abde", range(61)))
+    table = write_csv(tmp_path / "new.csv", build_rows("abde", range(301)))
     spec = create_spec(tmp_path / "new", table, model={"warm_start": str(tmp_path / "model")})
     shutil.rmtree(tmp_path / "model")
     task = open_task(spec)

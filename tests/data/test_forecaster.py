@@ -120,7 +120,7 @@ def test_gradient_bits_are_the_same_for_every_instruction_set_and_thread_count(t
 def test_parameter_count_is_near_model_parameters(table, tmp_path, series_count):
     features = open_task(create_spec(tmp_path, table)).features
     for parameters in (10_000, 100_000, 2_000_000, 10_000_000, 200_000_000):
-        network = Network(choose_architecture(features, series_count, parameters))
+        network = Network(choose_architecture(features, series_count, 730, parameters))
         tolerance = 0.03 if parameters >= 2_000_000 else 0.25
         assert network.parameter_count == pytest.approx(parameters, rel=tolerance)
         assert network.parameter_count == sum(region.size for region in network.regions)

@@ -104,6 +104,15 @@ def test_parquet_column_types(tmp_path, expected_digest):
     assert prepare_table(tmp_path / "table.parquet", tmp_path / "out").digest == expected_digest
 
 
+def test_unused_categories_and_integer_ids(tmp_path):
+    ids = pa.DictionaryArray.from_arrays([1], ["unused", "7"])
+    for column in (ids, [7]):
+        table = pa.table({"unique_id": column, "ds": ["2024-01-01"], "y": [3]})
+        pq.write_table(table, tmp_path / "table.parquet")
+        dataset = prepare_table(tmp_path / "table.parquet", tmp_path / "dataset")
+        assert read_series(dataset) == {"7": {"2024-01-01": 3}}
+
+
 def test_directory_of_mixed_files(tmp_path, expected_digest):
     (tmp_path / "tables" / "old").mkdir(parents=True)
     write_csv(tmp_path / "tables" / "new.csv", ROWS[::2])

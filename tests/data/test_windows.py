@@ -1,11 +1,14 @@
 """Shards, sampling, the validation split and the block cache."""
 
+import threading
+
 import numpy as np
 import pytest
 from data.data_fixtures import FIRST_DATE, build_rows, create_spec, prepare_table, write_csv
 
 from gradcode.data import dataset as dataset_module
 from gradcode.data.blobs import open_blob_reader
+from gradcode.data.cache import BoundedCache
 from gradcode.data.dataset import Dataset
 from gradcode.data.windows import WindowReader, concatenate_windows, get_shard_series
 
@@ -85,6 +88,13 @@ def test_small_batch_reads_one_panel_and_at_most_three_blocks(location):
         digests = []
         open_reader(location, digests).sample_windows(range(150), 68, seed)
         assert 3 <= len(digests) <= 5  # With the manifest.
+
+
+def test_prefetch_loads_keys_concurrently():
+    barrier = threading.Barrier(3, timeout=60)
+    cache = BoundedCache(lambda key: barrier.wait(), capacity=3)
+    cache.prefetch_keys("abca")
+    assert sorted(map(cache.get_value, "abc")) == [0, 1, 2]
 
 
 def test_block_cache_evicts_beyond_its_size(location, monkeypatch):

@@ -36,7 +36,7 @@ from gradcode.errors import InputError
 from gradcode.hashing import compute_digest
 from gradcode.tasks.base import FloatArray
 
-PARTITION_SIZE = 16 << 20  # Bytes of records that are in memory at once.
+PARTITION_SIZE = 8 << 20  # Bytes of records that are in memory at once.
 MAX_SERIES_COUNT = MAX_BLOB_SIZE // (2 * DIGEST_SIZE) * PANEL_SIZE
 _NO_START, _NO_END = 2**62, -(2**62)
 
@@ -49,10 +49,15 @@ class PreparedTable(msgspec.Struct, frozen=True):
 
 def _split_by_key(records: RecordArray, keys: IntegerArray) -> Iterator[tuple[int, RecordArray]]:
     """Yield each distinct key, in increasing order, with its records."""
-    order = np.argsort(keys, kind="stable")
-    keys, records = keys[order], records.take(order)
-    for start, stop in pairwise([0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]):
-        yield int(keys[start]), records[start:stop]
+    first_key = int(keys.min())
+    offsets = keys - first_key
+    if (keys[1:] < keys[:-1]).any():
+        # The narrowest type gets NumPy's radix sort, which covers up to 16 bits.
+        order = np.argsort(offsets.astype(np.min_scalar_type(offsets.max())), kind="stable")
+        offsets, records = offsets[order], records.take(order)
+    bounds = np.flatnonzero(offsets[1:] != offsets[:-1]) + 1
+    for start, stop in pairwise([0, *bounds.tolist(), len(keys)]):
+        yield first_key + int(offsets[start]), records[start:stop]
 
 
 def _iterate_panel_records(
@@ -62,17 +67,17 @@ def _iterate_panel_records(
     panels = series_indices // PANEL_SIZE
     row_counts = np.zeros(panels.max() + 1, np.int64)
     for records in scan.iterate_records():
-        row_counts += np.bincount(panels[records["series"]], minlength=len(row_counts))
+        row_counts += np.bincount(panels.take(records["series"]), minlength=len(row_counts))
     partitions = (np.cumsum(row_counts) * scan.record_type.itemsize // PARTITION_SIZE)[panels]
     for records in scan.iterate_records():
-        for partition, part in _split_by_key(records, partitions[records["series"]]):
+        for partition, part in _split_by_key(records, partitions.take(records["series"])):
             with (spill_directory / f"partition-{partition}").open("ab") as file:
                 file.write(part.data)
     for partition in np.unique(partitions):
         path = spill_directory / f"partition-{partition}"
         records = np.fromfile(path, scan.record_type)
         path.unlink()
-        yield from _split_by_key(records, panels[records["series"]])
+        yield from _split_by_key(records, panels.take(records["series"]))
 
 
 def _choose_frequency(scan: TableScan, config: DataConfig, required: Frequency | None) -> Frequency:
@@ -114,13 +119,16 @@ class _DatasetWriter:
         self._config, self._frequency, self._base = config, frequency, base
         self._location, self._executor = location, executor
         self._writes: deque[Future[str]] = deque()
-        self._time_indices = frequency.compute_indices(scan.times)
         self._ids = base.list_series_ids() if base else []
         self._ids += sorted(set(scan.ids).difference(self._ids))
         if len(self._ids) > MAX_SERIES_COUNT:
             raise InputError(f"{len(self._ids)} series exceed the limit of {MAX_SERIES_COUNT}")
         indices = {series_id: index for index, series_id in enumerate(self._ids)}
         self.series_indices = np.array([indices[series_id] for series_id in scan.ids])
+        self._row_cells = self.series_indices % PANEL_SIZE * BLOCK_LENGTH
+        self._block_indices, self._time_cells = np.divmod(
+            frequency.compute_indices(scan.times), BLOCK_LENGTH
+        )
         self._static_values = dict(zip(scan.ids, scan.list_static_values(), strict=True))
         self._panel_digests = bytearray(base.manifest.panel_digests if base else b"")
         self._moments = np.zeros((3, len(config.future_columns)))
@@ -142,7 +150,7 @@ class _DatasetWriter:
         starts, ends = np.full(len(ids), _NO_START), np.full(len(ids), _NO_END)
         starts[: len(old.ids)], ends[: len(old.ids)] = old.starts, old.ends
         blocks = dict(old.blocks)
-        block_indices = self._time_indices[records["time"]] // BLOCK_LENGTH
+        block_indices = self._block_indices.take(records["time"])
         for block_index, part in _split_by_key(records, block_indices):
             block = self._build_block(ids, block_index, part)
             if self._base and block_index in old.blocks:
@@ -178,13 +186,13 @@ class _DatasetWriter:
         return [new_value or old_value for new_value, old_value in pairs]
 
     def _build_block(self, ids: list[str], block_index: int, records: RecordArray) -> FloatArray:
-        rows = self.series_indices[records["series"]] % PANEL_SIZE
-        cells = rows * BLOCK_LENGTH + self._time_indices[records["time"]] % BLOCK_LENGTH
+        cells = self._row_cells.take(records["series"]) + self._time_cells.take(records["time"])
         values = records["values"].T
         block = np.full((len(values), len(ids) * BLOCK_LENGTH), np.nan, np.float32)
         row_counts = np.bincount(cells)
         if row_counts.max() == 1:
-            block[:, cells] = values
+            for channel, column in enumerate(values):
+                block[channel][cells] = column
         elif self._config.duplicates == "sum":  # Targets are summed; covariates are averaged.
             for channel, column in enumerate(values):
                 is_present = ~np.isnan(column)
@@ -200,7 +208,8 @@ class _DatasetWriter:
                 'data.duplicates = "sum"'
             )
         # Equal content must give equal bytes, whatever the sign of its zeros and NaNs.
-        block = np.where(np.isnan(block), np.float32(np.nan), block + np.float32(0))
+        block += 0
+        block[np.isnan(block)] = np.nan
         return block.reshape(len(values), len(ids), BLOCK_LENGTH)
 
     def write_manifest(self) -> str:

@@ -86,10 +86,17 @@ def _parse_partitions(path: str) -> dict[str, str]:
 
 
 def _read_parquet(file: Any, path: str, config: DataConfig) -> Iterator[TableBatch]:
-    reader = pyarrow.parquet.ParquetFile(file, buffer_size=1 << 20, pre_buffer=False)
-    stored, partitions = reader.schema_arrow.names, _parse_partitions(path)
+    metadata = pyarrow.parquet.read_metadata(file)
+    stored, partitions = metadata.schema.to_arrow_schema().names, _parse_partitions(path)
     header = stored + [name for name in partitions if name not in stored]
     names = [header[index] for index in _select_columns(path, header, config)]
+    reader = pyarrow.parquet.ParquetFile(
+        file,
+        metadata=metadata,
+        read_dictionary=[name for name in names[:1] if name in stored],
+        buffer_size=1 << 20,
+        pre_buffer=False,
+    )
     first_row = 1
     for batch in reader.iter_batches(BATCH_ROW_COUNT, columns=[n for n in names if n in stored]):
         columns = [

@@ -33,15 +33,13 @@ class Vocabulary:
 
     def encode_column(self, column: pa.Array) -> IntegerArray:
         encoded = column if pa.types.is_dictionary(column.type) else pc.dictionary_encode(column)
-        texts = convert_to_text(encoded.dictionary).fill_null("").to_pylist()
-        codes = self._codes
-        mapping = np.array(
-            [0, *[codes.setdefault(normalize("NFC", text), len(codes)) for text in texts]]
-        )
-        result: IntegerArray = mapping[
-            encoded.indices.cast(pa.int32()).fill_null(-1).to_numpy() + 1
-        ]
-        return result
+        indices = encoded.indices.cast(pa.int32()).fill_null(-1).to_numpy() + 1
+        # A categorical column may list values that no row has.
+        is_used = np.bincount(indices, minlength=len(encoded.dictionary) + 1)[1:] > 0
+        texts = convert_to_text(encoded.dictionary.filter(is_used)).fill_null("").to_pylist()
+        codes, mapping = self._codes, np.zeros(len(is_used) + 1, np.int64)
+        mapping[1:][is_used] = [codes.setdefault(normalize("NFC", t), len(codes)) for t in texts]
+        return mapping.take(indices)
 
     def list_texts(self) -> list[str]:
         return list(self._codes)

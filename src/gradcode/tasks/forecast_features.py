@@ -16,6 +16,7 @@ MIN_SCALE = 1e-30
 YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
 LEVEL_FEATURE_COUNT = 3
+SEASON_COUNTS = {7: 8, 24: 7}  # By season length: 8 weeks of days, or 7 days of hours.
 _IDENTITY = np.eye(24, dtype=np.float32)
 
 
@@ -56,8 +57,11 @@ class ForecastBatch(Struct, frozen=True):
 
 
 def choose_context_length(season_length: int, horizon: int) -> int:
-    """Return a whole number of seasons that covers several seasons and four horizons."""
-    least_length = max(min(8 * season_length, max(2 * season_length, 168)), 4 * horizon, 8)
+    """Return a whole number of seasons that covers at least two seasons and two horizons.
+
+    A longer context overfits short monthly series (journal/forecaster.md).
+    """
+    least_length = max(SEASON_COUNTS.get(season_length, 2) * season_length, 2 * horizon, 8)
     return season_length * -(-least_length // season_length)
 
 

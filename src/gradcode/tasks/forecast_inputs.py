@@ -95,8 +95,8 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path) -> JobInput
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
     features = _choose_features(config, dataset)
     if model is None:
-        series_count = dataset.manifest.series_count
-        network = Network(choose_architecture(features, series_count, config.model.parameters))
+        shape = dataset.manifest.series_count, dataset.manifest.max_series_length
+        network = Network(choose_architecture(features, *shape, config.model.parameters))
         chunks = []
     else:
         network, weights = _adapt_model(model, config, features, dataset)

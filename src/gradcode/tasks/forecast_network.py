@@ -19,6 +19,8 @@ from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 QUANTILES = (0.1, 0.5, 0.9)
 WIDTH_MULTIPLE = 32
 MAX_EMBEDDING_WIDTH = 16
+# On series shorter than this many horizons, an embedding memorizes trends that do not continue.
+MIN_EMBEDDING_HORIZONS = 20
 WEIGHT_DEVIATION = 0.002  # Times the square root of the input width.
 EMBEDDING_DEVIATION = 0.01
 EMBEDDING_MULTIPLIER = 4.0
@@ -36,9 +38,13 @@ class Architecture(Struct, frozen=True):
     quantiles: tuple[float, ...] = QUANTILES
 
 
-def choose_architecture(features: FeatureSpec, series_count: int, parameters: int) -> Architecture:
+def choose_architecture(
+    features: FeatureSpec, series_count: int, max_series_length: int, parameters: int
+) -> Architecture:
     """Return the architecture nearest to a parameter count; embeddings take at most a quarter."""
     embedding_width = min(parameters // (4 * series_count), MAX_EMBEDDING_WIDTH)
+    if max_series_length < MIN_EMBEDDING_HORIZONS * features.horizon:
+        embedding_width = 0
     embedding_width = 1 << embedding_width.bit_length() >> 1
     budget = parameters - series_count * embedding_width
     block_count = 1 if parameters < 100_000 else 2 if parameters < 20_000_000 else 4
