@@ -13,7 +13,7 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True):
     pass
 
 
-class ModelConfig(Section):
+class ModelConfig(Section, frozen=True):
     parameters: Annotated[int, Meta(ge=10_000, le=1_000_000_000)] = 2_000_000
     # "FILE.py:FUNCTION" selects a PyTorch model in place of the built-in forecaster.
     factory: str | None = None
@@ -21,7 +21,7 @@ class ModelConfig(Section):
     warm_start: str | None = None
 
 
-class TrainingConfig(Section):
+class TrainingConfig(Section, frozen=True):
     steps: PositiveCount = 200
     batch_size: Annotated[int, Meta(ge=2, le=100_000_000)] = 2048
     optimizer: Literal["adam", "sgd"] = "adam"
@@ -37,7 +37,7 @@ class TrainingConfig(Section):
     quality_gate: bool | None = None
 
 
-class CodingConfig(Section):
+class CodingConfig(Section, frozen=True):
     max_stragglers: Count = 2
     max_liars: Count = 2
     audits: Count = 1
@@ -50,13 +50,13 @@ class CodingConfig(Section):
     shards_per_group: Annotated[int, Meta(ge=2, le=1024, multiple_of=2)] | None = None
 
 
-class CompressionConfig(Section):
+class CompressionConfig(Section, frozen=True):
     bit_budget: PositiveFloat = 8.5
     prime: Annotated[int, Meta(ge=61, le=4093)] | None = None
     reference: Literal["none", "diana"] = "none"
 
 
-class DataConfig(Section):
+class DataConfig(Section, frozen=True):
     path: str | None = None
     id_column: str = "unique_id"
     time_column: str = "ds"
@@ -75,13 +75,13 @@ class DataConfig(Section):
     encoding: str = "utf-8"
 
 
-class StorageConfig(Section):
+class StorageConfig(Section, frozen=True):
     snapshot_interval: PositiveCount = 100
     # None keeps the payload of every version.
     keep_versions: PositiveCount | None = None
 
 
-class JobConfig(Section):
+class JobConfig(Section, frozen=True):
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     model: ModelConfig = ModelConfig()
     training: TrainingConfig = TrainingConfig()

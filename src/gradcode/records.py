@@ -56,6 +56,8 @@ class JobRecord(Struct, frozen=True):
     message: str = ""  # Why the job is no longer running.
     # From the warm-start model. submit_job adds them to ControlState.exclusions.
     inherited_exclusions: tuple[Exclusion, ...] = ()
+    probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
+    invalid_version: int | None = None  # A saved version that late dissent proved wrong.
 
 
 class ControlState(Struct, frozen=True):

@@ -1,0 +1,168 @@
+"""Outgoing connections that reconnect by themselves."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Callable
+from typing import Any
+
+from gradcode.hashing import Buffer
+from gradcode.protocol.messages import CoordinatorOutput, Heartbeat, Hello, JobOffer, Message
+from gradcode.transport.connection import Connection, FrameLimits, connect
+from gradcode.transport.credentials import Credentials
+
+logger = logging.getLogger(__name__)
+HEARTBEAT_SECONDS = 1.0
+MAX_SILENT_HEARTBEATS = 10
+CONNECT_TIMEOUT_SECONDS = 10.0
+MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.05, 1.0
+MAX_PENDING_FRAMES = 256
+COORDINATOR_LIMITS = FrameLimits(max_header_size=16 << 20, max_frames_per_second=1e6)
+
+FrameHandler = Callable[[str, Any, Buffer], None]
+
+
+class Link:
+    """With hello, the link sends it first and exchanges heartbeats."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        name: str,
+        address: tuple[str, int],
+        message_type: Any,
+        limits: FrameLimits,
+        handle_frame: FrameHandler,
+        hello: Hello | None = None,
+    ) -> None:
+        self.name = name
+        self.address = address
+        self.is_down = False  # The last connection or connection attempt has failed.
+        self._handle_frame = handle_frame
+        self._hello = hello
+        self._connection: Connection | None = None
+        self._pending: list[tuple[Message, Buffer]] = []  # Sent during the first handshake.
+        self._silent_heartbeats = 0
+        self._task = asyncio.create_task(self._maintain(credentials, message_type, limits))
+
+    @property
+    def is_connected(self) -> bool:
+        return self._connection is not None
+
+    def send(self, message: Message, payload: Buffer = b"") -> None:
+        if self._connection is not None:
+            self._connection.send(message, payload)
+        elif not self.is_down and len(self._pending) < MAX_PENDING_FRAMES:
+            self._pending.append((message, payload))
+
+    def close(self) -> None:
+        self._task.cancel()
+        if self._connection is not None:
+            self._connection.close()
+
+    def handle_open(self, connection: Connection) -> None:
+        self._connection, self.is_down, self._silent_heartbeats = connection, False, 0
+        if self._hello:
+            connection.send(self._hello)
+        for frame in self._pending:
+            connection.send(*frame)
+        self._pending = []
+
+    def handle_frame(self, connection: Connection, message: Any, payload: Buffer, _: int) -> None:
+        self._silent_heartbeats = 0
+        self._handle_frame(self.name, message, payload)
+
+    def handle_close(self, connection: Connection) -> None:
+        if connection is self._connection:
+            self._connection, self.is_down = None, True
+
+    async def _maintain(
+        self, credentials: Credentials, message_type: Any, limits: FrameLimits
+    ) -> None:
+        retry_seconds, last_error = MIN_RETRY_SECONDS, ""
+        while True:
+            started_at = time.monotonic()
+            try:
+                connection = await connect(
+                    credentials,
+                    *self.address,
+                    self.name,
+                    message_type,
+                    self,
+                    limits,
+                    CONNECT_TIMEOUT_SECONDS,
+                )
+                await self._send_heartbeats(connection)
+                error = connection.close_reason
+            except OSError as connect_error:
+                error = str(connect_error) or type(connect_error).__name__
+            if error != last_error:
+                logger.info("no connection to %s at %s:%d: %s", self.name, *self.address, error)
+            self.is_down, self._pending, last_error = True, [], error
+            if time.monotonic() - started_at > CONNECT_TIMEOUT_SECONDS:
+                retry_seconds = MIN_RETRY_SECONDS
+            await asyncio.sleep(retry_seconds * random.uniform(0.5, 1))
+            retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
+
+    async def _send_heartbeats(self, connection: Connection) -> None:
+        while not connection.is_closed:
+            try:
+                async with asyncio.timeout(HEARTBEAT_SECONDS if self._hello else None):
+                    await connection.wait_closed()
+            except TimeoutError:
+                connection.send(Heartbeat())
+                # Counting, unlike a clock, does not blame the peer for this process's own pause.
+                self._silent_heartbeats += 1
+                if self._silent_heartbeats > MAX_SILENT_HEARTBEATS:
+                    connection.close()
+
+
+class CoordinatorLinks:
+    """A link to every coordinator, so that a failover needs no handshake.
+
+    Only the frames of the leader, the sender of the offer with the highest term, are passed on,
+    and those of pass_types from any coordinator.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        hello: Hello,
+        handle_frame: FrameHandler,
+        pass_types: tuple[type[Message], ...],
+    ) -> None:
+        self._handle_frame = handle_frame
+        self._pass_types = pass_types
+        self.leader: Link | None = None
+        self._term = 0
+        self.links = {
+            address.name: Link(
+                credentials,
+                address.name,
+                (address.host, address.node_port),
+                CoordinatorOutput,
+                COORDINATOR_LIMITS,
+                self._filter_frame,
+                hello,
+            )
+            for address in credentials.cluster.coordinators
+            if address.name != credentials.identity.name
+        }
+
+    def send_to_leader(self, message: Message, payload: Buffer = b"") -> None:
+        if self.leader is not None:
+            self.leader.send(message, payload)
+
+    def close(self) -> None:
+        for link in self.links.values():
+            link.close()
+
+    def _filter_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        link = self.links[name]
+        if isinstance(message, JobOffer) and (
+            message.term >= self._term or self.leader is None or not self.leader.is_connected
+        ):
+            self.leader, self._term = link, message.term
+        if link is self.leader or isinstance(message, self._pass_types):
+            self._handle_frame(name, message, payload)

@@ -1,0 +1,105 @@
+"""The process-wide set-up of a node, and the executors behind its state machine."""
+
+import asyncio
+import ctypes
+import gc
+import signal
+import sys
+import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from typing import Protocol, TypeVar
+
+import uvloop
+
+from gradcode.hashing import Buffer
+from gradcode.protocol.environment import Executor
+from gradcode.protocol.messages import Message
+from gradcode.transport.credentials import Credentials
+
+Result = TypeVar("Result")
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+# A kernel thread that returns to Python must not wait 5 ms for the interpreter lock.
+SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+class Node(Protocol):
+    async def run(self) -> None: ...
+
+
+def run_node(node: Node) -> None:
+    """Run node until SIGTERM or SIGINT. Its connections then close, which is a clean leave."""
+    # Buffers of one step are reused by the next in place of being faulted in again.
+    set_allocator_option = ctypes.CDLL(None).mallopt
+    set_allocator_option(M_ARENA_MAX, 1)
+    set_allocator_option(M_MMAP_THRESHOLD, 32 << 20)
+    set_allocator_option(M_TRIM_THRESHOLD, 256 << 20)
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+    gc.freeze()
+    gc.set_threshold(20_000, 5, 5)
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(node.run())
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with suppress(asyncio.CancelledError):
+            await task
+
+    uvloop.run(run_until_signal())
+
+
+class NodeEnvironment:
+    """Implements protocol.environment.Environment. `failure` ends the owner's run."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        send: Callable[[str, Message, Buffer], None],
+        thread_counts: Mapping[Executor, int],
+    ) -> None:
+        self._credentials = credentials
+        self._send = send
+        self._loop = asyncio.get_running_loop()
+        self.executors = {
+            name: ThreadPoolExecutor(count, name) for name, count in thread_counts.items()
+        }
+        self.failure: asyncio.Future[None] = self._loop.create_future()
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    def send(self, name: str, message: Message, payload: Buffer = b"") -> None:
+        self._send(name, message, payload)
+
+    def sign(self, statement: bytes) -> bytes:
+        return self._credentials.sign(statement)
+
+    def submit(
+        self,
+        executor: Executor,
+        function: Callable[[], Result],
+        callback: Callable[[Result], None],
+    ) -> None:
+        def schedule_callback(future: Future[Result]) -> None:
+            with suppress(RuntimeError):  # The loop is closed.
+                self._loop.call_soon_threadsafe(self.run_event, lambda: callback(future.result()))
+
+        if not self.failure.done():
+            self.executors[executor].submit(function).add_done_callback(schedule_callback)
+
+    def run_event(self, handler: Callable[[], None]) -> None:
+        if not self.failure.done():
+            try:
+                handler()
+            except Exception as error:
+                self.fail(error)
+
+    def fail(self, error: BaseException) -> None:
+        if not self.failure.done():
+            self.failure.set_exception(error)
+
+    def close(self) -> None:
+        self.failure.cancel()
+        for executor in self.executors.values():
+            executor.shutdown(wait=False, cancel_futures=True)

@@ -1,0 +1,164 @@
+"""Decodes one slice of one group from whichever rounds suffice first.
+
+Relays and the leader run the same code.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode.coding import decode_messages, get_message_size, lift_residues, pack_residues
+from gradcode.compression.layout import Layout
+from gradcode.hashing import Buffer
+from gradcode.job import JobSpec
+from gradcode.protocol.messages import (
+    Part,
+    Round,
+    compute_identifier,
+    compute_short_digest,
+    encode_part_statement,
+)
+from gradcode.transport.credentials import Identity, verify_signature
+
+STRIPE_BLOCK_LENGTH = 256
+IntegerArray = NDArray[np.int32]
+
+
+@dataclass(frozen=True)
+class SignedPart:
+    signer: Identity
+    header: Part
+    digest: bytes
+
+
+@dataclass(frozen=True)
+class Inputs:
+    """The parts from which one slice is decoded. rounds[0] is the base; the rest patch it."""
+
+    rounds: tuple[Round, ...]
+    parts: tuple[tuple[SignedPart, Buffer], ...]
+
+
+@dataclass(frozen=True)
+class DecodedSlice:
+    residues: NDArray[np.uint16]
+    has_parity_errors: bool
+
+
+def get_part_size(spec: JobSpec, layout: Layout, header: Round, segments: Sequence[int]) -> int:
+    stripe_count = header.stripe_count * (spec.code.stripe_count if header.kind == "patch" else 1)
+    length = layout.get_length(header.segments or segments)
+    return get_message_size(length, stripe_count, header.prime)
+
+
+def verify_part(signer: Identity, header: Part, payload: Buffer) -> SignedPart | None:
+    digest = compute_short_digest(payload)
+    statement = encode_part_statement(header.round_id, header.slice_index, digest)
+    is_valid = verify_signature(signer.public_key, header.signature, statement)
+    return SignedPart(signer, header, digest) if is_valid else None
+
+
+def compute_input_digest(parts: Iterable[SignedPart]) -> bytes:
+    return compute_identifier(sorted((p.header.round_id, p.signer.name, p.digest) for p in parts))
+
+
+def find_sufficient_rounds(
+    rounds: Collection[Round],
+    senders: Mapping[bytes, Collection[str]],
+    failed_counts: Mapping[bytes, int],
+) -> tuple[Round, ...] | None:
+    """Return a base round and the patches that make its senders sufficient, or None.
+
+    failed_counts holds, for each round, the number of messages that proved nothing.
+    """
+    for base in rounds:
+        if base.kind == "patch":
+            continue
+        present = senders.get(base.round_id, ())
+        required_count = max(
+            base.dimension + base.parity_count, failed_counts.get(base.round_id, 0) + 1
+        )
+        if len(present) >= required_count:
+            return (base,)
+        patches = {
+            patch.patched_worker: patch
+            for patch in rounds
+            if patch.kind == "patch"
+            and base.kind == "first"
+            and patch.patched_worker not in present
+            and len(senders.get(patch.round_id, ())) >= patch.dimension
+        }
+        if len(present) + len(patches) >= required_count:
+            return (base, *list(patches.values())[: required_count - len(present)])
+    return None
+
+
+class SliceDecoder:
+    def __init__(self) -> None:
+        self._parts: dict[bytes, dict[str, tuple[SignedPart, Buffer]]] = {}
+        self.failed_counts: dict[bytes, int] = {}
+        self.is_busy = False  # Inputs were taken, and have not been rejected.
+
+    def add_part(self, part: SignedPart, payload: Buffer) -> None:
+        self._parts.setdefault(part.header.round_id, {})[part.signer.name] = (part, payload)
+
+    def take_inputs(self, rounds: Collection[Round]) -> Inputs | None:
+        if self.is_busy:
+            return None
+        selected = find_sufficient_rounds(rounds, self._parts, self.failed_counts)
+        if selected is None:
+            return None
+        self.is_busy = True
+        parts = (entry for r in selected for entry in self._parts.get(r.round_id, {}).values())
+        return Inputs(selected, tuple(parts))
+
+    def reject_inputs(self, inputs: Inputs) -> None:
+        """Wait for one more message after inputs proved nothing."""
+        base_id = inputs.rounds[0].round_id
+        message_count = sum(part.header.round_id == base_id for part, _ in inputs.parts)
+        self.failed_counts[base_id] = message_count + len(inputs.rounds) - 1
+        self.is_busy = False
+
+
+def decode_inputs(inputs: Inputs, length: int, max_liars: int) -> DecodedSlice | None:
+    """Return the residues of a slice of length values, or None if the parts prove nothing."""
+    messages: dict[bytes, dict[int, Buffer]] = {header.round_id: {} for header in inputs.rounds}
+    headers = {header.round_id: header for header in inputs.rounds}
+    for part, payload in inputs.parts:
+        index = headers[part.header.round_id].workers.index(part.signer.name)
+        messages[part.header.round_id][index] = payload
+
+    def decode_round(header: Round, decoded_length: int) -> DecodedSlice | None:
+        decoded = decode_messages(
+            messages[header.round_id],
+            len(header.workers),
+            header.dimension,
+            header.stripe_count,
+            header.prime,
+            decoded_length,
+            max_liars,
+        )
+        return None if decoded is None else DecodedSlice(decoded.residues, bool(decoded.liars))
+
+    base, *patches = inputs.rounds
+    block_count = -(-length // (STRIPE_BLOCK_LENGTH * base.stripe_count))
+    for patch in patches:
+        patched = decode_round(patch, block_count * STRIPE_BLOCK_LENGTH)
+        if patched is None:
+            return None
+        index = base.workers.index(patch.patched_worker)
+        messages[base.round_id][index] = pack_residues(patched.residues, base.prime)
+    return decode_round(base, length)
+
+
+def decode_group_sum(
+    inputs: Inputs, length: int, max_liars: int, reference: IntegerArray | None = None
+) -> tuple[IntegerArray, bool] | None:
+    """Return the lifted sum and whether the parity located an error."""
+    decoded = decode_inputs(inputs, length, max_liars)
+    if decoded is None:
+        return None
+    prime = inputs.rounds[0].prime
+    return lift_residues(decoded.residues, prime, reference), decoded.has_parity_errors

@@ -1,0 +1,60 @@
+"""The effects that state machines request. Nodes implement them; so does the simulation."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Literal, Protocol, TypeVar
+
+from gradcode.hashing import Buffer
+from gradcode.protocol.messages import Message, UpdateManifest
+from gradcode.records import ControlState, VersionRecord
+from gradcode.training.chain import Checkpoint
+
+Result = TypeVar("Result")
+# Each executor has its own threads, so a long gradient never delays an encoding.
+Executor = Literal["gradient", "coding", "optimizer", "check"]
+
+
+class Environment(Protocol):
+    def get_time(self) -> float:
+        """Return monotonic seconds."""
+
+    def send(self, name: str, message: Message, payload: Buffer = b"") -> None:
+        """Queue a frame for the named node, or drop it if there is no connection."""
+
+    def submit(
+        self,
+        executor: Executor,
+        function: Callable[[], Result],
+        callback: Callable[[Result], None],
+    ) -> None:
+        """Evaluate function off the event loop; later, pass its result to callback as an event."""
+
+    def sign(self, statement: bytes) -> bytes: ...
+
+
+class LeaderEnvironment(Environment, Protocol):
+    random: Random  # Unpredictable to workers.
+
+    def get_unix_time(self) -> float: ...
+
+    def take_traffic(self) -> tuple[int, int]:
+        """Return the bytes that all coordinators received and sent since the previous call."""
+
+    def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
+        """Make an update available for download."""
+
+    def save_version(
+        self,
+        record: VersionRecord,
+        payload: Buffer,
+        checkpoint: Checkpoint,
+        callback: Callable[[], None],
+    ) -> None:
+        """Append a version. Like every save, it never calls back if leadership is lost."""
+
+    def save_control(
+        self, state: ControlState, blobs: list[bytes], callback: Callable[[], None]
+    ) -> None: ...
+
+    def save_note(self, key: str, value: bytes, callback: Callable[[], None]) -> None:
+        """Overwrite a value that the next leader reads."""

@@ -1,0 +1,331 @@
+"""Frame headers. A docstring that names a payload describes the raw bytes after the header."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from gradcode.hashing import Buffer, compute_digest, compute_object_digest
+from gradcode.job import JobSpec
+
+PROTOCOL_VERSION = 1
+LEADER = ""  # The destination of a part that bypasses the relays.
+
+
+def compute_short_digest(data: Buffer) -> bytes:
+    return bytes.fromhex(compute_digest(data)[:32])
+
+
+def compute_identifier(*fields: object) -> bytes:
+    return bytes.fromhex(compute_object_digest(fields)[:32])
+
+
+class Message(Struct, frozen=True, tag=True, array_like=True, gc=False):
+    pass
+
+
+# Sessions
+
+
+class Hello(Message, frozen=True):
+    protocol_version: int
+    host: str = ""  # Relays only: where workers connect. Empty selects the source address.
+    port: int = 0
+
+
+class Heartbeat(Message, frozen=True):
+    pass
+
+
+class Dismissal(Message, frozen=True):
+    """The node is excluded, revoked or incompatible, and must exit."""
+
+    reason: str
+
+
+class JobOffer(Message, frozen=True):
+    """The sender leads in term. Without spec, no job is running."""
+
+    term: int
+    spec: JobSpec | None = None
+    probe_scales: bytes = b""
+
+
+class Probe(Message, frozen=True):
+    """The digest of a known quantized gradient, which shows that a worker computes equal bits."""
+
+    job_id: str
+    digest: str
+    seconds: float
+    platform: str
+    error: str = ""
+
+
+class RelayAddress(Struct, frozen=True, array_like=True):
+    name: str
+    host: str
+    port: int
+
+
+class RelayDirectory(Message, frozen=True):
+    """The relays from which a worker downloads. Update chunk i is at relay i modulo their count."""
+
+    relays: tuple[RelayAddress, ...]
+
+
+class FollowerReport(Message, frozen=True):
+    received_bytes: int  # Since the previous report.
+    sent_bytes: int
+    job_id: str = ""
+    validation_version: int | None = None
+    validation: dict[str, float] | None = None
+
+
+class StatusRequest(Message, frozen=True):
+    pass
+
+
+class StatusReply(Message, frozen=True):
+    """Payload: a ClusterStatus."""
+
+
+# Downloads
+
+
+class BlobRequest(Message, frozen=True):
+    digests: tuple[str, ...]
+    is_pushed: bool = False  # The leader sends these to the relay unasked.
+
+
+class Blob(Message, frozen=True):
+    """Payload: the content, if found."""
+
+    digest: str
+    found: bool = True
+
+
+class UpdateManifest(Struct, frozen=True, array_like=True):
+    parent_id: str
+    chunks: tuple[str, ...]
+
+
+class SyncRequest(Message, frozen=True):
+    weights_id: str
+    known_ids: tuple[str, ...]
+
+
+class SyncReply(Message, frozen=True):
+    """A path to weights_id: base_id, as known weights or as a snapshot, followed by updates."""
+
+    weights_id: str
+    base_id: str  # Empty if weights_id is no longer in use.
+    snapshot_chunks: tuple[str, ...] = ()
+    updates: tuple[UpdateManifest, ...] = ()
+
+
+# Steps. step_id is a digest of the job, term, version, attempt, parent, scales and slice count.
+
+
+class Plan(Message, frozen=True):
+    step_id: bytes
+    version: int
+    parent_id: str
+    update: UpdateManifest | None  # How the parent derives from its own parent.
+    scales: bytes
+    slice_count: int
+    live_steps: tuple[bytes, ...]  # Every other step is forgotten.
+
+
+class Ready(Message, frozen=True):
+    step_id: bytes
+    download_request_bytes: int
+
+
+class Assign(Message, frozen=True):
+    """Replaces the worker's queue of shards."""
+
+    step_id: bytes
+    shards: tuple[int, ...]
+
+
+class Progress(Message, frozen=True):
+    step_id: bytes
+    shard: int
+    seconds: float  # Zero if an earlier attempt computed the shard.
+    loss: float
+
+
+class Objection(Message, frozen=True):
+    """The shard has no quantized gradient. Only "overflow" and "non_finite" can be lies."""
+
+    step_id: bytes
+    shard: int
+    kind: Literal["overflow", "non_finite", "error"]
+    detail: str
+    signature: bytes
+
+
+class Round(Message, frozen=True):
+    """One codeword of a group. round_id is a digest of the step, these fields and the cut."""
+
+    step_id: bytes
+    round_id: bytes
+    group: int
+    kind: Literal["first", "patch", "terminal", "repair"]
+    prime: int
+    stripe_count: int
+    workers: tuple[str, ...]
+    dimension: int
+    parity_count: int = 0  # Messages to await beyond dimension.
+    patched_worker: str = ""  # A patch decodes to this worker's message of the first round.
+    segments: tuple[int, ...] = ()  # A repair covers these segments of one slice.
+
+
+class Encode(Message, frozen=True):
+    """Orders one linear combination of shard stripes for each slice in routes."""
+
+    step_id: bytes
+    round_id: bytes
+    prime: int
+    shards: tuple[int, ...]
+    coefficients: bytes  # uint16[shard, stripe]
+    routes: dict[int, str]
+    segments: tuple[int, ...]
+    checked_version: int  # Gradients up to this version are no longer needed.
+
+
+class Part(Message, frozen=True):
+    """Payload: one slice of a coded message."""
+
+    step_id: bytes
+    round_id: bytes
+    slice_index: int
+    signature: bytes
+
+
+class FingerprintRequest(Message, frozen=True):
+    step_id: bytes
+    key: bytes
+    shards: tuple[int, ...]
+    is_audit: bool
+
+
+class Vouch(Message, frozen=True):
+    """Payload: for each shard, its fingerprints (uint64) and energies (float32) by segment."""
+
+    step_id: bytes
+    key: bytes
+    shards: tuple[int, ...]
+    signature: bytes
+
+
+# Relays
+
+
+class RelayPlan(Message, frozen=True):
+    step_id: bytes
+    slice_count: int
+    groups_by_slice: dict[int, tuple[int, ...]]
+    live_steps: tuple[bytes, ...]
+
+
+class Denylist(Message, frozen=True):
+    """The excluded and revoked names, which a relay does not serve."""
+
+    names: tuple[str, ...]
+
+
+class Withdraw(Message, frozen=True):
+    """The leader has decoded this group's slice itself."""
+
+    step_id: bytes
+    group: int
+    slice_index: int
+
+
+class Receipt(Message, frozen=True):
+    step_id: bytes
+    arrivals: tuple[tuple[bytes, int, str], ...]  # round_id, slice_index, worker
+
+
+class SliceSum(Message, frozen=True):
+    """Payload: the packed integer sum of groups."""
+
+    step_id: bytes
+    slice_index: int
+    groups: tuple[int, ...]
+    input_count: int
+    input_digest: bytes
+    has_parity_errors: bool
+    signature: bytes
+
+
+class Trace(Message, frozen=True):
+    """Asks a relay for the signed parts behind a SliceSum."""
+
+    step_id: bytes
+    slice_index: int
+
+
+class TracedPart(Message, frozen=True):
+    """Payload: the payload of part."""
+
+    step_id: bytes
+    worker: str
+    part: Part
+
+
+WorkerStepMessage = Ready | Progress | Objection | Part | Vouch
+RelayStepMessage = Receipt | SliceSum | TracedPart
+CoordinatorInput = (
+    Hello
+    | Heartbeat
+    | Probe
+    | FollowerReport
+    | StatusRequest
+    | BlobRequest
+    | SyncRequest
+    | WorkerStepMessage
+    | RelayStepMessage
+)
+CoordinatorOutput = (
+    Heartbeat
+    | Dismissal
+    | JobOffer
+    | RelayDirectory
+    | StatusReply
+    | Blob
+    | SyncReply
+    | Plan
+    | Assign
+    | Encode
+    | FingerprintRequest
+    | RelayPlan
+    | Round
+    | Denylist
+    | Withdraw
+    | Trace
+)
+RelayInput = Part | BlobRequest
+
+
+# The bytes that each signature covers.
+
+
+def encode_part_statement(round_id: bytes, slice_index: int, digest: bytes) -> bytes:
+    return msgspec.msgpack.encode(("part", round_id, slice_index, digest))
+
+
+def encode_vouch_statement(
+    step_id: bytes, key: bytes, shards: tuple[int, ...], digests: tuple[bytes, ...]
+) -> bytes:
+    return msgspec.msgpack.encode(("vouch", step_id, key, shards, digests))
+
+
+def encode_objection_statement(step_id: bytes, shard: int, kind: str) -> bytes:
+    return msgspec.msgpack.encode(("objection", step_id, shard, kind))
+
+
+def encode_sum_statement(message: SliceSum, digest: bytes) -> bytes:
+    unsigned = msgspec.structs.replace(message, signature=b"")
+    return msgspec.msgpack.encode(("sum", unsigned, digest))
