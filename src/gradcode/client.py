@@ -106,7 +106,7 @@ class Client:
     def read_weights(self, version: int | None = None, job_id: str | None = None) -> "FloatArray":
         """Return the flat weights of version (default: the latest), checked against its digest."""
         ledger = self.get_ledger(job_id)
-        spec, saved_version = ledger.get_job().spec, ledger.check_saved(version)
+        spec, saved_version = ledger.get_job().spec, ledger.check_exportable(version)
         weights = self._retry(lambda source: source.read_weights(spec, saved_version))
         (record,) = self.list_versions(saved_version, saved_version, spec.job_id)
         if compute_digest(weights.data) != record.model_digest:
@@ -122,7 +122,7 @@ class Client:
 
         check_export_directory(Path(output_directory))
         ledger = self.get_ledger(job_id)
-        spec, version = ledger.get_job().spec, ledger.check_saved(version)
+        spec, version = ledger.get_job().spec, ledger.check_exportable(version)
         (record,) = self.list_versions(version, version, spec.job_id)
         task = create_task(spec, self.open_input_reader(spec))
         weights = self.read_weights(version, spec.job_id)

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from gradcode.errors import InputError
+from gradcode.errors import GradcodeError, InputError
 from gradcode.records import Exclusion, JobRecord, VersionRecord
 
 LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
@@ -35,3 +35,12 @@ class Ledger(Struct, frozen=True):
                 f"{self.head.version}"
             )
         return version or self.head.version
+
+    def check_exportable(self, version: int | None) -> int:
+        """Like check_saved, but also refuse a version that late dissent has proved wrong."""
+        job, version = self.get_job(), self.check_saved(version)
+        if job.invalid_version is not None and version >= job.invalid_version:
+            raise GradcodeError(
+                f"versions from {job.invalid_version} on are invalid: {job.message}"
+            )
+        return version

@@ -62,7 +62,7 @@ def write_history(directory, spec, change_payload=None, record_changes=None):
         files.prepare_directories()
         files.write_snapshot("job", SNAPSHOT_VERSION, snapshot)
         for blob in blobs:
-            files.write_blob(compute_digest(blob), blob)
+            files.write_blob(compute_digest(blob), [blob])
         with closing(Database(replica)) as database:
             database.append_entries(
                 [Entry(CONTROL_STREAM, 1, "", msgspec.msgpack.encode(control), ())]

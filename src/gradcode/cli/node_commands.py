@@ -35,6 +35,12 @@ def add_commands(subparsers: Subparsers) -> None:
         help="create the cluster; pass it to all three coordinators, on their first start only",
     )
     coordinator.add_argument(
+        "--accept-data-loss",
+        action="store_true",
+        help="for one start: recover although two data directories are lost, which may roll back "
+        "saved versions",
+    )
+    coordinator.add_argument(
         "--status-host",
         metavar="HOST",
         default="127.0.0.1",
@@ -80,6 +86,7 @@ def run_coordinator(args: argparse.Namespace) -> int:
     options = {
         "data_directory": args.data_dir.absolute(),
         "bootstrap": args.bootstrap,
+        "accept_data_loss": args.accept_data_loss,
         "listen_host": args.listen_host,
         "status_host": args.status_host,
         "etcd_path": args.etcd,

@@ -10,13 +10,15 @@ from concurrent.futures import Future
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from gradcode.cli.job_commands import DEFAULT_WORKER_COUNT
 from gradcode.cli.progress import ProgressPrinter, wait_for_job
 from gradcode.cli.verdict import conclude_job
 from gradcode.client import RETRY_SECONDS, Client, ClusterUnavailable
 from gradcode.config import JobConfig
 from gradcode.errors import GradcodeError, InputError
-from gradcode.job import JobSpec, choose_code, create_job_spec
+from gradcode.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.ledger import Ledger
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.operations import submission
@@ -85,11 +87,16 @@ def train_locally(config: JobConfig, args: argparse.Namespace) -> int:
         return conclude_job(client, job, status, run, ledger.saved_version + 1)
 
 
+def _prepare_run_inputs(config: JobConfig, run: RunDirectory) -> JobInputs:
+    """The location is relative to the nodes' working directory, so that the run can move."""
+    return replace(prepare_inputs(config, run.inputs), location=run.inputs.name)
+
+
 def _prepare_spec(
     config: JobConfig, run: RunDirectory, ledger: Ledger, worker_count: int
 ) -> JobSpec:
     if ledger.job is None:
-        inputs = prepare_inputs(config, run.inputs)
+        inputs = _prepare_run_inputs(config, run)
         return create_job_spec(submission.create_job_id(), config, inputs, worker_count)
     stored = ledger.job.spec
     submission.check_same_config(stored, config)  # Before the slower comparison of the data.
@@ -98,7 +105,7 @@ def _prepare_spec(
             f"--workers {worker_count} is too few to resume job {stored.job_id}: each of its "
             f"{stored.group_count} groups needs {stored.min_group_size} workers"
         )
-    return submission.resume_job_spec(stored, config, prepare_inputs(config, run.inputs))
+    return submission.resume_job_spec(stored, config, _prepare_run_inputs(config, run))
 
 
 def _run_job(

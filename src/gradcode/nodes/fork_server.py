@@ -32,14 +32,19 @@ class ForkServer:
     """The launcher's end. Every node inherits inherited_descriptors. Thread-safe."""
 
     def __init__(
-        self, modules: Sequence[str], log_file: Path, inherited_descriptors: Sequence[int]
+        self,
+        modules: Sequence[str],
+        working_directory: Path,
+        log_file: Path,
+        inherited_descriptors: Sequence[int],
     ) -> None:
         self._connection, server_end = Pipe()
         self._lock = threading.Lock()
         self._log_file = log_file
+        arguments = [str(server_end.fileno()), str(working_directory), *modules]
         with server_end, log_file.open("ab") as log:
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-m", __name__, str(server_end.fileno()), *modules],
+                [sys.executable, "-P", "-m", __name__, *arguments],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -101,10 +106,12 @@ def _serve_requests(connection: Connection) -> None:
 
 def main() -> None:
     try:
-        for module in sys.argv[2:]:
+        descriptor, working_directory, *modules = sys.argv[1:]
+        os.chdir(working_directory)  # After start-up, which resolved a relative PYTHONPATH.
+        for module in modules:
             importlib.import_module(module)
         with suppress(EOFError, ConnectionError):
-            _serve_requests(Connection(int(sys.argv[1])))
+            _serve_requests(Connection(int(descriptor)))
     except Exception:
         traceback.print_exc()
     finally:

@@ -23,6 +23,7 @@ from gradcode.nodes.ports import LOOPBACK, reserve_ports
 from gradcode.parallel import get_core_count
 from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_atomically, write_json
 from gradcode.storage.etcd_binary import find_etcd
+from gradcode.storage.etcd_process import ETCD_DIRECTORY
 from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
 from gradcode.transport.authority import (
     AUTHORITY_DIRECTORY,
@@ -45,6 +46,7 @@ class LocalCluster:
     """Runs three coordinators, relays and workers on loopback inside a `with` block.
 
     Saved versions persist in directory; ports and the nodes' keys are new on each entry.
+    It is the nodes' working directory.
     faults makes the nodes that it selects slow or dishonest. Its kills and pauses are applied by
     testing.injector.inject_faults. Methods may be called from several threads.
     """
@@ -82,11 +84,14 @@ class LocalCluster:
             self.run.logs.mkdir(exist_ok=True)
             self._etcd_path = str(find_etcd(self._etcd_path))
             self._create_credentials(stack.enter_context(reserve_ports()))
-            self._delete_marks()
-            stack.callback(self._delete_marks)
+            self._delete_volatile_state()
+            stack.callback(self._delete_volatile_state)
             assert self.run.lock_descriptor is not None
             self._fork_server = ForkServer(
-                self._modules, self.run.get_log_file("fork-server"), [self.run.lock_descriptor]
+                self._modules,
+                self.directory,
+                self.run.get_log_file("fork-server"),
+                [self.run.lock_descriptor],
             )
             stack.callback(self._stop_nodes)
             for name in COORDINATOR_NAMES:
@@ -174,17 +179,18 @@ class LocalCluster:
         for address in addresses:
             self._enroll_name(address.name, "coordinator", address.site, LOOPBACK)
 
-    def _delete_marks(self) -> None:
-        """Forget the high-water marks, as a reboot does.
+    def _delete_volatile_state(self) -> None:
+        """Delete the high-water marks, as a reboot does, and the etcd members.
 
-        The replicas then discard their etcd members, whose ports are out of date, and recover
-        from the highest record of all three, wherever the directory was copied from.
+        The replicas then recover on their new ports from the highest record of all three,
+        wherever the directory was copied from.
         """
         for name in COORDINATOR_NAMES:
             owner = f"{name} of cluster {self._authority.cluster.cluster_id}"
             mark = MarkFile(DEFAULT_MARK_DIRECTORY, owner, self.get_data_directory(name).resolve())
             mark.close()
             mark.path.unlink()
+            shutil.rmtree(self.get_data_directory(name) / ETCD_DIRECTORY, ignore_errors=True)
 
     def _enroll_name(self, name: str, role: str, site: str, host: str) -> None:
         self._authority.enroll(name, role, site, host, self.get_credentials_directory(name))

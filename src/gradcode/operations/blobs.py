@@ -15,7 +15,7 @@ def read_job_blob(
 ) -> Buffer:
     """Return a blob from a run's inputs_directory, the coordinators, or the job's locations.
 
-    inputs_directory comes first because inputs.location is out of date in a moved run directory.
+    inputs_directory comes first because a run's inputs.location is a relative path.
     """
     if inputs_directory is not None:
         with suppress(FileNotFoundError):
