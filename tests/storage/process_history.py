@@ -9,9 +9,13 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
-from storage.replica_cluster import ALL, STREAM, wait_until
+from storage.replica_cluster import ALL, LISTEN_HOST, STREAM, wait_until
 
 from gradcode.storage.offline import OfflineLog
+
+
+def list_others(index):
+    return [other for other in ALL if other != index]
 
 
 class ProcessHistory:
@@ -20,21 +24,17 @@ class ProcessHistory:
         self.events = []
         self._readers = {}
 
-    def get_command_prefix(self, index):
-        return []
-
     async def start(self, *indices):
         cluster = self.cluster
         for index in indices:
             with (cluster.directory / f"replica-{index}.log").open("a") as log_file:
                 cluster.processes[index] = await asyncio.create_subprocess_exec(
-                    *self.get_command_prefix(index),
                     sys.executable,
                     Path(__file__).with_name("replica_process.py"),
                     cluster.get_credentials_directory(index),
                     cluster.get_data_directory(index),
                     cluster.get_mark_directory(index),
-                    cluster.addresses[index].host,
+                    LISTEN_HOST,
                     stdout=asyncio.subprocess.PIPE,
                     stderr=log_file,
                 )

@@ -12,6 +12,7 @@ from gradcode.transport.credentials import Credentials
 
 ALL = (0, 1, 2)
 STREAM = "job"
+LISTEN_HOST = "127.0.0.1"
 
 
 def find_free_ports(host, count):
@@ -44,16 +45,15 @@ def flip_byte(path, offset=10):
 
 
 class ReplicaCluster:
-    def __init__(self, directory):
+    def __init__(self, directory, advertised_host=LISTEN_HOST):
         self.directory = directory
         self.replicas = {}
         self.processes = {}
         self.saved = []
-        self.host = "127.0.0.1"
-        ports = find_free_ports(self.host, 18)
+        ports = find_free_ports(LISTEN_HOST, 18)
         self.addresses = [
             CoordinatorAddress(
-                f"coordinator-{i}", f"site-{i}", self.host, *ports[6 * i : 6 * i + 6]
+                f"coordinator-{i}", f"site-{i}", advertised_host, *ports[6 * i : 6 * i + 6]
             )
             for i in ALL
         ]
@@ -84,7 +84,7 @@ class ReplicaCluster:
             Credentials.load(self.get_credentials_directory(index)),
             self.get_data_directory(index),
             bootstrap=bootstrap,
-            listen_host=self.host,
+            listen_host=LISTEN_HOST,
             mark_directory=self.get_mark_directory(index),
             **options,
         )

@@ -1,8 +1,10 @@
 """The data directory by itself: the database, fencing and OfflineLog."""
 
 import asyncio
+import os
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from storage.replica_cluster import ALL, STREAM, create_payload, flip_byte
@@ -12,7 +14,7 @@ from gradcode.hashing import compute_digest
 from gradcode.storage.database import Database, encode_row
 from gradcode.storage.entry import DivergedLog, Entry, LeadershipLost, Note, Unavailable, get_digest
 from gradcode.storage.etcd_binary import find_etcd
-from gradcode.storage.files import CorruptFile, FileStore
+from gradcode.storage.files import CorruptFile, FileStore, check_chunks
 from gradcode.storage.messages import Fence
 from gradcode.storage.offline import OfflineLog
 from gradcode.storage.store import LocalStore
@@ -30,7 +32,7 @@ def write_directory(directory, chain):
     files = FileStore(directory)
     files.prepare_directories()
     for entry in chain:
-        files.write_blob(entry.blobs[0], create_payload(entry.index))
+        files.write_blob(entry.blobs[0], [create_payload(entry.index)])
     with closing(Database(directory)) as database:
         database.append_entries(chain)
     return directory
@@ -127,3 +129,32 @@ def test_offline_log_reports_tampered_blobs_and_snapshots(tmp_path):
         log.read_blob(entry.blobs[0])
     with pytest.raises(KeyError):
         log.read_blob("../log.sqlite")
+
+
+def test_snapshot_beyond_a_damaged_log_is_deleted(tmp_path):
+    directory = write_directory(tmp_path / "data", create_chain(3))
+    files = FileStore(directory)
+    for index in (2, 3):
+        files.write_snapshot(STREAM, index, [b"state"])
+    execute_sql(directory, "DELETE FROM entries WHERE position = 3")
+    with closing(LocalStore(directory, "owner", tmp_path)) as store:
+        assert store.database.heads[STREAM].index == 2
+        assert not store.state.is_complete
+    assert [index for index, _ in files.list_snapshots(STREAM)] == [2]
+
+
+def test_blob_is_synced_before_and_after_its_rename(tmp_path, monkeypatch):
+    files, digest, syncs = FileStore(tmp_path), compute_digest(b"data"), []
+    files.prepare_directories()
+
+    def record_sync(descriptor):
+        path = Path(f"/proc/self/fd/{descriptor}").resolve()
+        content = path.read_bytes() if path.is_file() else path.name
+        syncs.append((content, files.get_blob_path(digest).exists()))
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    with pytest.raises(ValueError, match="digest"):
+        files.write_blob(digest, check_chunks([b"da"], digest))
+    assert not list((tmp_path / "tmp").iterdir())
+    files.write_blob(digest, check_chunks([b"da", b"ta"], digest))
+    assert syncs == [(b"data", False), ("blobs", True)]

@@ -5,12 +5,8 @@ import random
 import signal
 
 import pytest
-from storage.process_history import ProcessHistory
+from storage.process_history import ProcessHistory, list_others
 from storage.replica_cluster import ALL, wait_until
-
-
-def list_others(index):
-    return [other for other in ALL if other != index]
 
 
 async def kill_replica(history, index):

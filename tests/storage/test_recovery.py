@@ -190,3 +190,14 @@ async def test_entry_committed_but_not_recorded_is_saved_by_the_next_leader(clus
     assert cluster[1].get_local_head(STREAM) == cluster[2].get_local_head(STREAM) == committed[0]
     await cluster.append(successor)
     await cluster.check_saved_entries(2)
+
+
+@long
+async def test_database_that_is_corrupted_while_running_is_rebuilt(cluster):
+    leadership = await cluster.bootstrap()
+    incarnation = cluster.get_state(1).incarnation
+    execute_sql(cluster, "DROP TABLE entries")
+    await cluster.append(leadership)
+    await wait_until(lambda: cluster.get_state(1).incarnation != incarnation)
+    await cluster.wait_until_ready()
+    await cluster.check_saved_entries(1)

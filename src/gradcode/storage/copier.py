@@ -77,7 +77,7 @@ class Copier:
             logger.error("repairing a blob: %s", error)
         data = await self._download(f"blobs/{digest}", digest)
         with suppress(OSError):  # A full disk must not fail a read.
-            await asyncio.to_thread(self._store.files.write_blob, digest, data)
+            await asyncio.to_thread(self._store.files.write_blob, digest, [data])
         return data
 
     async def _copy_blob(self, digest: str) -> None:
@@ -86,7 +86,7 @@ class Copier:
         if not self._store.files.get_blob_path(digest).exists():
             async with self._download_slots:
                 data = await self._download(f"blobs/{digest}", digest)
-                await self._store.write_blob(digest, data)
+                await self._store.write_blob(digest, [data])
 
     async def _copy_entry_blobs(self, entries: Sequence[Entry]) -> None:
         stream = entries[0].stream

@@ -127,7 +127,7 @@ def decide_recovery(own: Status, peers: Sequence[Status], stuck_s: float = 0.0) 
 def decide_takeover(silent_s: float, observed_s: float, has_exited: bool) -> tuple[bool, str]:
     """Decide whether the leader's lease has expired. Safety does not depend on the answer.
 
-    silent_s is the time since the last renewal was seen, and observed_s the part of it in which
+    silent_s is the time since the last renewal, and observed_s the part of it in which
     this replica and etcd were running. has_exited is true if the leader's port is closed.
     """
     if has_exited and observed_s >= MIN_OBSERVED_AFTER_EXIT_S:

@@ -59,9 +59,10 @@ class Election:
 
     async def watch_term(self) -> None:
         """End the term as soon as this replica cannot be sure of its lease."""
-        await self._wait_for_refresh()
         if (term := self._get_active_term()) is None:
+            await asyncio.sleep(CYCLE_INTERVAL_S)
             return
+        await term.ledger.refreshed.wait()
         if not term.ledger.has_quorum:
             term.end("etcd has no quorum")
         elif term.ledger.leader != term.record:
@@ -95,7 +96,8 @@ class Election:
         """Return whether the lease can be taken, and why."""
         now = time.monotonic()
         if (revisions := ledger.get_lease_revisions()) != self._lease_revisions:
-            self._lease_revisions, self._renewed_at, self._observed_s = revisions, now, 0.0
+            self._lease_revisions, self._observed_s = revisions, 0.0
+            self._renewed_at = self._observed_at  # The renewal may precede an outage of etcd.
         else:  # A long gap was an outage of etcd or of this process, not of the leader.
             self._observed_s += min(now - self._observed_at, 1.5 * RENEWAL_INTERVAL_S)
         self._observed_at = now

@@ -60,7 +60,7 @@ class EtcdClient:
                 ) as response,
             ):
                 body = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, OSError, RuntimeError) as error:  # RuntimeError: closed.
             raise Unavailable(f"etcd on {self._name}: {method}: {error!r}") from error
         if response.status != 200:
             raise Unavailable(f"etcd on {self._name}: {method}: {body[:200]!r}")

@@ -36,7 +36,7 @@ _FIXED_OPTIONS = {
     "max-wals": 2,
     "max-request-bytes": 4 << 20,
     "logger": "zap",
-    "log-level": "warn",
+    "log-level": "error",  # etcd 3.4 logs a warning for every request to the gateway.
 }
 _ENVIRONMENT = {
     "GOMAXPROCS": "4",

@@ -4,7 +4,7 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from blake3 import blake3
@@ -43,6 +43,16 @@ def read_checked(path: Path, digest: str) -> bytes:
     return data
 
 
+def check_chunks(chunks: Iterable[Buffer], digest: str) -> Iterator[Buffer]:
+    """Yield chunks, then raise ValueError unless their concatenation has this digest."""
+    hasher = blake3()
+    for chunk in chunks:
+        hasher.update(chunk)
+        yield chunk
+    if hasher.hexdigest() != digest:
+        raise ValueError(f"the data does not have the digest {digest}")
+
+
 class FileStore:
     def __init__(self, data_directory: Path) -> None:
         self._blob_directory = data_directory / "blobs"
@@ -64,7 +74,7 @@ class FileStore:
                 file.flush()
                 os.fsync(file.fileno())
             temporary_path.replace(path)
-        except OSError:
+        except Exception:
             temporary_path.unlink(missing_ok=True)
             raise
         sync_directory(path.parent)
@@ -74,8 +84,8 @@ class FileStore:
             raise KeyError(digest)
         return self._blob_directory / digest
 
-    def write_blob(self, digest: str, data: Buffer) -> None:
-        self.write_atomically(self.get_blob_path(digest), [data])
+    def write_blob(self, digest: str, chunks: Iterable[Buffer]) -> None:
+        self.write_atomically(self.get_blob_path(digest), chunks)
 
     def read_blob(self, digest: str) -> bytes:
         return read_checked(self.get_blob_path(digest), digest)
@@ -108,6 +118,13 @@ class FileStore:
         retained = [other for other in snapshots if other == snapshot or other[0] != index]
         for other in set(snapshots) - set(retained[:RETAINED_SNAPSHOT_COUNT]):
             self.get_snapshot_path(stream, other).unlink(missing_ok=True)
+
+    def delete_snapshots_after(self, last_indices: Mapping[str, int]) -> None:
+        """Delete the snapshots beyond last_indices[stream]; an absent stream keeps none."""
+        for stream in os.listdir(self._snapshot_directory):
+            for snapshot in self.list_snapshots(stream):
+                if snapshot[0] > last_indices.get(stream, -1):
+                    self.get_snapshot_path(stream, snapshot).unlink()
 
     def read_snapshot(self, stream: str, snapshot: SnapshotId) -> bytes:
         return read_checked(self.get_snapshot_path(stream, snapshot), snapshot[1])

@@ -51,6 +51,12 @@ class Ledger:
         self._revision = 0
         self._key_revisions: dict[str, int] = {}
 
+    async def close(self) -> None:
+        """Abort all requests, so that none reaches a later etcd member, and wake all waiters."""
+        self.is_closed, self.has_quorum = True, False
+        self.refreshed.set()
+        await self.client.aclose()
+
     def get_lease_revisions(self) -> tuple[int, int]:
         """Return a value that changes whenever the lease is acquired, renewed or released."""
         get_revision = self._key_revisions.get

@@ -44,12 +44,12 @@ class MajorityWriter:
     async def stage_blob(self, digest: str, data: Buffer) -> Holder:
         """Return the peer that holds the blob."""
         return await self._write_both(
-            self._store.write_blob(digest, data), lambda peer: _upload_blob(peer, digest, data)
+            self._store.write_blob(digest, [data]), lambda peer: _upload_blob(peer, digest, data)
         )
 
     async def pin_blob(self, fence: Fence, digest: str, data: Buffer) -> None:
         # The local pin comes first: a peer that rejoins after its acknowledgment copies it.
-        await self._store.write_blob(digest, data)
+        await self._store.write_blob(digest, [data])
         await self._store.add_pins(fence, [digest])
 
         async def pin_remotely(peer: Peer) -> None:

@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 RENEWAL_INTERVAL_S = 0.2
 CYCLE_INTERVAL_S = 0.1
 PROMOTION_TIMEOUT_S = 30.0
+# New members that start together each wait 1 s for the other's reply to a probe.
+FOUNDING_STAGGER_S = 0.2
 MAX_RESTART_COUNT = 3
 STABLE_UPTIME_S = 60.0
 MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
@@ -52,8 +54,7 @@ class Membership:
         self._peers = peers
         self._copier = copier
         self._process = EtcdProcess(executable, credentials, store.directory, listen_ip)
-        local_ip = _LOOPBACK_ADDRESSES.get(listen_ip, listen_ip)
-        self._client = EtcdClient(credentials, self._name, local_ip)
+        self._local_ip = _LOOPBACK_ADDRESSES.get(listen_ip, listen_ip)
         self._renewal_task: asyncio.Task[None] | None = None
         self._is_joining = False
         self._stuck_s = 0.0
@@ -99,10 +100,6 @@ class Membership:
         else:
             await self._discard_member()
 
-    async def stop(self) -> None:
-        await self._stop_member()
-        await self._client.aclose()
-
     def _set_reason(self, reason: str) -> None:
         if reason != self.reason:
             logger.info("replica: %s", reason)
@@ -120,17 +117,17 @@ class Membership:
         """Stop taking part until the process is restarted."""
         self.fatal_error = self.reason = reason
         logger.critical("replica: %s", reason)
-        await self._stop_member()
+        await self.stop_member()
 
     async def _run_cycle(self) -> None:
         self._process.limit_log_size()
         if self._store.is_damaged:
-            await self._stop_member()
+            await self.stop_member()
             await self._store.reset_database()
             await self._discard_member()
         if not self._process.is_running:
             if (free_bytes := self._store.get_free_bytes()) < MIN_FREE_BYTES:
-                await self._stop_member()
+                await self.stop_member()
                 self._set_reason(f"The disk is full: {free_bytes >> 20} MiB are free.")
                 return
             if self._store.state.generation:
@@ -158,7 +155,8 @@ class Membership:
 
     def _open_ledger(self) -> None:
         state = self._store.state
-        self.ledger = Ledger(self._client, state.generation, self._name, state.incarnation)
+        client = EtcdClient(self._credentials, self._name, self._local_ip)
+        self.ledger = Ledger(client, state.generation, self._name, state.incarnation)
         self._renewal_task = asyncio.create_task(self._renew_lease(self.ledger))
 
     async def _renew_lease(self, ledger: Ledger) -> None:
@@ -175,17 +173,16 @@ class Membership:
             ledger.refreshed.clear()
             await asyncio.sleep(RENEWAL_INTERVAL_S)
 
-    async def _stop_member(self) -> None:
-        if self.ledger is not None and self._renewal_task is not None:
+    async def stop_member(self) -> None:
+        ledger, self.ledger = self.ledger, None
+        if ledger is not None and self._renewal_task is not None:
             self._renewal_task.cancel()
-            self.ledger.is_closed, self.ledger.has_quorum = True, False
-            self.ledger.refreshed.set()
-            self.ledger = None
+            await ledger.close()
         await self._process.kill()
 
     async def _discard_member(self) -> None:
         """Stop acknowledging writes, and become a new incarnation that has never voted."""
-        await self._stop_member()
+        await self.stop_member()
         await asyncio.to_thread(self._process.delete_member_directory)
         await self._store.update_state(generation="", incarnation=secrets.token_hex(16))
         self._copier.reset_pin_offsets()
@@ -200,7 +197,7 @@ class Membership:
         if self._restart_count > MAX_RESTART_COUNT:
             await self._discard_member()
             raise Unavailable(f"etcd exits repeatedly; see {self._process.log_path}")
-        await self._stop_member()
+        await self.stop_member()
         await self.start()
 
     async def _read_inventories(self, expected_action: Action) -> list[Inventory]:
@@ -233,6 +230,7 @@ class Membership:
         await self._copy_data((list_histories(statuses) or [generation])[0], inventories)
         await asyncio.to_thread(self._process.create_member_directory)
         await self._store.update_state(generation=generation, is_complete=True)
+        await asyncio.sleep(FOUNDING_STAGGER_S * sum(p.name < self._name for p in self._peers))
         self._process.start(generation, "new")
         self._open_ledger()
 

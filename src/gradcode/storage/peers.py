@@ -37,16 +37,6 @@ class Traffic:
     received_bytes: int = 0
 
 
-async def read_body(content: aiohttp.StreamReader, on_progress: Callable[[int], object]) -> bytes:
-    chunks = []
-    async for chunk in content.iter_any():
-        chunks.append(chunk)
-        on_progress(len(chunk))
-    if len(chunks) > 64:  # bytes.join releases the GIL.
-        return await asyncio.to_thread(b"".join, chunks)
-    return b"".join(chunks)
-
-
 class Peer:
     def __init__(
         self, credentials: Credentials, address: CoordinatorAddress, traffic: Traffic
@@ -96,9 +86,6 @@ class Peer:
         for start in range(0, len(view), CHUNK_SIZE):
             yield view[start : start + CHUNK_SIZE]
 
-    def _count_received(self, size: int) -> None:
-        self._traffic.received_bytes += size
-
     async def request(self, method: str, path: str, body: Buffer = b"") -> bytes:
         """Return the reply's body. Raise KeyError if the peer lacks the resource."""
         view = memoryview(body).cast("B")
@@ -111,9 +98,10 @@ class Peer:
                 headers={"Content-Length": str(len(view))},
                 server_hostname=self.name,
             ) as response:
-                reply = await read_body(response.content, self._count_received)
+                reply = await response.read()
         except (aiohttp.ClientError, OSError, RuntimeError) as error:  # RuntimeError: aborted.
             raise Unavailable(f"{self.name}: {path}: {error!r}") from error
+        self._traffic.received_bytes += len(reply)
         if response.status == HTTPStatus.OK:
             return reply
         message = f"{self.name}: {path}: {reply[:300].decode(errors='replace')}"

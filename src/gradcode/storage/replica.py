@@ -6,6 +6,7 @@ costs the lease nor delays the peers. The methods here may be awaited from one o
 
 import asyncio
 import concurrent.futures
+import sys
 import threading
 import time
 from collections.abc import Coroutine, Iterable, Sequence
@@ -38,6 +39,10 @@ __all__ = ["BlobUnavailable", "Entry", "Leadership", "LeadershipLost", "Replica"
 
 T = TypeVar("T")
 REPLICA_COUNT = 3
+# An append takes the GIL about 40 times, and waits this long each time if the caller's loop is
+# busy (journal/append-latency.md).
+GIL_SWITCH_INTERVAL_S = 0.0005
+MAX_FILE_THREAD_COUNT = 128  # Each incoming blob holds a thread, even if its sender is paused.
 
 
 class _LoopBridge:
@@ -156,6 +161,7 @@ class Replica:
 
     async def start(self) -> None:
         """Open the data directory and the storage port. Recovery continues in the background."""
+        sys.setswitchinterval(min(sys.getswitchinterval(), GIL_SWITCH_INTERVAL_S))
         started: concurrent.futures.Future[None] = concurrent.futures.Future()
         started.set_running_or_notify_cancel()
         self._thread = threading.Thread(
@@ -175,6 +181,8 @@ class Replica:
 
     def _run_thread(self, started: concurrent.futures.Future[None]) -> None:
         async def serve() -> None:
+            executor = concurrent.futures.ThreadPoolExecutor(MAX_FILE_THREAD_COUNT, "storage-file")
+            asyncio.get_running_loop().set_default_executor(executor)
             etcd = find_etcd(self._etcd_path)
             self._service = StorageService(self._credentials, self._options, etcd, self.traffic)
             async with self._service.serve():

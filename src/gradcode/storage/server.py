@@ -7,6 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any
 from weakref import WeakSet
 
@@ -15,8 +16,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gradcode.errors import GradcodeError
-from gradcode.hashing import compute_digest
-from gradcode.storage.copier import BATCH_SIZE, STALLED_UPLOAD_TIMEOUT_S, Copier
+from gradcode.storage.copier import BATCH_SIZE, STALLED_UPLOAD_TIMEOUT_S, Copier, run_all
 from gradcode.storage.entry import (
     DIGEST_PATTERN,
     MAX_BLOB_SIZE,
@@ -25,6 +25,7 @@ from gradcode.storage.entry import (
     LeadershipLost,
     Unavailable,
 )
+from gradcode.storage.files import check_chunks
 from gradcode.storage.membership import Membership
 from gradcode.storage.messages import (
     PATH_PREFIX,
@@ -36,7 +37,7 @@ from gradcode.storage.messages import (
     SnapshotList,
     Status,
 )
-from gradcode.storage.peers import READ_BUFFER_SIZE, Traffic, read_body
+from gradcode.storage.peers import READ_BUFFER_SIZE, Traffic
 from gradcode.storage.store import LocalStore
 from gradcode.transport.credentials import Credentials, get_peer_identity
 
@@ -103,7 +104,7 @@ class StorageServer:
         self._traffic.received_bytes += request.content_length or 0
         try:
             return await handler(request)
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, ValueError) as error:
             return web.Response(status=HTTPStatus.BAD_REQUEST, text=str(error))
         except LeadershipLost as error:
             return web.Response(status=HTTPStatus.CONFLICT, text=str(error))
@@ -170,20 +171,22 @@ class StorageServer:
         if request.content_length is None or request.content_length > MAX_BLOB_SIZE:
             raise web.HTTPBadRequest(text=f"Content-Length must be at most {MAX_BLOB_SIZE}")
         ledger = self._membership.get_ready_ledger()
-        loop = asyncio.get_running_loop()
+        # A thread hashes and writes the chunks while more of them arrive. b"" ends the body.
+        chunks: SimpleQueue[bytes] = SimpleQueue()
 
-        def extend_deadlines(_: int) -> None:
-            deadlines[digest] = time.monotonic() + STALLED_UPLOAD_TIMEOUT_S
-            timeout.reschedule(loop.time() + UPLOAD_IDLE_TIMEOUT_S)
+        async def receive_chunks() -> None:
+            try:
+                while not request.content.at_eof():
+                    deadlines[digest] = time.monotonic() + STALLED_UPLOAD_TIMEOUT_S
+                    async with asyncio.timeout(UPLOAD_IDLE_TIMEOUT_S):
+                        chunks.put(await request.content.readany())
+                deadlines[digest] = math.inf
+            finally:
+                chunks.put(b"")
 
+        checked_chunks = check_chunks(iter(chunks.get, b""), digest)
         try:
-            async with asyncio.timeout(None) as timeout:
-                extend_deadlines(0)
-                data = await read_body(request.content, extend_deadlines)
-            deadlines[digest] = math.inf
-            if await asyncio.to_thread(compute_digest, data) != digest:
-                raise web.HTTPBadRequest(text=f"the body does not have the digest {digest}")
-            await self._store.write_blob(digest, data)
+            await run_all([receive_chunks(), self._store.write_blob(digest, checked_chunks)])
         finally:
             deadlines.pop(digest, None)
         return self._create_reply(ledger.incarnation)

@@ -68,7 +68,7 @@ class StorageService:
             for peer in self._peers:
                 stack.push_async_callback(peer.close)
             stack.push_async_callback(self._server.stop)
-            stack.push_async_callback(self.membership.stop)
+            stack.push_async_callback(self.membership.stop_member)
             await self.membership.start()
             await self._server.start(self._credentials, self._listen_ip)
             stack.push_async_callback(self.election.resign)

@@ -7,7 +7,7 @@ import math
 import shutil
 import sqlite3
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -16,7 +16,7 @@ from gradcode.errors import InputError
 from gradcode.hashing import Buffer
 from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
 from gradcode.storage.decisions import DiskState, assess_disk
-from gradcode.storage.entry import Entry, LeadershipLost, Note, Unavailable
+from gradcode.storage.entry import Entry, LeadershipLost, Note, Unavailable, get_index
 from gradcode.storage.etcd_process import read_etcd_identity
 from gradcode.storage.files import FileStore, create_directory
 from gradcode.storage.mark import Mark, MarkFile
@@ -67,6 +67,8 @@ class LocalStore:
         mark = self._mark_file.read_mark()
         disk, reason = assess_disk(self._get_mark(), self.state.is_complete, mark)
         logger.info("disk is %s: %s", disk.name.lower(), reason)
+        if disk is DiskState.INCOMPLETE:
+            self._delete_unsupported_snapshots()
         # This commit also fsyncs whatever a crashed process left in the page cache.
         self._execute(
             lambda database: database.update_state(
@@ -76,6 +78,14 @@ class LocalStore:
                 write_count=max(self.state.write_count, mark.write_count if mark else 0) + 1,
             )
         )
+
+    def _delete_unsupported_snapshots(self) -> None:
+        """A snapshot beyond the log may belong to an entry that recovery will not restore."""
+        last_indices = {
+            stream: max(get_index(self.database.heads.get(stream)), pruned_before - 1)
+            for stream, pruned_before in self.database.pruned_before.items()
+        }
+        self.files.delete_snapshots_after(last_indices)
 
     def _replace_database(self) -> None:
         logger.error("%s is corrupt; renaming it", self.directory / DATABASE_FILE)
@@ -126,6 +136,7 @@ class LocalStore:
             database.close()
             self._replace_database()
             self.database.update_state(owner=self._owner, write_count=write_count)
+            self._delete_unsupported_snapshots()
             self.is_damaged = False
 
         await self.execute(reset)
@@ -183,10 +194,10 @@ class LocalStore:
     async def list_pins(self, offset: int, count: int) -> list[str]:
         return await self.execute(lambda database: database.list_pins(offset, count))
 
-    async def write_blob(self, digest: str, data: Buffer) -> None:
+    async def write_blob(self, digest: str, chunks: Iterable[Buffer]) -> None:
         self.staged_digests.add(digest)
         try:
-            await asyncio.to_thread(self.files.write_blob, digest, data)
+            await asyncio.to_thread(self.files.write_blob, digest, chunks)
         except OSError:
             self.failed_write_at = time.monotonic()
             raise
