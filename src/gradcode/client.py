@@ -140,8 +140,8 @@ class Client:
     def open_input_reader(self, spec: JobSpec) -> "BlobReader":
         from gradcode.operations.blobs import read_job_blob
 
-        inputs_directory = self._run.inputs if self._run else None
-        return partial(read_job_blob, self.read_blob, inputs_directory, spec.inputs)
+        inputs = self._run.resolve_inputs(spec.inputs) if self._run else spec.inputs
+        return partial(read_job_blob, self.read_blob, inputs)
 
     def submit(self, job: "JobConfig | JobRecord", worker_count: int | None = None) -> JobRecord:
         """Start a job and return its record.

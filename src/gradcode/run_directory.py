@@ -8,8 +8,10 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from gradcode.errors import InputError
+from gradcode.job import JobInputs
 from gradcode.storage.database import DATABASE_FILE
 
 COORDINATOR_NAMES = ("coordinator-0", "coordinator-1", "coordinator-2")
@@ -53,6 +55,11 @@ class RunDirectory:
 
     def get_log_file(self, name: str) -> Path:
         return self.logs / f"{name}.log"
+
+    def resolve_inputs(self, inputs: JobInputs) -> JobInputs:
+        """Make the location absolute if `train` has stored it relative to this directory."""
+        is_relative = inputs.location == self.inputs.name
+        return replace(inputs, location=str(self.inputs)) if is_relative else inputs
 
     def exists(self) -> bool:
         return self._lock_file.is_file()

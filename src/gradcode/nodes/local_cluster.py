@@ -100,7 +100,7 @@ class LocalCluster:
                 for index in range(count):
                     self._start_process(self._enroll_node(role, index))
             self._write_processes_file()
-            self.client = Client(self.run.credentials)
+            self.client = Client(self.directory)
             self._exit_stack = stack.pop_all()
         return self
 

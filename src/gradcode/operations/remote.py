@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from gradcode.errors import GradcodeError, InputError
-from gradcode.hashing import Buffer
+from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobSpec
 from gradcode.ledger import LEADER_HEADER, Ledger
 from gradcode.records import VersionRecord
@@ -59,7 +59,10 @@ class RemoteCluster:
         return np.frombuffer(self.send_request("GET", path, None, RESTORE_TIMEOUT_SECONDS), "<f4")
 
     def read_blob(self, digest: str) -> Buffer:
-        return self.send_request("GET", f"/v1/blobs/{digest}", None, TRANSFER_TIMEOUT_SECONDS)
+        data = self.send_request("GET", f"/v1/blobs/{digest}", None, TRANSFER_TIMEOUT_SECONDS)
+        if compute_digest(data) != digest:
+            raise GradcodeError(f"the coordinators' blob {digest} does not match its digest")
+        return data
 
     def send_request(
         self,

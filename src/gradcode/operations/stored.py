@@ -96,4 +96,4 @@ class StoredCluster:
         return self.offline_log.read_blob(digest)
 
     def open_input_reader(self, spec: JobSpec) -> BlobReader:
-        return partial(read_job_blob, self.read_blob, self._run.inputs, spec.inputs)
+        return partial(read_job_blob, self.read_blob, self._run.resolve_inputs(spec.inputs))

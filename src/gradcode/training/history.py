@@ -6,11 +6,11 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobInputs, JobSpec
 from gradcode.ledger import Ledger
+from gradcode.operations.blobs import read_job_blob
 from gradcode.records import CONTROL_STREAM, RECORD_FORMAT, ControlState, JobRecord, VersionRecord
 from gradcode.storage.entry import Entry
 from gradcode.tasks.base import BlobReader, FloatArray, Task
@@ -155,11 +155,12 @@ async def restore_weights(
 def read_input_blob(
     log: Log, loop: asyncio.AbstractEventLoop, inputs: JobInputs, digest: str
 ) -> Buffer:
-    """Return a blob from log, else from the location of inputs. Call outside loop's thread."""
-    try:
+    """Return a blob from the locations of inputs, else from log. Call outside loop's thread."""
+
+    def read_log_blob(digest: str) -> Buffer:
         return asyncio.run_coroutine_threadsafe(log.read_blob(digest), loop).result()
-    except KeyError:
-        return open_input_reader(inputs)(digest)
+
+    return read_job_blob(read_log_blob, inputs, digest)
 
 
 async def _read_snapshot(
