@@ -72,6 +72,8 @@ class LocalCluster:
         self._etcd_path = etcd_path
         self._modules = ["gradcode.nodes.factory", *preload_modules]
         if faults is not None:
+            fleet = {role: list_fleet_names(role, n) for role, n in self._initial_counts.items()}
+            faults.check_fleet(fleet | {"coordinator": list(COORDINATOR_NAMES)})
             self._modules.append("gradcode.testing.faulty_nodes")
         self._worker_thread_count = max(1, get_core_count() // max(worker_count, 1))
         self._lock = threading.RLock()

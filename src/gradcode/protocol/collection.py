@@ -109,7 +109,9 @@ class Collection:
                     orders[name][index] = tuple(task.groups)
         plan = attempt.plan
         for name in attempt.fleet.relays:
-            message = RelayPlan(plan.step_id, plan.slice_count, orders[name], plan.live_steps)
+            message = RelayPlan(
+                plan.step_id, plan.slice_count, orders[name], plan.live_steps, plan.version
+            )
             attempt.environment.send(name, message)
         for rounds in self.groups:
             rounds.start(now)

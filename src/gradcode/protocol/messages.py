@@ -227,6 +227,7 @@ class RelayPlan(Message, frozen=True):
     slice_count: int
     groups_by_slice: dict[int, tuple[int, ...]]
     live_steps: tuple[bytes, ...]
+    version: int
 
 
 class Denylist(Message, frozen=True):

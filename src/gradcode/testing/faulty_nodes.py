@@ -1,0 +1,115 @@
+"""Worker and relay processes around the faulty state machines."""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from gradcode.hashing import Buffer, compute_digest
+from gradcode.job import JobSpec
+from gradcode.nodes.relay import Relay
+from gradcode.nodes.worker import Worker
+from gradcode.parallel import raise_if_cancelled
+from gradcode.protocol.environment import Environment
+from gradcode.protocol.messages import Blob
+from gradcode.tasks.base import FloatArray, Task
+from gradcode.tasks.registry import create_task
+from gradcode.testing.channel import DirectoryChannel
+from gradcode.testing.effects import Channel
+from gradcode.testing.faults import FaultFile, Incompatible
+from gradcode.testing.faulty_relay import FaultyRelayCore
+from gradcode.testing.faulty_worker import FaultyWorkerCore
+from gradcode.testing.victims import VictimDraw
+from gradcode.training.shard import JobResources
+from gradcode.transport.connection import Connection
+from gradcode.transport.credentials import Credentials
+
+CANCELLATION_POLL_SECONDS = 0.002
+
+
+class LoopTimer:
+    def call_later(self, seconds: float, callback: Callable[[], None]) -> None:
+        asyncio.get_running_loop().call_later(seconds, callback)
+
+
+class FaultyWorker(Worker, LoopTimer):
+    """Implements effects.WorkerEffects for its own core."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        faults: FaultFile,
+        worker_names: Sequence[str],
+        thread_count: int | None,
+    ) -> None:
+        super().__init__(credentials, thread_count=thread_count)
+        self._faults, self._worker_names = faults, worker_names
+        self.channel: Channel = DirectoryChannel(credentials.directory)
+
+    def create_core(self, environment: Environment, job: JobResources) -> FaultyWorkerCore:
+        self._read_blob = self._open_input_reader(job.spec)
+        name = self.credentials.identity.name
+        return FaultyWorkerCore(environment, job, name, self._faults, self._worker_names, self)
+
+    def sleep(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        while (remaining := deadline - time.monotonic()) > 0:
+            raise_if_cancelled()
+            time.sleep(min(remaining, CANCELLATION_POLL_SECONDS))
+
+    def reconnect(self) -> None:
+        if (link := self._coordinators.leader) and (connection := link._connection):
+            # The frames of this loop iteration are written first.
+            asyncio.get_running_loop().call_soon(connection.close)
+
+    def create_task(self, spec: JobSpec) -> Task:
+        return create_task(spec, self._read_blob)
+
+    async def _load_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
+        await super()._load_job(spec, probe_scales)
+        draw = VictimDraw(self._faults, "worker", self._worker_names)
+        for index, fault in draw.faults.items():
+            is_victim = self.credentials.identity.name in draw.list_victims(index, 0)
+            if isinstance(fault, Incompatible) and is_victim and self._probe:
+                digest = compute_digest(self._probe.digest.encode())
+                self._probe = replace(self._probe, digest=digest)
+
+
+class FaultyRelay(Relay, LoopTimer):
+    def __init__(
+        self,
+        credentials: Credentials,
+        faults: FaultFile,
+        relay_names: Sequence[str],
+        **relay_options: Any,
+    ) -> None:
+        super().__init__(credentials, **relay_options)
+        self._faults, self._relay_names = faults, relay_names
+
+    def create_core(self, environment: Environment, spec: JobSpec) -> FaultyRelayCore:
+        name = self.credentials.identity.name
+        return FaultyRelayCore(environment, spec, name, self._faults, self._relay_names, self)
+
+    def send_blob(self, connection: Connection, digest: str, data: Buffer) -> None:
+        if isinstance(self._core, FaultyRelayCore):
+            self._core.serve_blob(partial(connection.send, Blob(digest)), data)
+        else:
+            super().send_blob(connection, digest, data)
+
+
+def create_worker(
+    credentials: Credentials,
+    faults: FaultFile,
+    worker_names: Sequence[str],
+    thread_count: int | None,
+) -> Worker:
+    return FaultyWorker(credentials, faults, worker_names, thread_count)
+
+
+def create_relay(
+    credentials: Credentials, faults: FaultFile, relay_names: Sequence[str], **relay_options: Any
+) -> Relay:
+    return FaultyRelay(credentials, faults, relay_names, **relay_options)

@@ -1,0 +1,152 @@
+"""A worker's state machine that is slow or falls silent as a fault file says. It does no I/O."""
+
+import json
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from statistics import median
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from gradcode.hashing import Buffer
+from gradcode.protocol.environment import Environment
+from gradcode.protocol.messages import (
+    Assign,
+    Encode,
+    FingerprintRequest,
+    Message,
+    Part,
+    Plan,
+    Progress,
+    Vouch,
+)
+from gradcode.protocol.worker_core import WorkerCore, WorkerStep
+from gradcode.tasks.base import FloatArray
+from gradcode.testing.effects import GROUPS_KEY, WorkerEffects
+from gradcode.testing.faults import FaultFile, NodeFault, Phase, SlowCompute, SlowReply, Stop
+from gradcode.testing.victims import VictimDraw
+from gradcode.training.shard import JobResources, ShardFailure, ShardResult
+
+FaultType = TypeVar("FaultType", bound=NodeFault)
+REPLY_SAMPLE_COUNT = 15
+
+
+@dataclass
+class StepFaults:
+    faults: dict[int, NodeFault]  # By position in the fault file.
+    is_silent: bool = False
+    # By round_id: when the order arrived, and how many of its parts are unsent.
+    orders: dict[bytes, tuple[float, int]] = field(default_factory=dict)
+
+    def find_fault(self, fault_type: type[FaultType]) -> FaultType | None:
+        return next((f for f in self.faults.values() if isinstance(f, fault_type)), None)
+
+
+class SlowWorkerCore(WorkerCore):
+    def __init__(
+        self,
+        environment: Environment,
+        job: JobResources,
+        name: str,
+        faults: FaultFile,
+        worker_names: Sequence[str],
+        effects: WorkerEffects,
+    ) -> None:
+        super().__init__(environment, job, name)
+        self.effects = effects
+        self.draw = VictimDraw(faults, "worker", worker_names)
+        self.group: int | None = None  # Inferred from the assigned shards.
+        if job.spec.group_count == 1:
+            self.group = 0
+            self.draw.set_groups(dict.fromkeys(worker_names, 0))
+        self._step_faults: WeakKeyDictionary[WorkerStep, StepFaults] = WeakKeyDictionary()
+        self._reply_seconds: deque[float] = deque(maxlen=REPLY_SAMPLE_COUNT)
+        self._stopped_by: Stop | None = None
+
+    def get_faults(self, step: WorkerStep) -> StepFaults:
+        """Return the faults of step. They are fixed when the worker first acts on it."""
+        if step not in self._step_faults:
+            self._step_faults[step] = StepFaults(self._select_faults(step.plan.version))
+        return self._step_faults[step]
+
+    def handle_message(self, message: Plan | Assign | Encode | FingerprintRequest) -> None:
+        if self._stopped_by:
+            if not isinstance(message, Plan) or self._stopped_by.affects_version(message.version):
+                return
+            self._stopped_by = None
+        if step := self.steps.get(message.step_id):
+            if isinstance(message, Assign) and message.shards:
+                self.group = message.shards[0] // self.job.spec.shards_per_group
+            elif isinstance(message, Encode):
+                order = (self.environment.get_time(), len(message.routes))
+                self.get_faults(step).orders[message.round_id] = order
+                self._enter_phase(step, "cut")
+            elif isinstance(message, FingerprintRequest):
+                self._enter_phase(step, "audit" if message.is_audit else "vouch")
+            if self.get_faults(step).is_silent:
+                return
+        super().handle_message(message)
+
+    def compute_shard(
+        self, step: WorkerStep, weights: FloatArray, shard: int
+    ) -> ShardResult | ShardFailure:
+        started_at = self.environment.get_time()
+        result = self.compute_result(step, weights, shard)
+        if fault := self.get_faults(step).find_fault(SlowCompute):
+            self.effects.sleep((fault.factor - 1) * (self.environment.get_time() - started_at))
+        return result
+
+    def compute_result(
+        self, step: WorkerStep, weights: FloatArray, shard: int
+    ) -> ShardResult | ShardFailure:
+        return super().compute_shard(step, weights, shard)
+
+    def send_frame(
+        self, step: WorkerStep, destination: str, message: Message, payload: Buffer = b""
+    ) -> None:
+        faults = self.get_faults(step)
+        self._enter_phase(step, "plan")
+        if isinstance(message, Progress):
+            self._enter_phase(step, "compute")
+        if faults.is_silent or self._stopped_by:
+            return
+        send = partial(super().send_frame, step, destination, message, payload)
+        if isinstance(message, Part):
+            self._record_part(faults, message)
+            self._enter_phase(step, "part")
+        fault = faults.find_fault(SlowReply)
+        if fault and isinstance(message, Part | Vouch) and self._reply_seconds:
+            self.effects.call_later((fault.factor - 1) * median(self._reply_seconds), send)
+        else:
+            send()
+
+    def _record_part(self, faults: StepFaults, part: Part) -> None:
+        if part.round_id in faults.orders:
+            ordered_at, unsent_count = faults.orders[part.round_id]
+            faults.orders[part.round_id] = (ordered_at, unsent_count - 1)
+            if unsent_count == 1 or not self._reply_seconds:
+                self._reply_seconds.append(self.environment.get_time() - ordered_at)
+
+    def _enter_phase(self, step: WorkerStep, phase: Phase) -> None:
+        faults = self.get_faults(step)
+        for fault in faults.faults.values():
+            if isinstance(fault, Stop) and fault.phase == phase:
+                faults.is_silent = True
+                if not fault.repeat:
+                    self._stopped_by = fault
+
+    def _select_faults(self, version: int) -> dict[int, NodeFault]:
+        draw = self.draw
+        selected: dict[int, NodeFault] = {}
+        for index, fault in draw.faults.items():
+            if not fault.affects_version(version):
+                continue
+            is_waiting = fault.needs_groups and draw.groups is None
+            if is_waiting and (groups := self.effects.channel.get_value(GROUPS_KEY)):
+                draw.set_groups(json.loads(groups))
+            rank = draw.find_rank(index, version, self.name, self.group)
+            stagger_steps = fault.stagger_steps if isinstance(fault, Stop) else 0
+            if rank is not None and version > fault.step + rank * stagger_steps:
+                selected[index] = fault
+        return selected
