@@ -1,0 +1,165 @@
+"""One simulated run: the job, the fleet, the timings and the faults, drawn from a seed."""
+
+from dataclasses import dataclass, field, replace
+from random import Random
+from typing import Literal, get_args
+
+from gradcode.config import CodingConfig, CompressionConfig, JobConfig, TrainingConfig
+from gradcode.job import (
+    CONTROL_BITS,
+    MIN_BUDGETED_PARAMETERS,
+    JobInputs,
+    JobSpec,
+    Region,
+    choose_code,
+)
+from gradcode.testing.simulation.task import SEGMENT_LENGTH
+
+# The leader's first action of this kind for a version starts a fault.
+Phase = Literal["plan", "encode", "vouch", "audit", "save"]
+FaultKind = Literal[
+    "crash",  # The node restarts, empty, after the fault's duration.
+    "leave",  # The node never returns.
+    "pause",
+    "disconnect",
+    "slow_compute",
+    "slow_network",
+    "withhold",  # The node drops its frames of one message type.
+    "join",
+    "pause_leader",
+    "failover",
+]
+WITHHELD_TYPES = {
+    "worker": ("Ready", "Progress", "Part", "Vouch"),
+    "relay": ("Receipt", "SliceSum", "TracedPart"),
+}
+# Idle; beyond the first prime's range; beyond the range of a repair.
+AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: FaultKind
+    version: int
+    phase: Phase
+    names: tuple[str, ...] = ()
+    seconds: float = float("inf")
+    delay_seconds: float = 0.0
+    message_type: str = ""
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int = 0
+    coding: CodingConfig = field(default_factory=CodingConfig)
+    compression: CompressionConfig = field(default_factory=CompressionConfig)
+    group_count: int = 1
+    group_size: int = 8
+    shards_per_group: int = 4
+    site_count: int = 1
+    relay_count: int = 0
+    segment_count: int = 3
+    step_count: int = 4
+    shard_seconds: float = 0.1
+    latency_seconds: float = 0.002
+    download_seconds: float = 0.01
+    write_seconds: float = 0.02
+    jitter: float = 0.1
+    failure_timeout: float | None = 10.0
+    amplitudes: dict[tuple[int, int], float] = field(default_factory=dict)  # By version, segment.
+    faults: tuple[Fault, ...] = ()
+    lies: tuple["Lie", ...] = ()
+
+    @property
+    def worker_names(self) -> list[str]:
+        return [f"worker-{index}" for index in range(self.group_count * self.group_size)]
+
+    @property
+    def relay_names(self) -> list[str]:
+        return [f"relay-{index}" for index in range(self.relay_count)]
+
+    def create_spec(self) -> JobSpec:
+        """Return a job whose budget binds as tightly as that of a large model."""
+        training = TrainingConfig(steps=self.step_count, warmup_steps=0)
+        config = JobConfig(self.seed, training=training, coding=self.coding)
+        code = choose_code(JobConfig(coding=self.coding, compression=self.compression))
+        regions = [Region(f"region-{i}", SEGMENT_LENGTH) for i in range(self.segment_count)]
+        inputs = JobInputs("", tuple(regions), "")
+        message_bits = self.compression.bit_budget * inputs.parameter_count
+        bit_budget = CONTROL_BITS + message_bits / MIN_BUDGETED_PARAMETERS
+        compression = CompressionConfig(bit_budget, code.prime, self.compression.reference)
+        config = JobConfig(self.seed, config.model, training, self.coding, compression)
+        return JobSpec("job", config, inputs, code, self.group_count, self.shards_per_group)
+
+
+@dataclass(frozen=True)
+class Lie:
+    """The named nodes lie from version on."""
+
+    behavior: str
+    names: tuple[str, ...]
+    version: int = 1
+
+
+def draw_job(seed: int, random: Random) -> Schedule:
+    """Return a schedule without faults."""
+    coding = CodingConfig(
+        max_stragglers=random.choice((0, 1, 1, 2)),
+        max_liars=random.choice((0, 1, 1, 2)),
+        audits=random.choice((0, 1, 1, 2)),
+        schedule=random.choice(("adaptive", "adaptive", "static")),
+        placement=random.choice(("declustered", "repetition")),
+    )
+    compression = CompressionConfig(
+        *random.choice(((8.5, None), (8.5, None), (6.0, 61), (13.0, 4093), (24.0, 251))),
+        reference=random.choice(("none", "none", "none", "diana")),
+    )
+    code = choose_code(JobConfig(coding=coding, compression=compression))
+    least_size = max(code.stripe_count, coding.max_liars + 1)
+    least_size += coding.max_stragglers + coding.max_liars
+    step_count, segment_count = random.randint(3, 5), random.randint(1, 4)
+    shard_seconds = random.choice((0.05, 0.1, 0.4))
+    return Schedule(
+        seed,
+        coding,
+        compression,
+        group_count=random.choice((1, 1, 2, 2, 3)),
+        group_size=least_size + random.choice((0, 1, 2, 4)),
+        shards_per_group=random.choice((2, 4, 6)),
+        site_count=random.choice((1, 1, 2, 3)),
+        relay_count=random.choice((0, 0, 1, 2, 4)),
+        segment_count=segment_count,
+        step_count=step_count,
+        shard_seconds=shard_seconds,
+        latency_seconds=shard_seconds * random.choice((0.01, 0.05, 0.3)),
+        download_seconds=shard_seconds * random.choice((0.02, 0.2, 1)),
+        write_seconds=shard_seconds * random.choice((0.05, 0.5, 4)),
+        jitter=random.choice((0.05, 0.3, 2)),
+        failure_timeout=random.choice((10.0, None)),
+        amplitudes={
+            (random.randint(1, step_count), random.randrange(segment_count)): amplitude
+            for amplitude in random.choices(AMPLITUDES, k=random.choice((0, 0, 1, 3)))
+        },
+    )
+
+
+def _draw_fault(schedule: Schedule, random: Random) -> Fault:
+    role = "relay" if schedule.relay_count and random.random() < 0.3 else "worker"
+    names = schedule.relay_names if role == "relay" else schedule.worker_names
+    count = random.choice((1, 1, 1, 2, 3, len(names) * 2 // 5 + 1, len(names)))
+    return Fault(
+        random.choice(get_args(FaultKind)),
+        random.randint(1, schedule.step_count),
+        random.choice(get_args(Phase)),
+        tuple(random.sample(names, min(count, len(names)))),
+        seconds=schedule.shard_seconds * random.choice((0.1, 1, 5, 40)),
+        delay_seconds=schedule.shard_seconds * random.choice((0, 0.1, 1)) * random.random(),
+        message_type=random.choice(WITHHELD_TYPES[role]),
+    )
+
+
+def draw_schedule(seed: int) -> Schedule:
+    random = Random(seed)
+    schedule = draw_job(seed, random)
+    faults = tuple(_draw_fault(schedule, random) for _ in range(random.choice((0, 1, 2, 4, 8))))
+    return replace(schedule, faults=faults)
