@@ -27,7 +27,7 @@ def test_weights_follow_a_float64_optimizer(rng, name):
     numerics, _, checkpoint = create_job(regions=[Region("dense", 70_001)], optimizer=name)
     state, config, layout = checkpoint.state, numerics.spec.config.training, numerics.layout
     scales = np.full(layout.segment_count, 0.01, np.float32)
-    expected = first = second = 0
+    expected = first = second = drift = 0
     for version in range(1, 41):
         total = rng.integers(-100, 101, layout.padded_length).astype(np.int32)
         direction = gradient = numerics.dequantize(total, version, scales).astype(float)
@@ -44,8 +44,9 @@ def test_weights_follow_a_float64_optimizer(rng, name):
         assert b"".join(numerics.encode_state(parent)) == parent_bytes
         worker_weights = numerics.apply_update(parent.weights, list(map(bytes, update)))
         assert worker_weights.tobytes() == state.weights.tobytes()
-        # Error feedback keeps the whole lag within one step's rounding.
-        assert np.abs(state.weights - expected).max() < np.abs(change).max() / 10
+        # Error feedback leaves one step's 4-bit rounding; only bfloat16 rounding accumulates.
+        drift += np.abs(change).max() / 2**8
+        assert np.abs(state.weights - expected).max() < np.abs(change).max() / 12 + drift
 
 
 def test_embedding_rows_with_only_noise_stay_unchanged(rng):

@@ -20,12 +20,14 @@ INLINE void reduce_block(int32_t *sums, int prime) {
 /* code->coefficients is [input_count, stripe_count]; the inputs are int16 vectors. */
 static void encode_blocks(const Code *code, uint8_t *message) {
   for (long block = code->start; block < code->stop; block++) {
-    int32_t sums[BLOCK_LENGTH] ALIGNED = {0};
+    int32_t sums[BLOCK_LENGTH] ALIGNED;
+    clear_block(sums);
     long first = block * code->stripe_count, term_count = 0;
     long stripe_count = MIN(code->stripe_count, code->vector_block_count - first);
     for (long input = 0; input < code->input_count; input++)
       for (long stripe = 0; stripe < stripe_count; stripe++) {
-        const int16_t *values = (const int16_t *)code->inputs[input] + (first + stripe) * BLOCK_LENGTH;
+        const int16_t *values =
+            (const int16_t *)code->inputs[input] + (first + stripe) * BLOCK_LENGTH;
         int32_t coefficient = code->coefficients[input * code->stripe_count + stripe];
         if (coefficient == 0) continue;
         if (term_count++ == MAX_INT16_TERMS) reduce_block(sums, code->prime), term_count = 1;
@@ -33,28 +35,32 @@ static void encode_blocks(const Code *code, uint8_t *message) {
         for (int i = 0; i < BLOCK_LENGTH; i++) sums[i] += coefficient * values[i];
       }
     reduce_block(sums, code->prime);
-    pack_block((uint32_t *)sums, code->symbol_bits, message + block * get_block_size(code->symbol_bits));
+    pack_block((uint32_t *)sums, code->symbol_bits,
+               message + block * get_block_size(code->symbol_bits));
   }
 }
 
 /* Store the symbols of two messages in the low and high halves of pairs. */
 INLINE void unpack_pair(const uint8_t *restrict low, const uint8_t *restrict high, int bits,
                         uint32_t *restrict pairs) {
-  prefetch_ahead(low, get_block_size(bits));
-  prefetch_ahead(high, get_block_size(bits));
   if (bits == 8) {
-    for (int i = 0; i < BLOCK_LENGTH; i++) pairs[i] = low[i] | (uint32_t)high[i] << 16;
+    UNROLL for (int i = 0; i < BLOCK_LENGTH / 4; i += LANES) {
+      u32v low_words = AT(u32v, low + 4 * i), high_words = AT(u32v, high + 4 * i);
+      UNROLL for (int part = 0; part < 4; part++) AT(u32v, pairs + part * BLOCK_LENGTH / 4 + i) =
+          (low_words >> 8 * part & 0xff) | (high_words >> 8 * part << 16 & 0xff0000);
+    }
     return;
   }
   uint32_t symbols[BLOCK_LENGTH] ALIGNED;
   unpack_block(low, bits, pairs);
   unpack_block(high, bits, symbols);
-  for (int i = 0; i < BLOCK_LENGTH; i++) pairs[i] |= symbols[i] << 16;
+  UNROLL for (int i = 0; i < BLOCK_LENGTH; i += LANES) AT(u32v, pairs + i) |= AT(u32v, symbols + i)
+                                                                              << 16;
 }
 
 INLINE void combine_pairs(const uint32_t *pairs, const int32_t *coefficients, long input_count,
                           int prime, int32_t *sums) {
-  memset(sums, 0, BLOCK_LENGTH * sizeof *sums);
+  clear_block(sums);
   for (long first = 0; first < input_count; first += MAX_SYMBOL_TERMS) {
     for (int i = 0; i < BLOCK_LENGTH; i += 8 * LANES) {
       i32v partial[8];
@@ -62,8 +68,8 @@ INLINE void combine_pairs(const uint32_t *pairs, const int32_t *coefficients, lo
       for (long input = first; input < MIN(input_count, first + MAX_SYMBOL_TERMS); input += 2) {
         uint32_t high = input + 1 < input_count ? coefficients[input + 1] : 0;
         i32v factors = (i32v){0} + (int32_t)((uint16_t)coefficients[input] | high << 16);
-        UNROLL for (int v = 0; v < 8; v++)
-          partial[v] += multiply_pairs(AT(i32v, pairs + input / 2 * BLOCK_LENGTH + i + v * LANES), factors);
+        UNROLL for (int v = 0; v < 8; v++) partial[v] +=
+            multiply_pairs(AT(i32v, pairs + input / 2 * BLOCK_LENGTH + i + v * LANES), factors);
       }
       UNROLL for (int v = 0; v < 8; v++) AT(i32v, sums + i + v * LANES) = partial[v];
     }
@@ -79,6 +85,10 @@ static long decode_blocks(const Code *code, uint16_t *residues) {
   if (!pairs) return OUT_OF_MEMORY;
   for (long block = code->start; block < code->stop && failed_index < 0; block++) {
     long offset = block * get_block_size(code->symbol_bits);
+    /* Few long runs per block use the memory bus better than one short run per message. */
+    long run_size = 8 * get_block_size(code->symbol_bits);
+    for (long input = block % 8; input < input_count; input += 8)
+      prefetch_range(code->inputs[input], offset + run_size + run_size / 4, run_size);
     for (long input = 0; input < input_count; input += 2)
       unpack_pair((const uint8_t *)code->inputs[input] + offset,
                   (const uint8_t *)code->inputs[MIN(input + 1, input_count - 1)] + offset,

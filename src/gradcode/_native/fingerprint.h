@@ -3,13 +3,15 @@
 #include "kernels.h"
 #include "vector.h"
 
-/* Keys lie in [-127, 128], so the at most 512 products of one lane fit in an int32. */
-INLINE void multiply_keys(const int16_t *values, const int16_t *keys, int64_t *products) {
+/* Keys lie in [-127, 128], so the at most 512 products of one lane fit in an int32. The
+   block after source, from which values came, is prefetched. */
+INLINE void multiply_keys(const int16_t *values, const int16_t *keys, int64_t *products,
+                          const void *source, int item_size) {
   i32v sums[KEY_COUNT] = {0};
   for (int i = 0; i < KEY_LENGTH; i += 2 * LANES) {
-    prefetch_ahead(values + i, 1);
-    UNROLL for (int key = 0; key < KEY_COUNT; key++)
-      sums[key] += multiply_pairs(AT(i32v, values + i), AT(i32v, keys + key * KEY_LENGTH + i));
+    prefetch_range(source, (KEY_LENGTH + i) * item_size, 2 * LANES * item_size);
+    UNROLL for (int key = 0; key < KEY_COUNT; key++) sums[key] +=
+        multiply_pairs(AT(i32v, values + i), AT(i32v, keys + key * KEY_LENGTH + i));
   }
   int32_t lanes[KEY_COUNT][LANES];
   UNROLL for (int key = 0; key < KEY_COUNT; key++) AT(i32v, lanes[key]) = sums[key];
@@ -21,9 +23,10 @@ INLINE void multiply_keys_int32(const int32_t *values, const int16_t *keys, int6
   int16_t narrowed[KEY_LENGTH] ALIGNED;
   int32_t lost_bits = 0;
   for (int i = 0; i < KEY_LENGTH; i++) narrowed[i] = values[i], lost_bits |= values[i] + 32768;
-  if (lost_bits >> 16 == 0) return multiply_keys(narrowed, keys, products);
+  if (lost_bits >> 16 == 0) return multiply_keys(narrowed, keys, products, values, 4);
   for (int key = 0; key < KEY_COUNT; key++)
-    for (int i = 0; i < KEY_LENGTH; i++) products[key] += (int64_t)values[i] * keys[key * KEY_LENGTH + i];
+    for (int i = 0; i < KEY_LENGTH; i++)
+      products[key] += (int64_t)values[i] * keys[key * KEY_LENGTH + i];
 }
 
 /* |product| <= 2^49 and multiplier < 2^61, so MULTIPLIER_COUNT terms fit in an __int128. */
@@ -33,8 +36,10 @@ static uint64_t compute_fingerprint(const void *values, int item_size, long leng
   __int128 sum = 0;
   for (long i = 0; i < length; i += KEY_LENGTH) {
     int64_t products[KEY_COUNT] = {0};
-    if (item_size == 2) multiply_keys((const int16_t *)values + i, keys, products);
-    else multiply_keys_int32((const int32_t *)values + i, keys, products);
+    if (item_size == 2)
+      multiply_keys((const int16_t *)values + i, keys, products, (const int16_t *)values + i, 2);
+    else
+      multiply_keys_int32((const int32_t *)values + i, keys, products);
     for (int key = 0; key < KEY_COUNT; key++)
       sum += (__int128)products[key] * (int64_t)(*multipliers++ & modulus);
   }

@@ -1,5 +1,6 @@
 /* Compiled once per instruction set, with KERNEL_TABLE defined as the name of the table. */
 #include "kernels.h"
+
 #include "field.h"
 #include "fingerprint.h"
 #include "matrix.h"

@@ -45,9 +45,11 @@ typedef struct {
 
 typedef struct {
   float learning_rate, first_decay, second_decay, epsilon, noise_threshold;
-  const float *weights, *moments; /* moments: per block, the error feedback and Adam's moments. */
-  float *new_weights, *new_moments;
-  int moment_count; /* 1 for SGD, 3 for Adam. */
+  const float *weights;
+  float *new_weights;
+  const uint32_t *moments;
+  uint32_t *new_moments;
+  int moment_count; /* Words per value: 1 for SGD, 2 for Adam. */
   uint8_t *update;
 } Optimizer;
 
@@ -70,8 +72,8 @@ typedef struct {
                             float *energy, float *scratch);
   void (*dequantize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
                              float scale, float *gradient, float *scratch);
-  void (*optimize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
-                           float scale, const Optimizer *optimizer, float *scratch);
+  double (*optimize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
+                             float scale, const Optimizer *optimizer, float *scratch);
   void (*update_segment)(const Segment *segment, const uint8_t *blocks, const float *weights,
                          float *new_weights);
 } KernelTable;

@@ -83,6 +83,7 @@ def optimize_segments(
     new_weights: NDArray,
     new_moments: NDArray,
     update: NDArray,
+    energies: NDArray,
     /,
 ) -> None: ...
 def update_segments(

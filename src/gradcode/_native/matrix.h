@@ -7,14 +7,31 @@ enum {
   TILE_ROWS = 6,
   TILE_VECTORS = LANES == 16 ? 4 : 2,
   TILE_COLUMNS = TILE_VECTORS * LANES,
-  BLOCK_DEPTH = 256,
-  BLOCK_COLUMNS = 512,
+  MAX_BLOCK_DEPTH = 512,
+  BLOCK_AREA = 96 * 1024, /* Floats of b that are packed at a time. */
+  PREFETCH_INTERVAL = 16, /* Steps of depth between prefetches. */
+  MIN_STREAMED_AREA = 256 * 1024,
 };
 
 typedef struct {
   const float *bias;
-  int load_output, relu;
+  int load_output, stream_output, relu;
 } TileOptions;
+
+/* A cursor over the cache lines of the next block of b, which loads while this one is multiplied.
+ */
+typedef struct {
+  uintptr_t run_address;
+  long offset, run_size, run_stride, run_count, lines_per_interval;
+} Prefetcher;
+
+INLINE void advance_prefetcher(Prefetcher *cursor) {
+  for (long line = 0; line < cursor->lines_per_interval && cursor->run_count > 0; line++) {
+    __builtin_prefetch((const void *)(cursor->run_address + cursor->offset), 0, 2);
+    if ((cursor->offset += 64) >= cursor->run_size)
+      cursor->offset = 0, cursor->run_address += cursor->run_stride, cursor->run_count--;
+  }
+}
 
 /* Copy depth x column_count values of b into panels of TILE_COLUMNS columns, zero-padded. */
 static void pack_columns(float *restrict packed, const float *b, long row_stride,
@@ -24,8 +41,8 @@ static void pack_columns(float *restrict packed, const float *b, long row_stride
     full_depth = depth;
     for (long k = 0; k < depth; k++)
       for (long j = 0; j < full_count; j += TILE_COLUMNS)
-        UNROLL for (int v = 0; v < TILE_COLUMNS; v += LANES)
-          AT(f32v, packed + j * depth + k * TILE_COLUMNS + v) = AT(f32v, b + k * row_stride + j + v);
+        UNROLL for (int v = 0; v < TILE_COLUMNS; v += LANES) AT(
+            f32v, packed + j * depth + k * TILE_COLUMNS + v) = AT(f32v, b + k * row_stride + j + v);
   } else if (row_stride == 1) {
     full_depth = depth / LANES * LANES;
     for (long j = 0; j < full_count; j += LANES) {
@@ -49,37 +66,53 @@ static void pack_columns(float *restrict packed, const float *b, long row_stride
 
 INLINE void multiply_rows(const int row_count, long depth, const float *a, long row_stride,
                           long depth_stride, const float *b, float *output, long output_stride,
-                          TileOptions options) {
+                          TileOptions options, Prefetcher *cursor) {
   f32v sums[TILE_ROWS][TILE_VECTORS];
-  UNROLL for (int i = 0; i < row_count; i++)
-    UNROLL for (int v = 0; v < TILE_VECTORS; v++)
-      sums[i][v] = options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
-  for (long k = 0; k < depth; k++, a += depth_stride, b += TILE_COLUMNS)
-    UNROLL for (int i = 0; i < row_count; i++)
-      UNROLL for (int v = 0; v < TILE_VECTORS; v++)
-        sums[i][v] = multiply_add(broadcast(a[i * row_stride]), AT(f32v, b + v * LANES), sums[i][v]);
-  UNROLL for (int i = 0; i < row_count; i++)
-    UNROLL for (int v = 0; v < TILE_VECTORS; v++) {
-      f32v sum = sums[i][v];
-      if (options.bias) sum += AT(f32v, options.bias + v * LANES);
-      if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
+  UNROLL for (int i = 0; i < row_count; i++) UNROLL for (int v = 0; v < TILE_VECTORS; v++)
+      sums[i][v] =
+          options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
+  for (; depth > 0; depth -= PREFETCH_INTERVAL) {
+    advance_prefetcher(cursor);
+    const float *stop = b + MIN(depth, PREFETCH_INTERVAL) * TILE_COLUMNS;
+    _Pragma("GCC unroll 1") for (; b < stop; a += depth_stride, b += TILE_COLUMNS)
+        UNROLL for (int i = 0; i < row_count; i++) UNROLL for (int v = 0; v < TILE_VECTORS; v++)
+            sums[i][v] =
+                multiply_add(broadcast(a[i * row_stride]), AT(f32v, b + v * LANES), sums[i][v]);
+  }
+  UNROLL for (int i = 0; i < row_count; i++) UNROLL for (int v = 0; v < TILE_VECTORS; v++) {
+    f32v sum = sums[i][v];
+    if (options.bias) sum += AT(f32v, options.bias + v * LANES);
+    if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
+    if (options.stream_output)
+      stream_vector(output + i * output_stride + v * LANES, sum);
+    else
       AT(f32v, output + i * output_stride + v * LANES) = sum;
-    }
+  }
 }
 
 static void multiply_tile(long row_count, long depth, const float *a, long row_stride,
                           long depth_stride, const float *b, float *output, long output_stride,
-                          TileOptions options) {
-#define ROW_CASE(count) case count: \
-  multiply_rows(count, depth, a, row_stride, depth_stride, b, output, output_stride, options); break
-  switch (row_count) { ROW_CASE(1); ROW_CASE(2); ROW_CASE(3); ROW_CASE(4); ROW_CASE(5); ROW_CASE(6); }
+                          TileOptions options, Prefetcher *cursor) {
+#define ROW_CASE(count)                                                                         \
+  case count:                                                                                   \
+    multiply_rows(count, depth, a, row_stride, depth_stride, b, output, output_stride, options, \
+                  cursor);                                                                      \
+    break
+  switch (row_count) {
+    ROW_CASE(1);
+    ROW_CASE(2);
+    ROW_CASE(3);
+    ROW_CASE(4);
+    ROW_CASE(5);
+    ROW_CASE(6);
+  }
 }
 
 /* Multiply row_count rows of a by one packed block of b. */
 static void multiply_panel(long row_count, long depth, const float *a, long row_stride,
                            long depth_stride, const float *packed, long column_count, float *output,
-                           long output_stride, TileOptions options) {
-  float rows[BLOCK_DEPTH * 8] ALIGNED;
+                           long output_stride, TileOptions options, Prefetcher *cursor) {
+  float rows[MAX_BLOCK_DEPTH * 8] ALIGNED;
   if (depth_stride != 1) {
     for (long k = 0; k < depth; k++)
       if (row_stride == 1 && row_count == TILE_ROWS)
@@ -91,39 +124,70 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
   long j = 0;
   for (; j + TILE_COLUMNS <= column_count; j += TILE_COLUMNS) {
     multiply_tile(row_count, depth, a, row_stride, depth_stride, packed + j * depth, output + j,
-                  output_stride, options);
+                  output_stride, options, cursor);
     if (options.bias) options.bias += TILE_COLUMNS;
   }
   if (j == column_count) return;
   float edge[TILE_ROWS][TILE_COLUMNS] = {0}, bias[TILE_COLUMNS] = {0};
+  options.stream_output = 0;
   size_t size = (column_count - j) * sizeof(float);
   if (options.bias) options.bias = memcpy(bias, options.bias, size);
   for (long i = 0; options.load_output && i < row_count; i++)
     memcpy(edge[i], output + i * output_stride + j, size);
   multiply_tile(row_count, depth, a, row_stride, depth_stride, packed + j * depth, edge[0],
-                TILE_COLUMNS, options);
+                TILE_COLUMNS, options, cursor);
   for (long i = 0; i < row_count; i++) memcpy(output + i * output_stride + j, edge[i], size);
 }
 
-/* Return -1 if memory is exhausted. */
+INLINE long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }
+
+/* Return the size of the fewest near-equal blocks of at most limit, in multiples of unit. */
+INLINE long choose_block_size(long size, long limit, long unit) {
+  size = MAX(size, 1);
+  return divide_up(divide_up(size, divide_up(size, limit / unit * unit)), unit) * unit;
+}
+
+static Prefetcher create_prefetcher(Matrix b, long row, long column, long depth, long column_count,
+                                    long interval_count) {
+  depth = MIN(depth, b.row_count - row), column_count = MIN(column_count, b.column_count - column);
+  uintptr_t address = (uintptr_t)b.data + 4 * (row * b.row_stride + column * b.column_stride);
+  if (depth <= 0 || column_count <= 0 || (b.column_stride != 1 && b.row_stride != 1))
+    return (Prefetcher){0};
+  Prefetcher cursor = b.column_stride == 1
+                          ? (Prefetcher){address, 0, 4 * column_count, 4 * b.row_stride, depth}
+                          : (Prefetcher){address, 0, 4 * depth, 4 * b.column_stride, column_count};
+  cursor.lines_per_interval =
+      divide_up(divide_up(cursor.run_size, 64) * cursor.run_count, MAX(interval_count, 1));
+  return cursor;
+}
+
 static int multiply_matrices(const Product *product) {
   Matrix a = product->a, b = product->b, output = product->output;
-  float *packed = aligned_alloc(64, BLOCK_DEPTH * BLOCK_COLUMNS * sizeof(float));
-  if (!packed) return -1;
-  for (long j = 0; j < b.column_count; j += BLOCK_COLUMNS)
-    for (long k = 0; k == 0 || k < b.row_count; k += BLOCK_DEPTH) {
-      long column_count = MIN(BLOCK_COLUMNS, b.column_count - j);
-      long depth = MIN(BLOCK_DEPTH, b.row_count - k);
+  long block_depth = choose_block_size(b.row_count, MAX_BLOCK_DEPTH, PREFETCH_INTERVAL);
+  long block_columns = choose_block_size(b.column_count, BLOCK_AREA / block_depth, TILE_COLUMNS);
+  long interval_count = divide_up(a.row_count, TILE_ROWS) * block_columns / TILE_COLUMNS *
+                        block_depth / PREFETCH_INTERVAL;
+  int is_streamed = block_depth >= b.row_count && !product->accumulate &&
+                    a.row_count * b.column_count >= MIN_STREAMED_AREA;
+  float *packed = aligned_alloc(64, block_depth * block_columns * sizeof(float));
+  if (!packed) return OUT_OF_MEMORY;
+  for (long j = 0; j < b.column_count; j += block_columns)
+    for (long k = 0; k == 0 || k < b.row_count; k += block_depth) {
+      long column_count = MIN(block_columns, b.column_count - j);
+      long depth = MIN(block_depth, b.row_count - k);
       int is_last = k + depth == b.row_count;
       TileOptions options = {is_last && product->bias ? product->bias + j : NULL,
-                             k > 0 || product->accumulate, is_last && product->relu};
+                             k > 0 || product->accumulate, is_streamed, is_last && product->relu};
+      Prefetcher cursor =
+          create_prefetcher(b, is_last ? 0 : k + depth, is_last ? j + column_count : j, block_depth,
+                            block_columns, interval_count);
       pack_columns(packed, b.data + k * b.row_stride + j * b.column_stride, b.row_stride,
                    b.column_stride, depth, column_count);
       for (long i = 0; i < a.row_count; i += TILE_ROWS)
-        multiply_panel(MIN(TILE_ROWS, a.row_count - i), depth,
-                       a.data + i * a.row_stride + k * a.column_stride, a.row_stride,
-                       a.column_stride, packed, column_count,
-                       output.data + i * output.row_stride + j, output.row_stride, options);
+        multiply_panel(
+            MIN(TILE_ROWS, a.row_count - i), depth, a.data + i * a.row_stride + k * a.column_stride,
+            a.row_stride, a.column_stride, packed, column_count,
+            output.data + i * output.row_stride + j, output.row_stride, options, &cursor);
     }
   free(packed);
   return 0;

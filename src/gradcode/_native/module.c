@@ -12,38 +12,46 @@ static const char *instruction_set;
 
 /* The buffers and memory of one call, released when the variable leaves its scope. */
 typedef struct {
-  Py_buffer views[9];
+  Py_buffer views[10];
   Py_buffer *inputs;
   long input_count;
   void *memory;
 } Resources;
 
 static void release_resources(Resources *resources) {
-  for (int i = 0; i < 9; i++) PyBuffer_Release(&resources->views[i]);
+  for (int i = 0; i < 10; i++) PyBuffer_Release(&resources->views[i]);
   for (long i = 0; i < resources->input_count; i++) PyBuffer_Release(&resources->inputs[i]);
   free(resources->inputs);
   free(resources->memory);
 }
 
 #define BINDING(name) static PyObject *name(PyObject *module, PyObject *arguments)
-#define PARSE(format, ...) \
+#define PARSE(format, ...)                                               \
   __attribute__((cleanup(release_resources))) Resources resources = {0}; \
-  Py_buffer *views = resources.views; \
+  Py_buffer *views = resources.views;                                    \
   if (!PyArg_ParseTuple(arguments, format, __VA_ARGS__)) return NULL
-#define REQUIRE(condition) \
-  if (!(condition)) \
-  return PyErr_Occurred() ? NULL : PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
-#define WITHOUT_GIL(...) Py_BEGIN_ALLOW_THREADS __VA_ARGS__; Py_END_ALLOW_THREADS
-#define ALLOCATE_SCRATCH() \
-  if (!(resources.memory = aligned_alloc(64, SCRATCH_LENGTH * sizeof(float)))) return PyErr_NoMemory()
+#define REQUIRE(condition)       \
+  if (!(condition))              \
+  return PyErr_Occurred() ? NULL \
+                          : PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
+/* The fence makes streaming stores visible to other threads. */
+#define WITHOUT_GIL(...)              \
+  Py_BEGIN_ALLOW_THREADS __VA_ARGS__; \
+  __sync_synchronize();               \
+  Py_END_ALLOW_THREADS
+#define ALLOCATE_SCRATCH()                                                     \
+  if (!(resources.memory = aligned_alloc(64, SCRATCH_LENGTH * sizeof(float)))) \
+  return PyErr_NoMemory()
 
 static int get_matrix(PyObject *object, int flags, Py_buffer *view, Matrix *matrix) {
   if (PyObject_GetBuffer(object, view, flags | PyBUF_STRIDES | PyBUF_FORMAT) < 0) return 0;
-  if (view->ndim != 2 || strcmp(view->format, "f") || view->strides[0] % 4 || view->strides[1] % 4) {
+  if (view->ndim != 2 || strcmp(view->format, "f") || view->strides[0] % 4 ||
+      view->strides[1] % 4) {
     PyErr_SetString(PyExc_ValueError, "expected an aligned two-dimensional float32 array");
     return 0;
   }
-  *matrix = (Matrix){view->buf, view->shape[0], view->shape[1], view->strides[0] / 4, view->strides[1] / 4};
+  *matrix = (Matrix){view->buf, view->shape[0], view->shape[1], view->strides[0] / 4,
+                     view->strides[1] / 4};
   return 1;
 }
 
@@ -71,7 +79,8 @@ static int is_valid_prime(int prime) { return 53 <= prime && prime <= 4093; }
 /* Complete code from its inputs and coefficients, and return the size of a message, or -1. */
 static long prepare_code(Code *code, Resources *resources, PyObject *inputs, long length) {
   Py_buffer *coefficients = &resources->views[0];
-  if (!is_valid_prime(code->prime) || code->stripe_count < 1 || code->stripe_count > 4096) return -1;
+  if (!is_valid_prime(code->prime) || code->stripe_count < 1 || code->stripe_count > 4096)
+    return -1;
   if (length < 0 || length > 1L << 40 || length % BLOCK_LENGTH) return -1;
   code->coefficients = coefficients->buf;
   for (long i = 0; i < coefficients->len / 4; i++)
@@ -86,7 +95,8 @@ static long prepare_code(Code *code, Resources *resources, PyObject *inputs, lon
   code->inputs = resources->memory = calloc(code->input_count + 1, sizeof(void *));
   if (!resources->inputs || !code->inputs) return PyErr_NoMemory(), -1;
   for (long i = 0; i < code->input_count; i++, resources->input_count++) {
-    if (PyObject_GetBuffer(PyTuple_GetItem(inputs, i), &resources->inputs[i], PyBUF_SIMPLE) < 0) return -1;
+    if (PyObject_GetBuffer(PyTuple_GetItem(inputs, i), &resources->inputs[i], PyBUF_SIMPLE) < 0)
+      return -1;
     code->inputs[i] = resources->inputs[i].buf;
   }
   return block_count * BLOCK_LENGTH / 8 * code->symbol_bits;
@@ -126,14 +136,16 @@ BINDING(lift_residues) {
   long length = views[0].len / 2;
   REQUIRE(is_valid_prime(prime) && views[2].len == 4 * length);
   REQUIRE(!views[1].buf || views[1].len == 4 * length);
-  WITHOUT_GIL(kernels->lift_residues(views[0].buf, views[1].buf, views[2].buf, length, prime, accumulate));
+  WITHOUT_GIL(
+      kernels->lift_residues(views[0].buf, views[1].buf, views[2].buf, length, prime, accumulate));
   Py_RETURN_NONE;
 }
 
 BINDING(pack_integers) {
   PARSE("y*w*", &views[0], &views[1]);
   long block_count = views[0].len / (4 * BLOCK_LENGTH), size;
-  REQUIRE(views[0].len % (4 * BLOCK_LENGTH) == 0 && views[1].len >= block_count * MAX_PACKED_BLOCK_SIZE);
+  REQUIRE(views[0].len % (4 * BLOCK_LENGTH) == 0 &&
+          views[1].len >= block_count * MAX_PACKED_BLOCK_SIZE);
   WITHOUT_GIL(size = kernels->pack_integers(views[0].buf, block_count, views[1].buf));
   return PyLong_FromLong(size);
 }
@@ -142,7 +154,8 @@ BINDING(unpack_integers) {
   PARSE("y*w*", &views[0], &views[1]);
   REQUIRE(views[1].len % (4 * BLOCK_LENGTH) == 0);
   long block_count = views[1].len / (4 * BLOCK_LENGTH), is_valid;
-  WITHOUT_GIL(is_valid = kernels->unpack_integers(views[0].buf, views[0].len, block_count, views[1].buf));
+  WITHOUT_GIL(is_valid =
+                  kernels->unpack_integers(views[0].buf, views[0].len, block_count, views[1].buf));
   return PyBool_FromLong(is_valid);
 }
 
@@ -150,17 +163,18 @@ BINDING(unpack_integers) {
 static long count_segments(const Py_buffer *table, long padded_length, long parameter_count) {
   long count = table->len / sizeof(Segment);
   for (const Segment *s = table->buf; s < (const Segment *)table->buf + count; s++)
-    if (s->length < MIN_SEGMENT_LENGTH || s->length > MAX_SEGMENT_LENGTH || s->length & (s->length - 1) ||
-        s->offset < 0 || s->offset % MIN_SEGMENT_LENGTH || s->offset > padded_length - s->length ||
-        s->weight_count < 0 || s->weight_count > s->length || s->weight_offset < 0 ||
+    if (s->length < MIN_SEGMENT_LENGTH || s->length > MAX_SEGMENT_LENGTH ||
+        s->length & (s->length - 1) || s->offset < 0 || s->offset % MIN_SEGMENT_LENGTH ||
+        s->offset > padded_length - s->length || s->weight_count < 0 ||
+        s->weight_count > s->length || s->weight_offset < 0 ||
         s->weight_offset > parameter_count - s->weight_count || s->row_length < 0 ||
         s->row_length > INT32_MAX || s->first_column < 0 || s->first_column > s->row_length)
       return -1;
   return count;
 }
 
-#define PARSE_SEGMENTS(padded_length, parameter_count) \
-  const Segment *segments = views[0].buf; \
+#define PARSE_SEGMENTS(padded_length, parameter_count)                            \
+  const Segment *segments = views[0].buf;                                         \
   long segment_count = count_segments(&views[0], padded_length, parameter_count); \
   REQUIRE(segment_count >= 0)
 #define FOR_EACH_SEGMENT(...) WITHOUT_GIL(for (long i = 0; i < segment_count; i++) { __VA_ARGS__; })
@@ -175,7 +189,8 @@ BINDING(compute_fingerprints) {
   const char *values = views[1].buf;
   uint64_t *fingerprints = views[4].buf;
   FOR_EACH_SEGMENT(fingerprints[i] = kernels->compute_fingerprint(
-      values + segments[i].offset * item_size, item_size, segments[i].length, views[2].buf, views[3].buf));
+                       values + segments[i].offset * item_size, item_size, segments[i].length,
+                       views[2].buf, views[3].buf));
   Py_RETURN_NONE;
 }
 
@@ -185,28 +200,30 @@ BINDING(measure_energies) {
   REQUIRE(views[2].len == 8 * segment_count);
   const int32_t *values = views[1].buf;
   double *energies = views[2].buf;
-  FOR_EACH_SEGMENT(energies[i] = kernels->measure_energy(values + segments[i].offset, segments[i].length));
+  FOR_EACH_SEGMENT(energies[i] =
+                       kernels->measure_energy(values + segments[i].offset, segments[i].length));
   Py_RETURN_NONE;
 }
 
 /* The rotation's bindings start with the same arguments: table, signs and scales. */
-#define PARSE_ROTATION(padded_length, parameter_count) \
-  PARSE_SEGMENTS(padded_length, parameter_count); \
+#define PARSE_ROTATION(padded_length, parameter_count)                           \
+  PARSE_SEGMENTS(padded_length, parameter_count);                                \
   REQUIRE(views[1].len == SIGN_TABLE_SIZE && views[2].len == 4 * segment_count); \
-  const uint32_t *signs = views[1].buf; \
-  const float *scales = views[2].buf; \
+  const uint32_t *signs = views[1].buf;                                          \
+  const float *scales = views[2].buf;                                            \
   ALLOCATE_SCRATCH()
 
 BINDING(quantize_segments) {
   unsigned long long dither_seed;
   int negate_dither;
-  PARSE("y*y*y*y*Kpw*w*w*", &views[0], &views[1], &views[2], &views[3], &dither_seed, &negate_dither,
-        &views[4], &views[5], &views[6]);
+  PARSE("y*y*y*y*Kpw*w*w*", &views[0], &views[1], &views[2], &views[3], &dither_seed,
+        &negate_dither, &views[4], &views[5], &views[6]);
   PARSE_ROTATION(views[4].len / 2, views[3].len / 4);
   REQUIRE(views[5].len == 4 * segment_count && views[6].len == 4 * segment_count);
   float *energies = views[5].buf, *peaks = views[6].buf;
-  FOR_EACH_SEGMENT(peaks[i] = kernels->quantize_segment(&segments[i], views[3].buf, signs, scales[i],
-      dither_seed, negate_dither, views[4].buf, &energies[i], resources.memory));
+  FOR_EACH_SEGMENT(peaks[i] = kernels->quantize_segment(
+                       &segments[i], views[3].buf, signs, scales[i], dither_seed, negate_dither,
+                       views[4].buf, &energies[i], resources.memory));
   Py_RETURN_NONE;
 }
 
@@ -214,25 +231,28 @@ BINDING(dequantize_segments) {
   PARSE("y*y*y*y*w*", &views[0], &views[1], &views[2], &views[3], &views[4]);
   PARSE_ROTATION(views[3].len / 4, views[4].len / 4);
   FOR_EACH_SEGMENT(kernels->dequantize_segment(&segments[i], views[3].buf, signs, scales[i],
-      views[4].buf, resources.memory));
+                                               views[4].buf, resources.memory));
   Py_RETURN_NONE;
 }
 
 BINDING(optimize_segments) {
   Optimizer optimizer;
-  PARSE("y*y*y*y*(fffff)y*y*w*w*w*", &views[0], &views[1], &views[2], &views[3],
-        &optimizer.learning_rate, &optimizer.first_decay, &optimizer.second_decay, &optimizer.epsilon,
-        &optimizer.noise_threshold, &views[4], &views[5], &views[6], &views[7], &views[8]);
+  PARSE("y*y*y*y*(fffff)y*y*w*w*w*w*", &views[0], &views[1], &views[2], &views[3],
+        &optimizer.learning_rate, &optimizer.first_decay, &optimizer.second_decay,
+        &optimizer.epsilon, &optimizer.noise_threshold, &views[4], &views[5], &views[6], &views[7],
+        &views[8], &views[9]);
   PARSE_ROTATION(views[3].len / 4, views[4].len / 4);
-  REQUIRE(views[5].len == views[3].len || views[5].len == 3 * views[3].len);
+  REQUIRE(views[5].len == views[3].len || views[5].len == 2 * views[3].len);
   REQUIRE(views[6].len == views[4].len && views[7].len == views[5].len);
   REQUIRE(views[8].len == views[3].len / 4 / BLOCK_LENGTH * UPDATE_BLOCK_SIZE);
-  optimizer.moment_count = views[5].len == views[3].len ? 1 : 3;
+  optimizer.moment_count = views[5].len == views[3].len ? 1 : 2;
   optimizer.weights = views[4].buf, optimizer.moments = views[5].buf;
   optimizer.new_weights = views[6].buf, optimizer.new_moments = views[7].buf;
   optimizer.update = views[8].buf;
-  FOR_EACH_SEGMENT(kernels->optimize_segment(&segments[i], views[3].buf, signs, scales[i], &optimizer,
-      resources.memory));
+  REQUIRE(views[9].len == 8 * segment_count);
+  double *energies = views[9].buf;
+  FOR_EACH_SEGMENT(energies[i] = kernels->optimize_segment(
+                       &segments[i], views[3].buf, signs, scales[i], &optimizer, resources.memory));
   Py_RETURN_NONE;
 }
 
@@ -253,30 +273,39 @@ BINDING(get_instruction_set) { return PyUnicode_FromString(instruction_set); }
 /* Select the widest supported instruction set, or the one that GRADCODE_ISA names. */
 static int select_kernels(void) {
   const char *requested = getenv("GRADCODE_ISA");
-  struct { const char *name; const KernelTable *table; int is_supported; } choices[] = {
+  struct {
+    const char *name;
+    const KernelTable *table;
+    int is_supported;
+  } choices[] = {
 #ifdef __x86_64__
 #define HAS(feature) __builtin_cpu_supports(feature)
-      {"avx512", &avx512_kernels, HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl")},
+      {"avx512", &avx512_kernels,
+       HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl")},
       {"avx2", &avx2_kernels, HAS("avx2") && HAS("fma") && HAS("bmi2")},
 #endif
       {"scalar", &scalar_kernels, 1},
   };
   for (size_t i = 0; i < sizeof choices / sizeof *choices; i++)
-    if (choices[i].is_supported && (!requested || !*requested || !strcmp(requested, choices[i].name))) {
+    if (choices[i].is_supported &&
+        (!requested || !*requested || !strcmp(requested, choices[i].name))) {
       kernels = choices[i].table, instruction_set = choices[i].name;
       return 1;
     }
   PyErr_Format(PyExc_ImportError,
-               "GRADCODE_ISA = %s must be one of avx512, avx2 and scalar that this CPU supports", requested);
+               "GRADCODE_ISA = %s must be one of avx512, avx2 and scalar that this CPU supports",
+               requested);
   return 0;
 }
 
 #define METHOD(name) {#name, name, METH_VARARGS}
 static PyMethodDef methods[] = {
-    METHOD(multiply_matrices), METHOD(encode_blocks),       METHOD(decode_blocks),
-    METHOD(lift_residues),     METHOD(pack_integers),       METHOD(unpack_integers),
-    METHOD(measure_energies),  METHOD(compute_fingerprints), METHOD(quantize_segments),
-    METHOD(update_segments),   METHOD(dequantize_segments), METHOD(optimize_segments),
+    METHOD(multiply_matrices),   METHOD(encode_blocks),
+    METHOD(decode_blocks),       METHOD(lift_residues),
+    METHOD(pack_integers),       METHOD(unpack_integers),
+    METHOD(measure_energies),    METHOD(compute_fingerprints),
+    METHOD(quantize_segments),   METHOD(update_segments),
+    METHOD(dequantize_segments), METHOD(optimize_segments),
     METHOD(get_instruction_set), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
@@ -284,9 +313,10 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, met
 PyMODINIT_FUNC PyInit_kernels(void) {
   PyObject *module = select_kernels() ? PyModule_Create(&definition) : NULL;
 #define EXPORT(name) PyModule_AddIntMacro(module, name)
-  if (module && (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
-                 EXPORT(SIGN_TABLE_SIZE) || EXPORT(UPDATE_BLOCK_SIZE) || EXPORT(MAX_PACKED_BLOCK_SIZE) ||
-                 EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) || EXPORT(MULTIPLIER_COUNT)))
+  if (module &&
+      (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
+       EXPORT(SIGN_TABLE_SIZE) || EXPORT(UPDATE_BLOCK_SIZE) || EXPORT(MAX_PACKED_BLOCK_SIZE) ||
+       EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) || EXPORT(MULTIPLIER_COUNT)))
     Py_CLEAR(module);
   return module;
 }

@@ -4,42 +4,49 @@
 #include "kernels.h"
 #include "vector.h"
 
-INLINE void pack_plane(const uint32_t *restrict values, int shift, const int width,
-                       uint8_t *restrict output) {
-  const int size = BLOCK_LENGTH / 8 * width;
-  for (int i = 0; i < size; i++) {
-    uint32_t byte = 0;
-    UNROLL for (int part = 0; part < 8 / width; part++)
-      byte |= (values[part * size + i] >> shift & ((1 << width) - 1)) << part * width;
-    output[i] = byte;
+INLINE void clear_block(void *block) {
+  UNROLL for (int i = 0; i < BLOCK_LENGTH; i += LANES) AT(i32v, (int32_t *)block + i) = (i32v){0};
+}
+
+/* A plane of width bits has 8 * width words; word i holds values i, i + 8 * width, and so on. */
+typedef uint32_t u32x8 VECTOR_OF(32);
+
+INLINE void pack_plane(const uint32_t *values, int shift, const int width, uint8_t *output) {
+  UNROLL for (int i = 0; i < 8 * width; i += 8) {
+    u32x8 words = {0};
+    UNROLL for (int part = 0; part < 32 / width; part++) words |=
+        (AT(u32x8, values + part * 8 * width + i) >> shift & ((1 << width) - 1)) << part * width;
+    AT(u32x8, output + 4 * i) = words;
   }
 }
 
-INLINE void unpack_plane(const uint8_t *restrict data, int shift, const int width,
-                         uint32_t *restrict values) {
-  const int size = BLOCK_LENGTH / 8 * width;
-  UNROLL for (int part = 0; part < 8 / width; part++)
-    for (int i = 0; i < size; i++) {
-      uint32_t bits = (uint32_t)data[i] >> part * width & ((1 << width) - 1);
-      values[part * size + i] = shift ? values[part * size + i] | bits << shift : bits;
-    }
+INLINE void unpack_plane(const uint8_t *data, int shift, const int width, uint32_t *values) {
+  UNROLL for (int i = 0; i < 8 * width; i += 8) {
+    u32x8 words = AT(u32x8, data + 4 * i);
+    UNROLL for (int part = 0; part < 32 / width; part++) AT(u32x8, values + part * 8 * width + i) |=
+        (words >> part * width & ((1 << width) - 1)) << shift;
+  }
 }
 
 INLINE long get_block_size(int bits) { return BLOCK_LENGTH / 8 * bits; }
 
 INLINE void pack_block(const uint32_t *values, int bits, uint8_t *output) {
   int shift = 0;
-  for (; shift + 8 <= bits; shift += 8) pack_plane(values, shift, 8, output + get_block_size(shift));
-  UNROLL for (int width = 4; width; width /= 2)
-    if (bits & width) pack_plane(values, shift, width, output + get_block_size(shift)), shift += width;
+  for (; shift + 8 <= bits; shift += 8)
+    pack_plane(values, shift, 8, output + get_block_size(shift));
+  UNROLL for (int width = 4; width; width /= 2) if (bits & width)
+      pack_plane(values, shift, width, output + get_block_size(shift)),
+      shift += width;
 }
 
 INLINE void unpack_block(const uint8_t *data, int bits, uint32_t *values) {
   int shift = 0;
-  if (bits == 0) memset(values, 0, BLOCK_LENGTH * sizeof *values);
-  for (; shift + 8 <= bits; shift += 8) unpack_plane(data + get_block_size(shift), shift, 8, values);
-  UNROLL for (int width = 4; width; width /= 2)
-    if (bits & width) unpack_plane(data + get_block_size(shift), shift, width, values), shift += width;
+  clear_block(values);
+  for (; shift + 8 <= bits; shift += 8)
+    unpack_plane(data + get_block_size(shift), shift, 8, values);
+  UNROLL for (int width = 4; width; width /= 2) if (bits & width)
+      unpack_plane(data + get_block_size(shift), shift, width, values),
+      shift += width;
 }
 
 /* Write each block as one byte of bit width and its zigzag-encoded values. Return the size. */
@@ -66,7 +73,8 @@ static int unpack_integers(const uint8_t *data, long size, long block_count, int
     if (bits > 32 || block_size > size) return 0;
     uint32_t encoded[BLOCK_LENGTH] ALIGNED;
     unpack_block(data + 1, bits, encoded);
-    for (int i = 0; i < BLOCK_LENGTH; i++) values[i] = encoded[i] >> 1 ^ -(encoded[i] & 1);
+    for (int i = 0; i < BLOCK_LENGTH; i++) encoded[i] = encoded[i] >> 1 ^ -(encoded[i] & 1);
+    stream_bytes(values, encoded, sizeof encoded);
     data += block_size, size -= block_size;
   }
   return size == 0;

@@ -30,11 +30,10 @@ INLINE f32v transform_lanes(f32v x) {
 
 INLINE void transform_vectors(f32v *vectors, const int count) {
   UNROLL for (int stride = 1; stride < count; stride *= 2)
-    UNROLL for (int i = 0; i < count; i++)
-      if (!(i & stride)) {
-        f32v low = vectors[i], high = vectors[i + stride];
-        vectors[i] = low + high, vectors[i + stride] = low - high;
-      }
+      UNROLL for (int i = 0; i < count; i++) if (!(i & stride)) {
+    f32v low = vectors[i], high = vectors[i + stride];
+    vectors[i] = low + high, vectors[i + stride] = low - high;
+  }
 }
 
 INLINE void transform_strided(float *values, long length, long stride, const int radix) {
@@ -49,7 +48,8 @@ INLINE void transform_strided(float *values, long length, long stride, const int
 
 /* Run the stages from stride up to length / 2. */
 static void finish_transform(float *values, long length, long stride) {
-  for (; stride * RADIX <= length; stride *= RADIX) transform_strided(values, length, stride, RADIX);
+  for (; stride * RADIX <= length; stride *= RADIX)
+    transform_strided(values, length, stride, RADIX);
   if (stride * 4 == length) transform_strided(values, length, stride, 4);
   if (stride * 2 == length) transform_strided(values, length, stride, 2);
 }
@@ -62,16 +62,16 @@ INLINE f32v apply_signs(f32v values, const uint32_t *signs, unsigned long index)
 
 /* Write the unnormalized transform of input to output: of float32 values times signs if signs is
    not NULL, else of int32 values. input may equal output. */
-INLINE void transform_segment(const void *input, const uint32_t *signs, long length, float *output) {
+INLINE void transform_segment(const void *input, const uint32_t *signs, long length,
+                              float *output) {
   for (long first = 0; first < length; first += MIN_SEGMENT_LENGTH) {
     for (long i = first; i < first + MIN_SEGMENT_LENGTH; i += RADIX * LANES) {
       const int32_t *words = (const int32_t *)input + i;
       f32v vectors[RADIX];
       prefetch_ahead(words, sizeof vectors);
-      UNROLL for (int v = 0; v < RADIX; v++)
-        vectors[v] = transform_lanes(
-            signs ? apply_signs(AT(f32v, words + v * LANES), signs, i + v * LANES)
-                  : __builtin_convertvector(AT(i32v, words + v * LANES), f32v));
+      UNROLL for (int v = 0; v < RADIX; v++) vectors[v] =
+          transform_lanes(signs ? apply_signs(AT(f32v, words + v * LANES), signs, i + v * LANES)
+                                : __builtin_convertvector(AT(i32v, words + v * LANES), f32v));
       transform_vectors(vectors, RADIX);
       UNROLL for (int v = 0; v < RADIX; v++) AT(f32v, output + i + v * LANES) = vectors[v];
     }
@@ -103,16 +103,22 @@ static float quantize_segment(const Segment *segment, const float *gradient, con
   float factor = 1.0f / (scale * sqrtf(length)), amplitude = negate_dither ? -0x1p-32f : 0x1p-32f;
   uint32_t counter = dither_seed + segment->offset * 0x9e3779b9u, key = dither_seed >> 32, peak = 0;
   uint64_t square_sum = 0;
-  values += segment->offset;
-  for (long i = 0; i < length; i++, counter += 0x9e3779b9u) {
-    peak = MAX(peak, get_bits(scratch[i]) & 0x7fffffff);
-    values[i] = round_to_integer(scratch[i] * factor + (float)hash_counter(counter, key) * amplitude);
-  }
-  for (long i = 0; i < length; i += 2 * LANES * 64) {
+  for (long first = 0; first < length; first += MIN_SEGMENT_LENGTH) {
     u32v low = {0}, high = {0};
-    for (long j = i; j < MIN(length, i + 2 * LANES * 64); j += 2 * LANES) {
-      u32v squares = (u32v)multiply_pairs(AT(i32v, values + j), AT(i32v, values + j));
-      low += squares & 0xffff, high += squares >> 16;
+    for (long start = first; start < first + MIN_SEGMENT_LENGTH; start += BLOCK_LENGTH) {
+      int16_t block[BLOCK_LENGTH] ALIGNED;
+      /* Loading the next segment now overlaps memory traffic with arithmetic. */
+      prefetch_range(gradient + segment->weight_offset, 4 * (count + start), 4 * BLOCK_LENGTH);
+      for (int i = 0; i < BLOCK_LENGTH; i++, counter += 0x9e3779b9u) {
+        float value = scratch[start + i], dither = (float)hash_counter(counter, key) * amplitude;
+        peak = MAX(peak, get_bits(value) & 0x7fffffff);
+        block[i] = round_to_integer(value * factor + dither);
+      }
+      for (int i = 0; i < BLOCK_LENGTH; i += 2 * LANES) {
+        u32v squares = (u32v)multiply_pairs(AT(i32v, block + i), AT(i32v, block + i));
+        low += squares & 0xffff, high += squares >> 16;
+      }
+      stream_bytes(values + segment->offset + start, block, sizeof block);
     }
     for (int lane = 0; lane < LANES; lane++) square_sum += low[lane] + ((uint64_t)high[lane] << 16);
   }

@@ -14,8 +14,9 @@
 #if defined(__AVX512F__)
 #include <immintrin.h>
 #define LANES 16
-#define EACH_LANE(f, x) f(0, x), f(1, x), f(2, x), f(3, x), f(4, x), f(5, x), f(6, x), f(7, x), \
-    f(8, x), f(9, x), f(10, x), f(11, x), f(12, x), f(13, x), f(14, x), f(15, x)
+#define EACH_LANE(f, x)                                                                     \
+  f(0, x), f(1, x), f(2, x), f(3, x), f(4, x), f(5, x), f(6, x), f(7, x), f(8, x), f(9, x), \
+      f(10, x), f(11, x), f(12, x), f(13, x), f(14, x), f(15, x)
 #define INTRINSIC(name) _mm512_##name
 typedef __m512i integer_register;
 #elif defined(__AVX2__) && defined(__FMA__)
@@ -65,12 +66,27 @@ INLINE void transpose_vectors(f32v rows[LANES]) {
   }
 }
 
-/* Request the size bytes that a sequential pass reaches PREFETCH_DISTANCE bytes after address.
-   Prefetching never faults, so the range may lie past the end of a buffer. */
-enum { PREFETCH_DISTANCE = 4096 };
-INLINE void prefetch_ahead(const void *address, long size) {
+/* Request size bytes, starting distance bytes after address, for the level 2 cache. Prefetching
+   never faults, so the range may lie past the end of a buffer. */
+INLINE void prefetch_range(const void *address, long distance, long size) {
   for (long i = 0; i < size; i += 64)
-    __builtin_prefetch((const void *)((uintptr_t)address + PREFETCH_DISTANCE + i));
+    __builtin_prefetch((const void *)((uintptr_t)address + distance + i), 0, 2);
+}
+
+INLINE void prefetch_ahead(const void *address, long size) { prefetch_range(address, 4096, size); }
+
+/* Store without first reading the destination into the cache, if it is aligned. */
+INLINE void stream_vector(void *destination, f32v value) {
+#ifdef INTRINSIC
+  if ((uintptr_t)destination % sizeof value == 0) return INTRINSIC(stream_ps)(destination, value);
+#endif
+  AT(f32v, destination) = value;
+}
+
+/* size is a multiple of 64. */
+INLINE void stream_bytes(void *destination, const void *source, long size) {
+  for (long i = 0; i < size; i += sizeof(f32v))
+    stream_vector((char *)destination + i, AT(const f32v, (const char *)source + i));
 }
 
 INLINE uint32_t get_bits(float value) {

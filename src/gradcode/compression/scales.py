@@ -61,9 +61,9 @@ class ScaleRule:
         scales = 2 * HEADROOM / self._spec.code.prime * np.sqrt(group_variances)
         return np.clip(scales, MIN_SCALE, MAX_SCALE).astype(np.float32)
 
-    def _measure_variances(self, values: NDArray[np.int32], noise_variance: float) -> Variances:
+    def _estimate_variances(self, energies: Variances, noise_variance: float) -> Variances:
         """Return variances in squared scale units: a quarter of the noise's or more."""
-        variances = measure_energies(self._layout, values) / self._layout.lengths
+        variances = energies / self._layout.lengths
         return np.maximum(variances - noise_variance, noise_variance / 4)
 
     def create_state(self, probe_gradient: FloatArray) -> ScaleState:
@@ -83,23 +83,25 @@ class ScaleRule:
     def advance_state(
         self,
         state: ScaleState,
-        total: NDArray[np.int32],
+        total_energies: Variances,
         scales: FloatArray,
         residuals: Sequence[NDArray[np.int32]],
     ) -> ScaleState:
         """Record a step. residuals holds each group's sum less its reference, if there is one."""
         units = np.square(scales, dtype=np.float64)
-        variances = self._measure_variances(total, self._spec.shard_count / 12)
+        variances = self._estimate_variances(total_energies, self._spec.shard_count / 12)
         residual_variances = np.zeros_like(variances)
         for residual in residuals:
-            measured = self._measure_variances(residual, self._spec.shards_per_group / 6)
+            energies = measure_energies(self._layout, residual)
+            measured = self._estimate_variances(energies, self._spec.shards_per_group / 6)
             residual_variances = np.maximum(residual_variances, measured)
         return ScaleState(scales, variances * units, state.variances, residual_variances * units)
 
     def compute_group_ratios(self, total: NDArray[np.int32], energies: FloatArray) -> FloatArray:
         """Return the variance that the scale must cover, divided by the variance of total."""
         spec = self._spec
-        total_variances = self._measure_variances(total, spec.shard_count / 12)
+        total_energies = measure_energies(self._layout, total)
+        total_variances = self._estimate_variances(total_energies, spec.shard_count / 12)
         shard_variances = np.maximum(energies / self._layout.lengths - 1 / 6, 0)
         # At this variance the largest shard has the same headroom below the value limit.
         range_ratio = spec.code.prime / (2 * self._value_limit)

@@ -39,7 +39,7 @@ class TrainingState:
 
     version: int
     weights: FloatArray
-    moments: FloatArray  # Error feedback and optimizer moments.
+    moments: NDArray[np.uint32]  # Error feedback and optimizer moments.
     scale_state: ScaleState
     references: tuple[FloatArray, ...]  # One per group in DIANA mode, else empty.
 
@@ -70,7 +70,7 @@ class Numerics(Quantizer):
         return TrainingState(
             0,
             require_vector("weights", weights, np.float32, layout.parameter_count),
-            np.zeros(self._optimizer.moment_length, np.float32),
+            np.zeros(self._optimizer.moment_length, np.uint32),
             self._scale_rule.create_state(probe_gradient),
             (np.zeros(layout.padded_length, np.float32),) * self._reference_count,
         )
@@ -100,7 +100,7 @@ class Numerics(Quantizer):
     ) -> tuple[TrainingState, Update]:
         """Return the next state, and the update that turns state.weights into its weights."""
         version, scales = state.version + 1, self.check_scales(scales)
-        weights, moments, update = self._optimizer.apply_gradient(
+        weights, moments, update, energies = self._optimizer.apply_gradient(
             state.weights, state.moments, version, total, scales
         )
         residuals, references = [], []
@@ -108,7 +108,7 @@ class Numerics(Quantizer):
             for reference, group_sum in zip(state.references, group_sums or (), strict=True):
                 residuals.append(group_sum - round_reference(self, reference, scales))
                 references.append(advance_reference(self, reference, group_sum, scales))
-        scale_state = self._scale_rule.advance_state(state.scale_state, total, scales, residuals)
+        scale_state = self._scale_rule.advance_state(state.scale_state, energies, scales, residuals)
         return TrainingState(version, weights, moments, scale_state, tuple(references)), update
 
     def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
@@ -151,7 +151,7 @@ class Numerics(Quantizer):
         return TrainingState(
             int(read_array(sections[0], np.int64, 1)[0]),
             read_array(sections[1], np.float32, layout.parameter_count),
-            read_array(sections[2], np.float32, self._optimizer.moment_length),
+            read_array(sections[2], np.uint32, self._optimizer.moment_length),
             ScaleState(
                 read_array(sections[3], np.float32, layout.segment_count),
                 *(read_array(s, np.float64, layout.segment_count) for s in sections[4:7]),

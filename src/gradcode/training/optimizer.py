@@ -61,8 +61,8 @@ class Optimizer:
         self._quantizer = quantizer
         self._layout = layout = quantizer.layout
         self._config = quantizer.spec.config.training
-        # Each block of 256 values stores its error feedback, then Adam's two moments.
-        self.moment_length = layout.padded_length * (3 if self._config.optimizer == "adam" else 1)
+        # _native/optimizer.h describes the words: error feedback, and Adam's two moments.
+        self.moment_length = layout.padded_length * (2 if self._config.optimizer == "adam" else 1)
         offsets = (layout.offsets // kernels.BLOCK_LENGTH * kernels.UPDATE_BLOCK_SIZE).tolist()
         self._update_size = offsets[-1]
         chunk_count = max(MIN_CHUNK_COUNT, -(-self._update_size // TARGET_CHUNK_SIZE))
@@ -75,17 +75,18 @@ class Optimizer:
     def apply_gradient(
         self,
         weights: FloatArray,
-        moments: FloatArray,
+        moments: NDArray[np.uint32],
         version: int,
         total: NDArray[np.int32],
         scales: FloatArray,
-    ) -> tuple[FloatArray, FloatArray, Update]:
-        """Return the weights and moments of version, and the update that leads to the weights."""
+    ) -> tuple[FloatArray, NDArray[np.uint32], Update, NDArray[np.float64]]:
+        """Return the weights, moments and update of version, and the energies of total."""
         layout, quantizer = self._layout, self._quantizer
         total = require_vector("total", total, np.int32, layout.padded_length)
         new_weights = allocate_array(layout.parameter_count, np.float32)
-        new_moments = allocate_array(self.moment_length, np.float32)
+        new_moments = allocate_array(self.moment_length, np.uint32)
         update = allocate_array(self._update_size, np.uint8)
+        energies = np.empty(layout.segment_count)
         learning_rate, epsilon = compute_step_size(self._config, version)
         threshold = NOISE_ROW_THRESHOLD * sqrt(quantizer.spec.shard_count / 12)
         settings = (learning_rate, FIRST_MOMENT_DECAY, SECOND_MOMENT_DECAY, epsilon, threshold)
@@ -102,10 +103,16 @@ class Optimizer:
                 new_weights,
                 new_moments,
                 update,
+                energies[start:stop],
             )
 
         run_in_ranges(optimize_range, layout.segment_count)
-        return new_weights, new_moments, [update.data[part] for part in self._chunk_slices]
+        return (
+            new_weights,
+            new_moments,
+            [update.data[part] for part in self._chunk_slices],
+            energies,
+        )
 
     def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
         layout = self._layout

@@ -1,0 +1,127 @@
+"""Time each kernel on one thread, alone or in several processes at once.
+
+Prints the median milliseconds (the mean over processes) and the rate of arithmetic or of
+compulsory memory traffic. Inputs rotate through enough copies to miss the cache.
+"""
+
+import argparse
+import ctypes
+import itertools
+import multiprocessing
+import re
+import statistics
+import time
+
+import numpy as np
+
+from gradcode import coding
+from gradcode._native import get_instruction_set, multiply_matrices
+from gradcode._native.arrays import allocate_array
+from gradcode.compression.packing import pack_integers, unpack_integers
+from gradcode.config import JobConfig
+from gradcode.job import JobInputs, Region, create_job_spec
+from gradcode.training.numerics import Numerics
+from gradcode.verification.fingerprint import compute_fingerprints
+
+M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
+
+
+def cycle_copies(array, count=4):
+    copies = allocate_array((count, *array.shape), array.dtype)
+    copies[:] = array
+    return itertools.cycle(copies).__next__
+
+
+def list_products(rng, width, batch_size):
+    """Yield the name, unit, billions of units per call, and function of each case."""
+    get_weights = cycle_copies(rng.standard_normal((width, width), np.float32), 8)
+    inputs = rng.standard_normal((batch_size, width), np.float32)
+    cases = {
+        "x @ w": lambda: multiply_matrices(inputs, get_weights()),
+        "x @ w.T": lambda: multiply_matrices(inputs, get_weights().T),
+        "x.T @ x": lambda: multiply_matrices(inputs.T, inputs, get_weights()),
+    }
+    for name, function in cases.items():
+        yield f"{name}, batch {batch_size}", "GFLOP", 2e-9 * batch_size * width**2, function
+
+
+def list_step_kernels(rng, parameter_count):
+    inputs = JobInputs("", (Region("dense", parameter_count),), "")
+    numerics = Numerics(create_job_spec("", JobConfig(), inputs, 16))
+    layout, length = numerics.layout, numerics.layout.padded_length
+    gradient = rng.standard_normal(parameter_count, np.float32)
+    scales = np.full(layout.segment_count, 0.1, np.float32)
+    values = numerics.quantize(gradient, 1, 0, scales).values
+    get_gradient, get_values = cycle_copies(gradient), cycle_copies(values, 8)
+    get_total = cycle_copies(values.astype(np.int32))
+    state = numerics.create_state(gradient, gradient)
+    state, update = numerics.apply_step(state, get_total(), scales, None)
+    packed, factors = pack_integers(get_total()), rng.integers(1, 251, (3, 2))
+    message = coding.encode_message([values], factors[:1], 251)
+    messages = {worker: bytes(message) for worker in range(16)}
+    residues = (values % 251).astype(np.uint16)
+
+    def encode_shards():
+        return coding.encode_message([get_values() for _ in range(3)], factors, 251)
+
+    def decode_group(count):
+        replies = dict(itertools.islice(messages.items(), count))
+        return coding.decode_messages(replies, 16, 15, 2, 251, length, 2)
+
+    cases = {
+        "numpy copy": (8, lambda: get_gradient().copy()),
+        "quantize": (6, lambda: numerics.quantize(get_gradient(), 1, 0, scales)),
+        "encode 3 shards": (6.5, encode_shards),
+        "decode 15 messages": (9.5, lambda: decode_group(15)),
+        "decode 16 messages": (10, lambda: decode_group(16)),
+        "lift": (6, lambda: coding.lift_residues(residues, 251)),
+        "fingerprint int16": (2, lambda: compute_fingerprints(bytes(32), get_values(), layout)),
+        "fingerprint int32": (4, lambda: compute_fingerprints(bytes(32), get_total(), layout)),
+        "apply_step": (36.5, lambda: numerics.apply_step(state, get_total(), scales, None)),
+        "apply_update": (8.5, lambda: numerics.apply_update(get_gradient(), update)),
+        "pack_integers": (4.8, lambda: pack_integers(get_total())),
+        "unpack_integers": (4.8, lambda: unpack_integers(packed, length)),
+    }
+    for name, (bytes_per_parameter, function) in cases.items():
+        yield name, "GB", 1e-9 * bytes_per_parameter * parameter_count, function
+
+
+def time_cases(arguments, barrier):
+    # Like the nodes, reuse freed memory instead of faulting in new pages.
+    ctypes.CDLL(None).mallopt(M_MMAP_MAX, 0)
+    ctypes.CDLL(None).mallopt(M_TRIM_THRESHOLD, 2**31 - 1)
+    rng, timings = np.random.default_rng(0), {}
+    products = (list_products(rng, arguments.width, size) for size in arguments.batch_sizes)
+    for name, unit, amount, function in itertools.chain(
+        *products, list_step_kernels(rng, arguments.parameters)
+    ):
+        if re.search(arguments.filter, name):
+            barrier.wait(timeout=60)
+            times = [time.perf_counter()]
+            while times[-1] < times[0] + arguments.seconds:
+                function()
+                times.append(time.perf_counter())
+            timings[name, unit, amount] = np.median(np.diff(times))
+    return timings
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parameters", type=int, default=4_000_000)
+    parser.add_argument("--width", type=int, default=1024)
+    parser.add_argument("--batch-sizes", type=int, nargs="*", default=[8, 64, 192, 512])
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=0.3, help="per case")
+    parser.add_argument("--filter", default="", help="regular expression for case names")
+    arguments = parser.parse_args()
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(arguments.processes) as pool:
+        barrier = manager.Barrier(arguments.processes)
+        timings = pool.starmap(time_cases, [(arguments, barrier)] * arguments.processes, 1)
+    print(f"{get_instruction_set()}, {arguments.processes} processes")
+    for case in timings[0]:
+        (name, unit, amount), seconds = case, statistics.mean(row[case] for row in timings)
+        print(f"{name:24}{1000 * seconds:8.2f} ms{amount / seconds:8.1f} {unit}/s")
+
+
+if __name__ == "__main__":
+    main()
