@@ -28,7 +28,7 @@ class TrainingConfig(Section, frozen=True):
     learning_rate: PositiveFloat = 1e-3
     # The learning rate never depends on `steps`, so a longer run extends a shorter one.
     warmup_steps: Count = 20
-    decay_steps: PositiveCount = 100
+    decay_steps: PositiveCount = 180
     fixed_batches: bool = False
     # An ISO 8601 time, a local time of day ("06:00") or a duration ("6h").
     deadline: str | None = None
