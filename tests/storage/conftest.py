@@ -4,7 +4,7 @@ import inspect
 import pytest
 from storage.replica_cluster import ReplicaCluster
 
-TEST_TIMEOUT_S = 120
+TEST_TIMEOUT_S = 240
 
 
 @pytest.fixture

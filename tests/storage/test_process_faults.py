@@ -135,3 +135,29 @@ async def test_short_pauses_keep_the_leader(cluster):
 async def test_random_faults_keep_the_history(cluster, seed):
     generator = random.Random(seed)
     await run_faults(cluster, generator.choices(FAULTS, k=10), lambda _: generator.choice(ALL))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(4))
+async def test_faults_during_recovery_keep_the_history(cluster, seed):
+    """One disk is erased again and again. Any process crashes, reboots or pauses at any time."""
+    generator, history = random.Random(seed), ProcessHistory(cluster)
+    await history.start(*ALL)
+    unreliable_disk = (await history.wait_until_healthy() + seed) % 3
+    for _ in range(30):
+        targets = generator.sample(ALL, generator.choice([1, 1, 2, 3]))
+        if generator.random() < 0.2:
+            history.send_signal(targets[0], signal.SIGSTOP)
+            await asyncio.sleep(generator.uniform(0, 4))  # The duration of the fault.
+            history.send_signal(targets[0], signal.SIGCONT)
+            continue
+        await history.kill(*targets)
+        for index in targets:
+            if generator.random() < 0.4:
+                cluster.reboot_hosts(index)
+            if index == unreliable_disk and generator.random() < 0.4:
+                cluster.get_data_directory(index).mkdir(exist_ok=True)
+                cluster.erase_disks(index)
+        await history.start(*targets)
+        await asyncio.sleep(generator.uniform(0.5, 3))  # The time until the next fault.
+    await history.check_history()
