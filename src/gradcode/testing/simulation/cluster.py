@@ -11,6 +11,10 @@ from gradcode.protocol.messages import Message
 from gradcode.protocol.relay_core import RelayCore
 from gradcode.protocol.worker_core import WorkerCore
 from gradcode.records import ControlState, JobRecord
+from gradcode.testing.effects import MemoryChannel
+from gradcode.testing.faults import FaultFile, Forgery
+from gradcode.testing.faulty_relay import FaultyRelayCore
+from gradcode.testing.faulty_worker import FaultyWorkerCore
 from gradcode.testing.simulation.history import History
 from gradcode.testing.simulation.nodes import (
     ClientProcess,
@@ -29,6 +33,7 @@ from gradcode.transport.credentials import Identity, Role
 LIVENESS_TIMEOUT_SECONDS = 300.0
 AUTOSCALER_INTERVAL_SECONDS = 3.0
 SLOWDOWN_FACTOR = 5
+RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace")
 
 
 class Simulation:
@@ -45,7 +50,15 @@ class Simulation:
         worker_count = len(schedule.worker_names)
         record = JobRecord(self.spec, schedule.step_count, worker_count, probe_digest="probe")
         self.storage = Storage(ControlState(self.random.randbytes(32), record), self.initial)
-        self.liar_names = {name for lie in schedule.lies for name in lie.names}
+        self.channel = MemoryChannel()
+        self._fault_file = FaultFile(schedule.seed, schedule.behaviors)
+        self._faulty_names = {name for b in schedule.behaviors for name in b.get_names() or ()}
+        self.liar_names = {
+            name
+            for behavior in schedule.behaviors
+            if isinstance(behavior, Forgery) or getattr(behavior, "behavior", "") in RELAY_LIES
+            for name in behavior.get_names() or ()
+        }
         self.clients: dict[str, ClientProcess] = {}
         self.leaders: list[LeaderProcess] = []
         self._faults: defaultdict[tuple[Phase, int], list[Fault]] = defaultdict(list)
@@ -77,10 +90,18 @@ class Simulation:
                 self.clock.run_next_event()
 
     def create_worker_core(self, process: WorkerProcess) -> WorkerCore:
-        return WorkerCore(process, self.job, process.name)
+        if process.name not in self._faulty_names:
+            return WorkerCore(process, self.job, process.name)
+        if process.name in self.liar_names:
+            process.compute_factor = self.schedule.liar_compute_factor
+        names = self.schedule.worker_names
+        return FaultyWorkerCore(process, self.job, process.name, self._fault_file, names, process)
 
     def create_relay_core(self, process: RelayProcess) -> RelayCore:
-        return RelayCore(process, self.spec)
+        if process.name not in self._faulty_names:
+            return RelayCore(process, self.spec)
+        names = self.schedule.relay_names
+        return FaultyRelayCore(process, self.spec, process.name, self._fault_file, names, process)
 
     def reach_phase(self, phase: Phase, version: int) -> None:
         for fault in self._faults.pop((phase, version), ()):
@@ -176,7 +197,7 @@ class Simulation:
     def _run_autoscaler(self) -> None:
         """Keep the least number of honest workers with which no group waits."""
         honest_count = sum(
-            isinstance(client, WorkerProcess) and client.is_alive and name not in self.liar_names
+            isinstance(client, WorkerProcess) and client.is_alive and name not in self._faulty_names
             for name, client in self.clients.items()
         )
         for _ in range(self.spec.group_count * self.spec.min_group_size - honest_count):

@@ -7,10 +7,19 @@ from typing import TYPE_CHECKING
 from blake3 import blake3
 
 from gradcode.hashing import Buffer
-from gradcode.protocol.messages import Encode, FingerprintRequest, Message, Plan, Vouch
+from gradcode.protocol.messages import (
+    Encode,
+    FingerprintRequest,
+    Message,
+    Plan,
+    Vouch,
+    compute_short_digest,
+    encode_vouch_statement,
+)
 from gradcode.records import VersionRecord
 from gradcode.testing.simulation.processes import Process
 from gradcode.transport.frames import compute_wire_size, encode_header
+from gradcode.verification.check import SUMMARY_BYTES_PER_SEGMENT
 
 if TYPE_CHECKING:
     from gradcode.testing.simulation.cluster import Simulation
@@ -20,7 +29,7 @@ if TYPE_CHECKING:
 class ReceivedVouch:
     signer: str
     message: Vouch
-    payload: bytes
+    summaries: tuple[bytes, ...]
     is_audit: bool
 
 
@@ -71,13 +80,16 @@ class History:
             simulation.reach_phase("audit" if message.is_audit else "vouch", version)
 
     def record_delivery(self, sender: Process, message: Message, payload: Buffer) -> None:
-        if isinstance(message, Vouch) and (
-            request := self.requests.get(
-                (sender.name, message.step_id, message.key, message.shards)
-            )
-        ):
-            vouch = ReceivedVouch(sender.name, message, bytes(payload), request.is_audit)
-            self.vouches.append(vouch)
+        """Keep each validly signed answer to a fingerprint request."""
+        if not isinstance(message, Vouch):
+            return
+        fields = (message.step_id, message.key, message.shards)
+        size = SUMMARY_BYTES_PER_SEGMENT * self._simulation.job.layout.segment_count
+        summaries = tuple(bytes(payload[i : i + size]) for i in range(0, len(payload), size))
+        statement = encode_vouch_statement(*fields, tuple(map(compute_short_digest, summaries)))
+        request = self.requests.get((sender.name, *fields))
+        if request and message.signature == sender.sign(statement):
+            self.vouches.append(ReceivedVouch(sender.name, message, summaries, request.is_audit))
 
     def record_commit(self, record: VersionRecord, payload: bytes) -> Commit:
         plan = self._simulation.leader.core.pipeline.steps[0].attempt.plan

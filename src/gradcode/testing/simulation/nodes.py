@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, cast
 import msgspec
 
 from gradcode.hashing import Buffer
+from gradcode.job import JobSpec
 from gradcode.protocol.control import ControlWriter
 from gradcode.protocol.environment import Executor
 from gradcode.protocol.events import EventLog
@@ -36,7 +37,10 @@ from gradcode.protocol.messages import (
 from gradcode.protocol.relay_core import RelayCore
 from gradcode.protocol.step import OpenAudit
 from gradcode.records import ControlState, VersionRecord
+from gradcode.tasks.base import Task
+from gradcode.testing.effects import Channel
 from gradcode.testing.simulation.processes import Connection, Process
+from gradcode.testing.simulation.task import ScriptedTask
 from gradcode.training.chain import Checkpoint
 from gradcode.transport.credentials import Identity
 from gradcode.transport.frames import get_wire_size
@@ -185,7 +189,7 @@ class ClientProcess(Process):
             leader.call_later(detection_seconds, partial(leader.close_connection, connection))
 
     def disconnect_later(self, seconds: float) -> None:
-        """Model the failure detector: a paused node reconnects once it resumes."""
+        """Drop the connection after seconds, and reconnect as soon as the process runs."""
 
         def close_connection() -> None:
             self.disconnect(0)
@@ -204,12 +208,26 @@ class ClientProcess(Process):
 
 
 class WorkerProcess(ClientProcess):
+    """Also implements effects.WorkerEffects."""
+
     def __init__(self, simulation: "Simulation", identity: Identity) -> None:
         super().__init__(simulation, identity)
+        self.channel: Channel = simulation.channel
         self.core = simulation.create_worker_core(self)
         self.relay_connections: dict[str, Connection] = {}
         self._directories: tuple[tuple[RelayAddress, ...], ...] = ((), ())
         self._is_downloading = False
+
+    def sleep(self, seconds: float) -> None:
+        self.pause()
+        self.clock.call_later(seconds, self.resume)
+
+    def reconnect(self) -> None:
+        """The frames in flight arrive first."""
+        self.disconnect_later(2 * self.simulation.schedule.latency_seconds)
+
+    def create_task(self, spec: JobSpec) -> Task:
+        return ScriptedTask(spec, self.simulation.schedule.amplitudes)
 
     def find_connection(self, name: str) -> Connection | None:
         if name == LEADER:

@@ -10,7 +10,7 @@ from gradcode.testing.simulation.cluster import Simulation
 from gradcode.testing.simulation.history import Commit
 from gradcode.training.chain import Checkpoint, advance_checkpoint, compute_step
 from gradcode.training.shard import ShardResult
-from gradcode.verification.check import SUMMARY_BYTES_PER_SEGMENT, summarize_shard
+from gradcode.verification.check import summarize_shard
 
 # For each fingerprint key and shard, the signers of the true summary and those of false ones.
 Signers = dict[tuple[bytes, int], tuple[set[str], set[str]]]
@@ -49,18 +49,16 @@ def _replay(simulation: Simulation) -> Iterator[tuple[Commit, Checkpoint, bool]]
 
 def _classify_signers(simulation: Simulation, commit: Commit, parent: Checkpoint) -> Signers:
     job, plan = simulation.job, commit.plan
-    size = SUMMARY_BYTES_PER_SEGMENT * job.layout.segment_count
     weights, scales = simulation.weights[parent.weights_id], np.frombuffer(plan.scales, np.float32)
     signers: Signers = defaultdict(lambda: (set(), set()))
     for vouch in commit.vouches:
         key = vouch.message.key
-        for index, shard in enumerate(vouch.message.shards):
+        for shard, summary in zip(vouch.message.shards, vouch.summaries, strict=True):
             is_false = False
             if vouch.signer in simulation.liar_names:
                 result = job.compute_shard(weights, plan.version, shard, scales)
                 is_false = not isinstance(result, ShardResult) or (
-                    vouch.payload[index * size : (index + 1) * size]
-                    != summarize_shard(job.layout, key, result.quantized)
+                    summary != summarize_shard(job.layout, key, result.quantized)
                 )
             signers[key, shard][is_false].add(vouch.signer)
     return signers

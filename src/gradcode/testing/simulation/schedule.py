@@ -13,6 +13,8 @@ from gradcode.job import (
     Region,
     choose_code,
 )
+from gradcode.testing import faults as fault_file
+from gradcode.testing.faults import Collude, Lie, RelayFault, Stop
 from gradcode.testing.simulation.task import SEGMENT_LENGTH
 
 # The leader's first action of this kind for a version starts a fault.
@@ -68,7 +70,9 @@ class Schedule:
     failure_timeout: float | None = 10.0
     amplitudes: dict[tuple[int, int], float] = field(default_factory=dict)  # By version, segment.
     faults: tuple[Fault, ...] = ()
-    lies: tuple["Lie", ...] = ()
+    # Faults of the fault file, which run in the faulty state machines. They name their nodes.
+    behaviors: tuple[Lie | Collude | Stop | RelayFault, ...] = ()
+    liar_compute_factor: float = 1.0  # Of a liar's downloads and computations.
 
     @property
     def worker_names(self) -> list[str]:
@@ -92,15 +96,6 @@ class Schedule:
         return JobSpec("job", config, inputs, code, self.group_count, self.shards_per_group)
 
 
-@dataclass(frozen=True)
-class Lie:
-    """The named nodes lie from version on."""
-
-    behavior: str
-    names: tuple[str, ...]
-    version: int = 1
-
-
 def draw_job(seed: int, random: Random) -> Schedule:
     """Return a schedule without faults."""
     coding = CodingConfig(
@@ -110,9 +105,9 @@ def draw_job(seed: int, random: Random) -> Schedule:
         schedule=random.choice(("adaptive", "adaptive", "static")),
         placement=random.choice(("declustered", "repetition")),
     )
+    bit_budget, prime = random.choice(((8.5, 251), (8.5, 251), (6, 61), (13, 4093), (24, 251)))
     compression = CompressionConfig(
-        *random.choice(((8.5, None), (8.5, None), (6.0, 61), (13.0, 4093), (24.0, 251))),
-        reference=random.choice(("none", "none", "none", "diana")),
+        bit_budget, prime, random.choice(("none", "none", "none", "diana"))
     )
     code = choose_code(JobConfig(coding=coding, compression=compression))
     least_size = max(code.stripe_count, coding.max_liars + 1)
@@ -158,8 +153,57 @@ def _draw_fault(schedule: Schedule, random: Random) -> Fault:
     )
 
 
+def _draw_behavior(schedule: Schedule, random: Random) -> Lie | Collude | Stop | RelayFault:
+    step, names = random.randrange(schedule.step_count), schedule.worker_names
+    kind = random.choice(("lie", "lie", "collude", "stop", "relay"))
+    if kind == "relay" and schedule.relay_count:
+        return RelayFault(
+            step=step,
+            relays=tuple(
+                random.sample(schedule.relay_names, random.randint(1, schedule.relay_count))
+            ),
+            behavior=random.choice(get_args(fault_file.RelayBehavior)),
+            delay_s=schedule.shard_seconds * random.choice((0.2, 1, 10)),
+        )
+    if kind == "stop":
+        return Stop(
+            step=step,
+            workers=tuple(random.sample(names, random.choice((1, 2)))),
+            phase=random.choice(get_args(fault_file.Phase)),
+            repeat=random.random() < 0.5,
+        )
+    target: Literal["both", "message", "fingerprint"]
+    target = random.choice(("both", "both", "message", "fingerprint"))
+    probability = random.choice((1, 1, 0.5))
+    if kind == "collude":
+        return Collude(
+            step=step,
+            workers=tuple(random.sample(names, random.randint(1, min(10, len(names))))),
+            behavior=random.choice(get_args(fault_file.GradientBehavior)),
+            strategy=random.choice(("assigned", "answer_first", "covered", "covered")),
+            target=target,
+            probability=probability,
+            abandon=random.random() < 0.3,
+        )
+    behaviors = random.choice((fault_file.GradientBehavior, fault_file.ProtocolBehavior))
+    return Lie(
+        step=step,
+        workers=tuple(random.sample(names, random.choice((1, 1, 2)))),
+        behavior=random.choice(get_args(behaviors)),
+        strategy=random.choice(("assigned", "answer_first")),
+        target=target,
+        probability=probability,
+    )
+
+
 def draw_schedule(seed: int) -> Schedule:
     random = Random(seed)
     schedule = draw_job(seed, random)
     faults = tuple(_draw_fault(schedule, random) for _ in range(random.choice((0, 1, 2, 4, 8))))
-    return replace(schedule, faults=faults)
+    behavior_count = random.choice((0, 1, 1, 2, 3))
+    return replace(
+        schedule,
+        faults=faults,
+        behaviors=tuple(_draw_behavior(schedule, random) for _ in range(behavior_count)),
+        liar_compute_factor=random.choice((1, 1, 0.01)),
+    )

@@ -25,13 +25,15 @@ class ScriptedTask:
 
     def __init__(self, spec: JobSpec, amplitudes: Mapping[tuple[int, int], float]) -> None:
         self._length = spec.inputs.parameter_count
+        self._batch_size = spec.config.training.batch_size
         self._amplitudes = amplitudes
 
     def create_weights(self) -> FloatArray:
         return _get_noise()[: self._length] / np.float32(4)
 
     def load_batch(self, version: int, shard: int) -> tuple[int, int]:
-        return version, derive_seed(version, shard) % (NOISE_LENGTH - self._length)
+        seed = derive_seed(version, shard, self._batch_size)
+        return version, seed % (NOISE_LENGTH - self._length)
 
     def compute_gradient(
         self, weights: FloatArray, batch: tuple[int, int], gradient: FloatArray
