@@ -88,7 +88,8 @@ class GroupRounds:
         if is_timed and all(name in rounds.get(round_id, ()) for rounds in self.senders.values()):
             self._attempt.timings.part.add_sample(now - self._ordered_at[round_id, slice_index])
         elif self._is_static and slice_index == 0:
-            self._attempt.timings.part.add_sample(now - coded.members[name].last_progress_at)
+            started_at = max(coded.members[name].last_progress_at, self._ordered_at[round_id, 0])
+            self._attempt.timings.part.add_sample(now - started_at)
         return True
 
     def is_sufficient(self, slice_index: int) -> bool:
