@@ -139,6 +139,7 @@ class ShardScheduler:
         target = min(idle, key=next_times.__getitem__, default=None)
         if target is None or not next_times[target] + MIN_GAIN * target.shard_seconds < deadline:
             unmovable.add(shard)
+            self._is_stale |= deadline == inf  # A holder that becomes ready later can take it.
             return deadline == inf
         if len(queued) + len(self.copies[shard]) >= self.copy_count:
             # The slowest copy is cancelled unless it is already running.
