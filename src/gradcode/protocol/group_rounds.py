@@ -36,7 +36,7 @@ class GroupRounds:
         self.scheduler: ShardScheduler | None = None
         self.rounds: dict[bytes, CodedRound] = {}
         self.is_blocked = False  # No hedge is left within this attempt.
-        self.cut_at = attempt.started_at
+        self.cut_at = self.progress_at = attempt.started_at
         # By slice, then by round.
         self.senders: dict[int, dict[bytes, set[str]]] = {index: {} for index in self.routes}
         self._ordered_at: dict[tuple[bytes, int], float] = {}
@@ -67,6 +67,7 @@ class GroupRounds:
     def handle_progress(self, member: Member, shard: int, now: float) -> None:
         if self.scheduler is None:
             return
+        self.progress_at = now
         self.scheduler.handle_progress(member, shard)
         if self.scheduler.is_complete:
             self.scheduler.discard_lost_copies()
@@ -142,6 +143,7 @@ class GroupRounds:
             if self.routes[index] != LEADER
             and (
                 heard_elsewhere[index] > max(coding.max_stragglers, 1)
+                or (names and not self.senders[index][first.header.round_id])
                 or sum(first.members[name].is_connected for name in names) > len(first.members) / 2
             )
         ]

@@ -242,17 +242,22 @@ class Pipeline:
 
     # Refusals.
 
+    def _get_stall_timeout(self) -> float:
+        timings = self._fleet.timings
+        return max(MIN_STALL_SECONDS, 3 * timings.step.median, timings.shard.get_timeout(8))
+
     def _retry_if_blocked(self, step: Step, now: float) -> None:
         """Start a new attempt when this one cannot finish and another placement could."""
         attempt, collection = step.attempt, step.collection
         if collection.is_over_budget:
             self._refuse_step(step, "a resend would exceed the bit budget")
             return
-        timings, history = self._fleet.timings, self._histories[step.version]
-        timeout = max(MIN_STALL_SECONDS, 3 * timings.step.median, timings.shard.get_timeout(8))
-        groups = collection.list_unfinished_groups()
-        is_stalled = now - attempt.started_at > timeout
-        blocked = [rounds for rounds in groups if rounds.is_blocked or is_stalled]
+        history, timeout = self._histories[step.version], self._get_stall_timeout()
+        blocked = [
+            rounds
+            for rounds in collection.list_unfinished_groups()
+            if rounds.is_blocked or (rounds.scheduler and now - rounds.progress_at > timeout)
+        ]
         late = {rounds: rounds.list_late_workers(now) for rounds in blocked}
         blocked = [rounds for rounds in blocked if rounds.is_blocked or late[rounds]]
         self.wait_reason = None
