@@ -66,11 +66,11 @@ class Attempt:
         busy_since = self.get_busy_since(member, ordered_at)
         # The second condition bounds a worker that reports other progress but never this work.
         return member.is_overdue(now, busy_since) or (
-            now - busy_since > self._max_backlog * member.shard_timeout
+            now - busy_since > self.max_backlog * member.shard_timeout
         )
 
     @property
-    def _max_backlog(self) -> float:
+    def max_backlog(self) -> float:
         """An upper bound on the shards that an honest worker computes before any given one."""
         copy_count = self.spec.code.holder_count + self.spec.config.coding.audits
         return 4 + copy_count * self.spec.shard_count / max(1, len(self.fleet.workers))

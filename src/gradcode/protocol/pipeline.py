@@ -28,6 +28,8 @@ MAX_UNSAVED_STEPS = 3
 # Saved steps that still accept, and adjudicate, the dissent of a replaced auditor or voucher.
 RETIRED_STEP_COUNT = 2
 MIN_STALL_SECONDS = 1.0
+# A phase is stuck after this multiple of the longest time that honest workers should need.
+STUCK_FACTOR = 2
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,8 @@ class Pipeline:
             step.hedge(now)
             if not step.collection.is_complete and not step.has_objections:
                 self._retry_if_blocked(step, now)
+            if not step.is_discarded and step.awaits_workers:
+                self._retry_if_stuck(step, now)
         self.advance()
 
     def advance(self) -> None:
@@ -284,6 +288,20 @@ class Pipeline:
             and now - attempt.started_at > timeout * 2 ** min(history.refused_count, 6)
         ):
             self._refuse_step(step, self.wait_reason)
+
+    def _retry_if_stuck(self, step: Step, now: float) -> None:
+        """Refill a group that lacks vouchers, and retry a phase that no hedge has finished."""
+        attempt, timeout = step.attempt, self._get_stall_timeout()
+        idle_seconds = now - max([attempt.started_at, *step.milestones.values()])
+        if step.claim and step.claim.verifier.describe_wait():
+            for member in step.claim.verifier.list_late_vouchers():
+                if idle_seconds > timeout:
+                    self._fleet.add_strike(member.name, now, 2)
+            self._planner.place_groups(now)
+        timeout += attempt.max_backlog * self._fleet.timings.shard.get_timeout(1)
+        timeout *= STUCK_FACTOR * 2 ** min(self._histories[step.version].refused_count, 6)
+        if idle_seconds > timeout and not isinstance(self._planner.place_groups(now), str):
+            self._refuse_step(step, f"no phase has finished for {idle_seconds:.0f} s")
 
     def _refuse_step(self, step: Step, reason: str) -> None:
         self._events.add_event("refusal", step.version, f"version {step.version}: {reason}")

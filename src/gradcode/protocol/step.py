@@ -116,6 +116,16 @@ class Step:
         return not claim.verifier.check.unaudited and self.is_settled
 
     @property
+    def awaits_workers(self) -> bool:
+        """Whether parts or vouches are missing, and a refusal would end no dispute or audit."""
+        claim, collection = self.claim, self.collection
+        return (
+            bool(claim.verifier.check.unvouched if claim else not collection.is_complete)
+            and not (self._objections or collection.disputed_groups or self._is_recomputing)
+            and all(verifier.is_settled for verifier in self._verifiers.values())
+        )
+
+    @property
     def has_objections(self) -> bool:
         return bool(self._objections)
 

@@ -105,6 +105,13 @@ class Verifier:
             return f"group {group} has fewer than the {required_count} workers needed to vouch"
         return None
 
+    def list_late_vouchers(self) -> list[Member]:
+        return [
+            request.member
+            for request in self._requests.values()
+            if request.is_expired and not self._short_of_vouchers.isdisjoint(request.shards)
+        ]
+
     def _is_late(self, request: Request, now: float) -> bool:
         attempt = self._attempt
         if not attempt.is_available(request.member):
