@@ -7,6 +7,7 @@ enum {
   TILE_ROWS = 6,
   TILE_VECTORS = LANES == 16 ? 4 : 2,
   TILE_COLUMNS = TILE_VECTORS * LANES,
+  HALF_TILE = TILE_COLUMNS / 2,
   MAX_BLOCK_DEPTH = 512,
   BLOCK_AREA = 96 * 1024, /* Floats of b that are packed at a time. */
   PREFETCH_INTERVAL = 16, /* Steps of depth between prefetches. */
@@ -33,79 +34,83 @@ INLINE void advance_prefetcher(Prefetcher *cursor) {
   }
 }
 
-/* Copy depth x column_count values of b into panels of TILE_COLUMNS columns, zero-padded. */
+INLINE float *get_packed_column(float *packed, long depth, long column) {
+  return packed + column / TILE_COLUMNS * TILE_COLUMNS * depth + column % TILE_COLUMNS;
+}
+
+/* Copy depth x column_count values of b into panels of TILE_COLUMNS columns, zero-padded to a
+   whole number of half tiles. */
 static void pack_columns(float *restrict packed, const float *b, long row_stride,
                          long column_stride, long depth, long column_count) {
-  long full_count = column_count / TILE_COLUMNS * TILE_COLUMNS, full_depth = 0;
+  long full_count = column_count / HALF_TILE * HALF_TILE, full_depth = 0;
   if (column_stride == 1) {
     full_depth = depth;
     for (long k = 0; k < depth; k++)
-      for (long j = 0; j < full_count; j += TILE_COLUMNS)
-        UNROLL for (int v = 0; v < TILE_COLUMNS; v += LANES) AT(
-            f32v, packed + j * depth + k * TILE_COLUMNS + v) = AT(f32v, b + k * row_stride + j + v);
+      for (long j = 0; j < full_count; j += HALF_TILE)
+        memcpy(get_packed_column(packed, depth, j) + k * TILE_COLUMNS, b + k * row_stride + j,
+               HALF_TILE * sizeof(float));
   } else if (row_stride == 1) {
     full_depth = depth / LANES * LANES;
     for (long j = 0; j < full_count; j += LANES) {
-      float *panel = packed + j / TILE_COLUMNS * TILE_COLUMNS * depth + j % TILE_COLUMNS;
+      float *panel = get_packed_column(packed, depth, j);
       for (long k = 0; k < full_depth; k += LANES) {
         f32v rows[LANES];
-        UNROLL for (int i = 0; i < LANES; i++) rows[i] = AT(f32v, b + (j + i) * column_stride + k);
+  UNROLL for (int i = 0; i < LANES; i++) rows[i] = AT(f32v, b + (j + i) * column_stride + k);
         transpose_vectors(rows);
         UNROLL for (int i = 0; i < LANES; i++) AT(f32v, panel + (k + i) * TILE_COLUMNS) = rows[i];
       }
     }
   }
-  for (long j = 0; j < column_count; j += TILE_COLUMNS)
+  for (long j = 0; j < column_count; j += HALF_TILE)
     for (long k = j < full_count ? full_depth : 0; k < depth; k++) {
-      float *row = packed + j * depth + k * TILE_COLUMNS;
-      memset(row, 0, TILE_COLUMNS * sizeof(float));
-      for (long i = 0; i < MIN(TILE_COLUMNS, column_count - j); i++)
+      float *row = get_packed_column(packed, depth, j) + k * TILE_COLUMNS;
+      memset(row, 0, HALF_TILE * sizeof(float));
+      for (long i = 0; i < MIN(HALF_TILE, column_count - j); i++)
         row[i] = b[k * row_stride + (j + i) * column_stride];
     }
 }
 
-INLINE void multiply_rows(const int row_count, long depth, const float *a, long row_stride,
+INLINE void multiply_rows(const int row_count, const int vector_count, long depth, const float *a, long row_stride,
                           long depth_stride, const float *b, float *output, long output_stride,
                           TileOptions options, Prefetcher *cursor) {
   f32v sums[TILE_ROWS][TILE_VECTORS];
-  UNROLL for (int i = 0; i < row_count; i++) UNROLL for (int v = 0; v < TILE_VECTORS; v++)
-      sums[i][v] =
-          options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
+  UNROLL for (int i = 0; i < row_count; i++) {
+    UNROLL for (int v = 0; v < vector_count; v++) {
+      sums[i][v] = options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
+    }
+  }
   for (; depth > 0; depth -= PREFETCH_INTERVAL) {
     advance_prefetcher(cursor);
     const float *stop = b + MIN(depth, PREFETCH_INTERVAL) * TILE_COLUMNS;
-    _Pragma("GCC unroll 1") for (; b < stop; a += depth_stride, b += TILE_COLUMNS)
-        UNROLL for (int i = 0; i < row_count; i++) UNROLL for (int v = 0; v < TILE_VECTORS; v++)
-            sums[i][v] =
-                multiply_add(broadcast(a[i * row_stride]), AT(f32v, b + v * LANES), sums[i][v]);
+    for (; b < stop; a += depth_stride, b += TILE_COLUMNS) {
+      UNROLL for (int i = 0; i < row_count; i++) {
+        f32v factor = broadcast(a[i * row_stride]);
+        UNROLL for (int v = 0; v < vector_count; v++) {
+          sums[i][v] = multiply_add(factor, AT(f32v, b + v * LANES), sums[i][v]);
+        }
+      }
+    }
   }
-  UNROLL for (int i = 0; i < row_count; i++) UNROLL for (int v = 0; v < TILE_VECTORS; v++) {
-    f32v sum = sums[i][v];
-    if (options.bias) sum += AT(f32v, options.bias + v * LANES);
-    if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
-    if (options.stream_output)
-      stream_vector(output + i * output_stride + v * LANES, sum);
-    else
-      AT(f32v, output + i * output_stride + v * LANES) = sum;
+  UNROLL for (int i = 0; i < row_count; i++) {
+    UNROLL for (int v = 0; v < vector_count; v++) {
+      f32v sum = sums[i][v];
+      if (options.bias) sum += AT(f32v, options.bias + v * LANES);
+      if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
+      if (options.stream_output) stream_vector(output + i * output_stride + v * LANES, sum);
+      else AT(f32v, output + i * output_stride + v * LANES) = sum;
+    }
   }
 }
 
-static void multiply_tile(long row_count, long depth, const float *a, long row_stride,
+/* column_count is TILE_COLUMNS or HALF_TILE. */
+static void multiply_tile(long row_count, long column_count, long depth, const float *a, long row_stride,
                           long depth_stride, const float *b, float *output, long output_stride,
                           TileOptions options, Prefetcher *cursor) {
-#define ROW_CASE(count)                                                                         \
-  case count:                                                                                   \
-    multiply_rows(count, depth, a, row_stride, depth_stride, b, output, output_stride, options, \
-                  cursor);                                                                      \
-    break
-  switch (row_count) {
-    ROW_CASE(1);
-    ROW_CASE(2);
-    ROW_CASE(3);
-    ROW_CASE(4);
-    ROW_CASE(5);
-    ROW_CASE(6);
-  }
+#define TILE_CASE(rows, columns) \
+  if (row_count == rows && column_count == columns) \
+    return multiply_rows(rows, columns / LANES, depth, a, row_stride, depth_stride, b, output, output_stride, options, cursor)
+#define ROW_CASE(rows) TILE_CASE(rows, TILE_COLUMNS); TILE_CASE(rows, HALF_TILE)
+  ROW_CASE(6); ROW_CASE(5); ROW_CASE(4); ROW_CASE(3); ROW_CASE(2); ROW_CASE(1);
 }
 
 /* Multiply row_count rows of a by one packed block of b. */
@@ -121,22 +126,22 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
         for (long i = 0; i < row_count; i++) rows[8 * k + i] = a[i * row_stride + k * depth_stride];
     a = rows, row_stride = 1, depth_stride = 8;
   }
-  long j = 0;
-  for (; j + TILE_COLUMNS <= column_count; j += TILE_COLUMNS) {
-    multiply_tile(row_count, depth, a, row_stride, depth_stride, packed + j * depth, output + j,
-                  output_stride, options, cursor);
-    if (options.bias) options.bias += TILE_COLUMNS;
+  for (long j = 0; j < column_count; j += TILE_COLUMNS) {
+    long count = MIN(TILE_COLUMNS, column_count - j), width = count > HALF_TILE ? TILE_COLUMNS : HALF_TILE;
+    if (count == width) {
+      multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth, output + j, output_stride, options, cursor);
+      if (options.bias) options.bias += width;
+      continue;
+    }
+    /* The last, partial tile is computed in a padded copy. */
+    float edge[TILE_ROWS][TILE_COLUMNS] = {0}, bias[TILE_COLUMNS] = {0};
+    size_t size = count * sizeof(float);
+    options.stream_output = 0;
+    if (options.bias) options.bias = memcpy(bias, options.bias, size);
+    for (long i = 0; options.load_output && i < row_count; i++) memcpy(edge[i], output + i * output_stride + j, size);
+    multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth, edge[0], TILE_COLUMNS, options, cursor);
+    for (long i = 0; i < row_count; i++) memcpy(output + i * output_stride + j, edge[i], size);
   }
-  if (j == column_count) return;
-  float edge[TILE_ROWS][TILE_COLUMNS] = {0}, bias[TILE_COLUMNS] = {0};
-  options.stream_output = 0;
-  size_t size = (column_count - j) * sizeof(float);
-  if (options.bias) options.bias = memcpy(bias, options.bias, size);
-  for (long i = 0; options.load_output && i < row_count; i++)
-    memcpy(edge[i], output + i * output_stride + j, size);
-  multiply_tile(row_count, depth, a, row_stride, depth_stride, packed + j * depth, edge[0],
-                TILE_COLUMNS, options, cursor);
-  for (long i = 0; i < row_count; i++) memcpy(output + i * output_stride + j, edge[i], size);
 }
 
 INLINE long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }

@@ -38,8 +38,11 @@ typedef uint32_t u32v VECTOR_OF(4 * LANES);
 #define AT(type, pointer) (*(type *)(pointer))
 
 #define CONSTANT_LANE(lane, x) (x)
-#define LANE_INDEX(lane, x) (lane)
+#ifdef __clang__
 #define SHUFFLE(a, b, index, x) __builtin_shufflevector(a, b, EACH_LANE(index, x))
+#else
+#define SHUFFLE(a, b, index, x) __builtin_shuffle(a, b, (i32v){EACH_LANE(index, x)})
+#endif
 
 INLINE f32v broadcast(float value) { return (f32v){EACH_LANE(CONSTANT_LANE, value)}; }
 

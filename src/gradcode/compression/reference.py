@@ -7,7 +7,7 @@ from gradcode.compression.quantizer import Quantizer
 from gradcode.tasks.base import FloatArray
 
 # The weight of the newest sum in a reference. See journal/diana-reference.md.
-REFERENCE_RATE = 0.5
+REFERENCE_RATE = 0.25
 
 
 def round_reference(
