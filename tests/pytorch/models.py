@@ -79,9 +79,9 @@ def create_series_model(history):
 def create_faulty_model(fault):
     model, loss, dataset, _ = create_mlp()
 
-    def raise_on_large_batch(outputs, targets):
-        if len(targets) > 20:
-            raise ArithmeticError("the batch is too large")
+    def raise_on_one_batch_size(outputs, targets):
+        if len(targets) == 33:
+            raise ArithmeticError("the batch has 33 samples")
         return loss(outputs, targets)
 
     return {
@@ -97,5 +97,5 @@ def create_faulty_model(fault):
         "nan_loss": (model, lambda *batch: loss(*batch) * torch.nan, dataset),
         "python_random": (model, lambda *batch: loss(*batch) * random.random(), dataset),
         "raising_loss": (model, lambda *batch: loss(*batch) + {}["missing"], dataset),
-        "large_batch": (model, raise_on_large_batch, dataset),
+        "batch_size": (model, raise_on_one_batch_size, dataset),
     }[fault]

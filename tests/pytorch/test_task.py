@@ -209,8 +209,8 @@ def test_invalid_setting_is_named(tmp_path, options, reason):
 
 
 def test_exception_during_training_shows_the_source_line(tmp_path):
-    task = load_task(prepare_job(tmp_path, "create_faulty_model", {"fault": "large_batch"}))
+    task = load_task(prepare_job(tmp_path, "create_faulty_model", {"fault": "batch_size"}))
     with pytest.raises(ArithmeticError) as caught:
         compute_gradient(task, task.create_weights())
     text = "".join(traceback.format_exception(caught.value))
-    assert 'raise ArithmeticError("the batch is too large")' in text
+    assert 'raise ArithmeticError("the batch has 33 samples")' in text
