@@ -298,7 +298,8 @@ class Pipeline:
                 if idle_seconds > timeout:
                     self._fleet.add_strike(member.name, now, 2)
             self._planner.place_groups(now)
-        timeout += attempt.max_backlog * self._fleet.timings.shard.get_timeout(1)
+        timings = self._fleet.timings
+        timeout += timings.shard.get_timeout(attempt.max_backlog) + timings.part.get_timeout(8)
         timeout *= STUCK_FACTOR * 2 ** min(self._histories[step.version].refused_count, 6)
         if idle_seconds > timeout and not isinstance(self._planner.place_groups(now), str):
             self._refuse_step(step, f"no phase has finished for {idle_seconds:.0f} s")
