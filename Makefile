@@ -1,15 +1,15 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --no-compile --disable-pip-version-check
 NATIVE_SOURCES := $(wildcard src/gradcode/_native/*.c src/gradcode/_native/*.h)
-DEMO_DIRECTORY ?= runs/demo
-# The CPU build of this release is a twentieth of the size of the default one.
+# The release that the tests are run with.
 TORCH ?= torch==2.13.0
 
 .PHONY: demo test test-long lint compare-peers install
 
 demo: install
-	rm -rf $(DEMO_DIRECTORY)
-	$(BIN)/gradcode train --output-dir $(DEMO_DIRECTORY)
+	rm -rf runs/demo
+	$(BIN)/gradcode train --output-dir runs/demo
 
 test: lint
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile
@@ -31,13 +31,13 @@ $(BIN)/python:
 	$(PYTHON) -m venv .venv
 
 .venv/.installed: pyproject.toml setup.py $(NATIVE_SOURCES) | $(BIN)/python
-	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable .
+	$(PIP_INSTALL) --editable .
 	touch $@
 
 .venv/.dev-installed: .venv/.installed
-	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable '.[dev]' '$(TORCH)'
+	$(PIP_INSTALL) --editable '.[dev]' '$(TORCH)'
 	touch $@
 
 .venv/.peers-installed: .venv/.dev-installed
-	$(BIN)/python -m pip install --quiet --disable-pip-version-check --editable '.[peers]'
+	$(PIP_INSTALL) --editable '.[peers]'
 	touch $@

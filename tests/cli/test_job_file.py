@@ -7,7 +7,7 @@ import pytest
 from gradcode.config import JobConfig
 from gradcode.deadline import compute_stop_time, parse_time
 from gradcode.errors import InputError
-from gradcode.job_file import KEY_TYPES, load_job_config
+from gradcode.job_file import flatten_config, load_job_config
 
 
 def test_defaults_need_no_file():
@@ -90,6 +90,11 @@ def test_stop_time_leaves_more_time_for_a_larger_export_but_most_for_training():
     assert compute_stop_time(30, 0, 2 * 10**8, 100) == 20
 
 
-def test_every_key_is_documented():
+def test_every_key_is_documented_with_its_default():
     text = (Path(__file__).parents[2] / "docs" / "configuration.md").read_text()
-    assert [key for key in KEY_TYPES if f"`{key}`" not in text] == []
+    documented = dict(re.findall(r"^\| `([\w.]+)` \|(.*?)\|", text, re.MULTILINE))
+    defaults = flatten_config(JobConfig())
+    assert documented.keys() == defaults.keys()
+    for key, value in defaults.items():
+        if isinstance(value, int | float | str):
+            assert documented[key].strip(" `") == str(value).lower(), key

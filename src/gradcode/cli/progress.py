@@ -49,7 +49,7 @@ class ProgressPrinter:
         for event in status.events:
             if (event.time, event.message) not in self._seen_events:
                 self.clear_line()
-                print(f"version {event.version}: {event.message}", file=sys.stderr)
+                print(f"{event.kind}: {event.message}", file=sys.stderr)
         self._seen_events = {(event.time, event.message) for event in status.events}
         self.print_line(format_progress(status))
 

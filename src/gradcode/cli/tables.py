@@ -20,7 +20,7 @@ def format_status(status: ClusterStatus, lists_all_nodes: bool) -> str:
     sections = [format_table(_list_status_rows(status))]
     node_rows = [
         (node.name, node.site, "-" if node.group is None else node.group, node.state, node.detail)
-        for node in status.nodes
+        for node in sorted(status.nodes, key=lambda node: (node.role, len(node.name), node.name))
         if lists_all_nodes or node.state not in ("active", "excluded")
     ]
     exclusion_rows = [

@@ -150,13 +150,16 @@ class OperatorApi:
 
     async def _submit_job(self, request: web.Request) -> web.Response:
         record = msgspec.msgpack.decode(await request.read(), type=JobRecord)
-        return _encode_response(await self._coordinator.submit_job(record))
+        await self._coordinator.submit_job(record)
+        return web.Response()
 
     async def _stop_job(self, request: web.Request) -> web.Response:
-        return _encode_response(await self._coordinator.stop_job())
+        await self._coordinator.stop_job()
+        return web.Response()
 
     async def _revoke_name(self, request: web.Request) -> web.Response:
-        return _encode_response(await self._coordinator.revoke(request.match_info["name"]))
+        await self._coordinator.revoke(request.match_info["name"])
+        return web.Response()
 
     async def _store_blob(self, request: web.Request) -> web.Response:
         return _encode_response(await self._replica.store_blob(await request.read()))

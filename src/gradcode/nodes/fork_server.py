@@ -84,6 +84,8 @@ def _run_child(
         if os.getppid() == server_pid:
             function()
         exit_status = 0
+    except GradcodeError as error:
+        print(error, file=sys.stderr)
     except BaseException:
         traceback.print_exc()
     finally:
