@@ -1,7 +1,8 @@
 """Digest-checked downloads that move to another source when one stalls."""
 
 import asyncio
-from collections import OrderedDict, defaultdict
+import time
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Sequence
 
 from gradcode.hashing import Buffer, compute_digest
@@ -11,6 +12,7 @@ from gradcode.transport.frames import get_wire_size
 
 ATTEMPT_COUNT = 5
 MAX_REQUEST_DIGESTS = 256
+MAX_AVOIDANCE_SECONDS = 60.0
 
 
 class BlobCache:
@@ -36,10 +38,13 @@ class BlobCache:
 
 class Downloader:
     def __init__(
-        self, choose_source: Callable[[int, int], Link | None], charge: Callable[[int], None]
+        self, list_sources: Callable[[int], Sequence[Link]], charge: Callable[[int], None]
     ) -> None:
-        """choose_source(blob_index, attempt) picks a link; charge receives each request's size."""
-        self._choose_source = choose_source
+        """list_sources(blob_index) ranks the links; charge receives each request's size."""
+        self._list_sources = list_sources
+        self._stall_counts: Counter[str] = Counter()  # Consecutive, by source.
+        self._avoided_until: dict[str, float] = {}
+        self.requested_at = 0.0  # Of the latest attempt.
         self._charge = charge
         self._waiters: defaultdict[str, list[Callable[[str, Buffer], None]]] = defaultdict(list)
 
@@ -66,7 +71,8 @@ class Downloader:
             self._waiters[digest].append(deliver)
         try:
             for attempt in range(ATTEMPT_COUNT):
-                self._send_requests(missing, attempt, is_pushed and attempt == 0)
+                self.requested_at = time.monotonic()
+                sources = self._send_requests(missing, attempt, is_pushed)
                 missing_count = len(missing) + 1
                 while missing and len(missing) < missing_count:
                     missing_count = len(missing)
@@ -75,6 +81,9 @@ class Downloader:
                             await is_complete.wait()
                     except TimeoutError:
                         await asyncio.sleep(0.001)  # Read what arrived during a local stall.
+                stalled = {sources[digest] for digest in missing if digest in sources}
+                for name in set(sources.values()):
+                    self._record_outcome(name, name in stalled, timeout)
                 if not missing:
                     return [blobs[digest] for digest in digests]
             raise TimeoutError(f"no source sent blob {next(iter(missing))}")
@@ -84,15 +93,34 @@ class Downloader:
                 if not self._waiters[digest]:
                     del self._waiters[digest]
 
-    def _send_requests(self, missing: dict[str, int], attempt: int, is_pushed: bool) -> None:
-        by_source: defaultdict[Link, list[str]] = defaultdict(list)
+    def _record_outcome(self, name: str, has_stalled: bool, timeout: float) -> None:
+        """Avoid a source from its second stall in a row, twice as long after each further one."""
+        count = self._stall_counts[name] = (self._stall_counts[name] + 1) * has_stalled
+        if count > 1:
+            seconds = min(timeout * 2 ** min(count + 3, 30), MAX_AVOIDANCE_SECONDS)
+            self._avoided_until[name] = time.monotonic() + seconds
+
+    def _send_requests(
+        self, missing: dict[str, int], attempt: int, is_pushed: bool
+    ) -> dict[str, str]:
+        """Return the name of the source of each requested blob."""
+        now = time.monotonic()
+        by_source: defaultdict[tuple[Link, bool], list[str]] = defaultdict(list)
         for digest, index in missing.items():
-            if source := self._choose_source(index, attempt):
-                by_source[source].append(digest)
-        for source, digests in by_source.items():
+            if links := self._list_sources(index):
+                usable = (
+                    link
+                    for link in links[attempt:]
+                    if not link.is_down and self._avoided_until.get(link.name, 0.0) < now
+                )
+                source = next(usable, links[-1])
+                # The leader pushes a blob only to its first source.
+                by_source[source, is_pushed and source is links[0]].append(digest)
+        for (source, is_at_source), digests in by_source.items():
             for start in range(0, len(digests), MAX_REQUEST_DIGESTS):
                 request = BlobRequest(
-                    tuple(digests[start : start + MAX_REQUEST_DIGESTS]), is_pushed
+                    tuple(digests[start : start + MAX_REQUEST_DIGESTS]), is_at_source
                 )
                 self._charge(get_wire_size(request, 0))
                 source.send(request)
+        return {d: source.name for (source, _), digests in by_source.items() for d in digests}

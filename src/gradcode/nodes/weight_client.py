@@ -77,10 +77,10 @@ class WeightClient:
     async def _apply_update(
         self, weights: FloatArray, update: UpdateManifest, is_pushed: bool
     ) -> FloatArray:
-        started_at = time.monotonic()
         timeout = self._update_latency.get_timeout(3) + MIN_UPDATE_TIMEOUT_SECONDS
         chunks = await self._downloader.download(update.chunks, timeout, is_pushed=is_pushed)
-        self._update_latency.add_sample(time.monotonic() - started_at)
+        # A sample that included a timeout would make the next timeout longer.
+        self._update_latency.add_sample(time.monotonic() - self._downloader.requested_at)
         self._update_latency.refresh()
         weights = await asyncio.get_running_loop().run_in_executor(
             self._executor, self._core.job.numerics.apply_update, weights, chunks

@@ -55,7 +55,7 @@ class Worker:
         self._thread_count = thread_count or get_core_count()
         self._relays: list[Link] = []
         self._relay_links: dict[str, Link] = {}
-        self._downloader = Downloader(self._choose_source, self._charge_request)
+        self._downloader = Downloader(self._list_sources, self._charge_request)
         self._input_cache = BlobCache(INPUT_CACHE_BYTES)
         self._spec: JobSpec | None = None
         self._job_task: asyncio.Task[None] | None = None
@@ -122,13 +122,11 @@ class Worker:
             if self._relay_links.get(name) is not link:
                 link.close()
 
-    def _choose_source(self, index: int, attempt: int) -> Link | None:
-        """Try the blob's own relay, then another relay, then the leader."""
-        for offset in range(attempt, min(len(self._relays), 2)):
-            link = self._relays[(index + offset) % len(self._relays)]
-            if not link.is_down:
-                return link
-        return self._coordinators.leader
+    def _list_sources(self, index: int) -> list[Link]:
+        """Return the blob's own relay, another relay and the leader."""
+        relays, leader = self._relays, self._coordinators.leader
+        links = [relays[(index + offset) % len(relays)] for offset in range(min(len(relays), 2))]
+        return [*links, leader] if leader else links
 
     def _charge_request(self, size: int) -> None:
         # The downloads of a worker that is still joining belong to no step.
