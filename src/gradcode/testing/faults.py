@@ -39,6 +39,7 @@ RelayBehavior = Literal[
     "wrong_sum_without_trace",
     "false_receipts",
     "corrupt_downloads",
+    "crash_in_download",
 ]
 
 

@@ -1,6 +1,7 @@
 """Worker and relay processes around the faulty state machines."""
 
 import asyncio
+import signal
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobSpec
 from gradcode.nodes.relay import Relay
+from gradcode.nodes.weight_server import SNAPSHOT_CHUNK_SIZE
 from gradcode.nodes.worker import Worker
 from gradcode.parallel import raise_if_cancelled
 from gradcode.protocol.environment import Environment
@@ -94,10 +96,11 @@ class FaultyRelay(Relay, LoopTimer):
         return FaultyRelayCore(environment, spec, name, self._faults, self._relay_names, self)
 
     def send_blob(self, connection: Connection, digest: str, data: Buffer) -> None:
-        if isinstance(self._core, FaultyRelayCore):
-            self._core.serve_blob(partial(connection.send, Blob(digest)), data)
-        else:
-            super().send_blob(connection, digest, data)
+        if not isinstance(self._core, FaultyRelayCore):
+            return super().send_blob(connection, digest, data)
+        self._core.serve_blob(partial(connection.send, Blob(digest)), data)
+        if self._core.behavior == "crash_in_download" and len(data) == SNAPSHOT_CHUNK_SIZE:
+            asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGKILL)
 
 
 def create_worker(

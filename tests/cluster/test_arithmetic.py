@@ -1,0 +1,134 @@
+"""Wraparound, rescaling, other codes and failing models, on real processes."""
+
+import datetime
+import math
+import subprocess
+import sys
+from statistics import fmean
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from cluster.cluster_fixtures import SMALL_CODE, STATIC, count_events, count_refusals
+
+long = pytest.mark.long
+# At version 8, the sum of the last segment leaves the range of the prime.
+WRAPAROUND = {"version": 8, "value_count": 2048, "factor": 30}
+DIANA = {"compression.reference": "diana"}
+LOW_BIT = {"compression.bit_budget": 4}
+LARGE_PRIME = {"compression.prime": 4093}
+
+FAILING_MODEL = """
+import torch
+
+
+class Network(torch.nn.Linear):
+    def forward(self, inputs):
+        if len(inputs) == 32:  # Shard 1; shard 0 has 33 samples.
+            raise ArithmeticError("the model's own failure")
+        return super().forward(inputs)
+
+
+def create_training(history):
+    dataset = torch.utils.data.TensorDataset(torch.ones(100, 4), torch.ones(100, 1))
+    return Network(4, 1), torch.nn.functional.mse_loss, dataset
+"""
+
+
+def test_clean_run_needs_about_four_bits_and_no_refusal(start_job):
+    job = start_job(settings={"training.steps": 12})
+    job.wait_for_version(12)
+    records = job.finish()
+    assert count_refusals(records) == count_events(records)["convictions"] == 0
+    assert min(record.metrics.bits_mean for record in records) < 4.2
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param({}, id="direct"),
+        pytest.param({"relays": 2}, id="relayed", marks=long),
+        pytest.param({"settings": STATIC}, id="static", marks=long),
+        pytest.param({"settings": DIANA}, id="diana", marks=long),
+    ],
+)
+def test_wraparound_is_repaired(start_job, options):
+    job = start_job(workers=8, arguments=WRAPAROUND, **options)
+    job.wait_for_version(12)
+    assert count_events(job.finish()[7:8])["repair"] > 0
+
+
+def test_overflow_enlarges_the_scales(start_job):
+    job = start_job(workers=8, arguments={"version": 4, "factor": 1e5})
+    events = job.wait_for_version(8).events
+    assert any("needs larger scales" in event.message for event in events)
+    assert job.finish()[3].metrics.refused_count > 0
+
+
+@pytest.mark.parametrize(
+    ("settings", "worker_count"),
+    [
+        pytest.param(DIANA, 16, id="diana"),
+        pytest.param(LOW_BIT, 16, id="low_bit"),
+        pytest.param(LARGE_PRIME, 16, id="large_prime"),
+        pytest.param(DIANA, 32, id="diana-two_groups", marks=long),
+        pytest.param(LOW_BIT | STATIC, 16, id="low_bit-static", marks=long),
+        pytest.param({"coding.placement": "repetition"}, 16, id="repetition", marks=long),
+    ],
+)
+def test_other_codes_survive_liars_and_silent_workers(start_job, settings, worker_count):
+    liars = ["worker-0", "worker-1"]
+    job = start_job(
+        {"kind": "lie", "step": 6, "workers": liars},
+        {"kind": "stop", "step": 6, "count": 2, "phase": "cut"},
+        workers=worker_count,
+        settings=settings,
+        failure_timeout=None,
+    )
+    job.wait_for_exclusions(liars)
+    job.wait_for_more_versions()
+    records = job.finish(liars)
+    if "compression.bit_budget" in settings:
+        assert fmean(record.metrics.bits_mean for record in records[:6]) <= 3
+
+
+@pytest.mark.parametrize(
+    ("irregularity", "message"),
+    [
+        pytest.param({"failing_shard": 1}, "ArithmeticError: the model's own failure", id="raises"),
+        pytest.param({"factor": math.inf}, "not finite", id="non_finite", marks=long),
+    ],
+)
+def test_scenario_11_failing_model_ends_the_job_and_blames_nobody(start_job, irregularity, message):
+    job = start_job(workers=4, settings=SMALL_CODE, arguments={"version": 4, **irregularity})
+    job.wait_until(lambda status: status.job.state == "failed")
+    assert len(job.finish(expected_states=["failed"])) == 3
+    assert "of version 4" in job.final_job.message
+    assert message in job.final_job.message
+
+
+@long
+def test_scenario_11_traceback_of_a_pytorch_model_reaches_the_user(tmp_path):
+    (tmp_path / "model.py").write_text(FAILING_MODEL)
+    settings = SMALL_CODE | {"training.batch_size": 65, "coding.shards_per_group": 2}
+    settings["model.factory"] = "model.py:create_training"
+    command = [sys.executable, "-m", "gradcode", "train", "--output-dir=run", "--workers=4"]
+    command += [f"--set={key}={value}" for key, value in settings.items()]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 1, result.stderr
+    for text in ("shard 1", "in forward", "the model's own failure"):
+        assert text in result.stderr
+
+
+def test_scenario_12_spikes_and_a_zero_series_keep_the_loss_finite(start_job, tmp_path):
+    random, series_count, day_count = np.random.default_rng(12), 12, 200
+    targets = 1e6 * (random.random((series_count, day_count)) < 0.01)
+    targets[0] = 0
+    dates = [datetime.date(2024, 1, 1) + datetime.timedelta(day) for day in range(day_count)]
+    columns = {"unique_id": np.repeat(np.arange(series_count), day_count).astype(str)}
+    columns |= {"ds": dates * series_count, "y": targets.ravel()}
+    pq.write_table(pa.table(columns), tmp_path / "spikes.parquet")
+    job = start_job(workers=8, settings={"data.path": str(tmp_path / "spikes.parquet")})
+    job.wait_for_version(30)
+    assert all(math.isfinite(record.metrics.loss) for record in job.finish())

@@ -1,0 +1,90 @@
+"""Ten colluders send consistent messages and fingerprints for a wrong gradient."""
+
+import pytest
+from cluster.cluster_fixtures import compute_clean_digests, count_events
+
+from gradcode.operations.verification import verify_directory
+from gradcode.testing.faults import parse_faults
+from gradcode.testing.victims import VictimDraw
+
+START_VERSION = 4
+# Colluders forge only the shards of which they hold every copy, so only an audit can expose them.
+COVERED = {"placement": "one_group", "strategy": "covered", "behavior": "sign_flip"}
+long = pytest.mark.long
+
+
+def start_attack(start_job, attack, **options):
+    """Return the job and the colluders. With 32 workers, every auditor is from the other group."""
+    fault = {"kind": "collude", "step": START_VERSION, "count": 10, **attack}
+    job = start_job(fault, **{"workers": 32} | options)
+    status = job.wait_for_version(1)
+    draw = VictimDraw(
+        parse_faults({"seed": 1, "faults": [fault]}), "worker", job.cluster.names("worker")
+    )
+    draw.set_groups({node.name: node.group for node in status.nodes if node.role == "worker"})
+    return job, set(draw.list_victims(0, 0))
+
+
+@pytest.mark.parametrize(
+    ("attack", "options"),
+    [
+        pytest.param({"placement": "one_group"}, {}, id="one_group"),
+        pytest.param({"placement": "random"}, {}, id="random"),
+        pytest.param(COVERED, {}, id="covered"),
+        pytest.param(COVERED | {"abandon": True}, {}, id="abandon", marks=long),
+        pytest.param(COVERED | {"probability": 0.3}, {}, id="sleepers", marks=long),
+        pytest.param(COVERED, {"relays": 2, "sites": 2}, id="covered-relayed", marks=long),
+        pytest.param({"placement": "one_group"}, {"relays": 2}, id="relayed", marks=long),
+        pytest.param(
+            {"placement": "random", "strategy": "assigned", "behavior": "little_is_enough"},
+            {"settings": {"coding.schedule": "static"}},
+            id="static",
+            marks=long,
+        ),
+    ],
+)
+def test_ten_colluders_are_excluded_and_nothing_wrong_is_saved(start_job, attack, options):
+    job, colluders = start_attack(start_job, attack, **options)
+    job.wait_until(lambda _: len(job.get_excluded()) >= 3)
+    job.wait_for_more_versions(8)
+    assert count_events(job.finish(possible_liars=colluders))["convictions"] >= 3
+
+
+def is_forgery_saved(job):
+    job.wait_for_version(START_VERSION + 4)
+    records, _ = job.stop()
+    digests = [record.model_digest for record in records]
+    clean_digests = compute_clean_digests(job.spec, len(records))
+    assert digests[:START_VERSION] == clean_digests[:START_VERSION]
+    report = verify_directory(job.cluster.directory, 1, None, None, lambda _: None)
+    assert bool(report.violations) == (digests != clean_digests)
+    return digests != clean_digests
+
+
+@pytest.mark.parametrize("audit_count", [0, 1])
+def test_only_the_audit_stops_a_group_of_ten_colluders(start_job, audit_count):
+    settings = {"coding.group_size": 10, "coding.audits": audit_count}
+    job, _ = start_attack(start_job, {"placement": "one_group"}, workers=20, settings=settings)
+    assert is_forgery_saved(job) == (audit_count == 0)
+
+
+@long
+@pytest.mark.parametrize("attack", [{"placement": "one_group"}, COVERED], ids=["all", "covered"])
+def test_ten_colluders_among_sixteen_get_through_without_audits(start_job, attack):
+    """An attack is lost if an honest holder finishes first or replaces a late colluder.
+
+    Each coalition has one try, so the test gives eight coalitions one each.
+    """
+    settings = {"coding.audits": 0, "training.batch_size": 8192}
+    jobs = (start_attack(start_job, attack, name=f"run-{n}", settings=settings) for n in range(8))
+    assert any(is_forgery_saved(job) for job, _ in jobs)
+
+
+@pytest.mark.parametrize("attack", [{}, pytest.param(COVERED, marks=long)], ids=["all", "covered"])
+def test_ten_colluders_cannot_forge_with_max_liars_10(start_job, attack):
+    settings = {"coding.max_liars": 10, "coding.audits": 0}
+    job, colluders = start_attack(start_job, attack, workers=24, settings=settings)
+    # Ten colluders never cover the 11 copies of a shard, so that strategy never lies.
+    job.wait_for_exclusions(() if attack else colluders)
+    job.wait_for_more_versions(START_VERSION + 4)
+    job.finish(() if attack else colluders)

@@ -1,0 +1,95 @@
+"""A slow, dead, withholding or lying relay costs time only."""
+
+import pytest
+from cluster.cluster_fixtures import SMALL_CODE, count_events, list_workers
+
+from gradcode.nodes.weight_server import RETAINED_UPDATE_COUNT
+
+long = pytest.mark.long
+
+
+def create_fault(behavior, index=0, step=3):
+    return {
+        "kind": "faulty_relay",
+        "step": step,
+        "relays": [f"relay-{index}"],
+        "behavior": behavior,
+    }
+
+
+def test_relays_that_sign_a_wrong_sum_are_excluded(start_job):
+    faults = [create_fault("add_prime", 0, step=3), create_fault("wrong_sum", 1, step=8)]
+    job = start_job(*faults, workers=8, relays=3)
+    job.wait_for_exclusions(["relay-0", "relay-1"])
+    for exclusion in job.client.get_ledger().exclusions:
+        assert exclusion.name in str(job.client.read_evidence(exclusion))
+    job.wait_for_more_versions()
+    job.finish(["relay-0", "relay-1"])
+
+
+@pytest.mark.parametrize(
+    "behavior",
+    [
+        "false_receipts",
+        *(
+            pytest.param(behavior, marks=long)
+            for behavior in ("slow", "silent", "withhold_sum", "wrong_sum_without_trace")
+        ),
+    ],
+)
+@pytest.mark.parametrize("relay_count", [3, pytest.param(1, marks=long)])
+def test_relay_that_withholds_is_bypassed(start_job, behavior, relay_count):
+    job = start_job(create_fault(behavior), workers=8, relays=relay_count)
+    job.wait_for_state("relay-0", "probation")
+    job.wait_for_more_versions(10)
+    assert count_events(job.finish())["abandoned_relays"] > 0
+
+
+@pytest.mark.parametrize(
+    "behavior", ["corrupt_downloads", pytest.param("withhold_downloads", marks=long)]
+)
+def test_workers_download_elsewhere_when_a_relay_serves_no_valid_update(start_job, behavior):
+    job = start_job(create_fault(behavior), workers=8, relays=2)
+    job.wait_for_version(15)
+    job.finish()
+
+
+@pytest.mark.parametrize("kind", ["kill", pytest.param("pause", marks=long)])
+def test_job_continues_without_any_relay_and_uses_them_again(start_job, kind):
+    fault = {"kind": kind, "step": 3, "role": "relay", "count": 2, "duration_s": 2}
+    job = start_job(fault, workers=8, relays=2, failure_timeout=None)
+    job.wait_for_state("relay-0", "gone", "probation")
+    job.wait_for_more_versions()
+    job.wait_for_state("relay-0", "active")
+    job.wait_for_more_versions()
+    job.finish()
+
+
+@long
+def test_lying_relay_with_lying_and_silent_workers(start_job):
+    liars = list_workers(0, 1)
+    job = start_job(
+        create_fault("add_prime"),
+        {"kind": "lie", "step": 3, "workers": liars, "target": "message"},
+        {"kind": "stop", "step": 3, "count": 2, "phase": "part"},
+        workers=32,
+        relays=3,
+        failure_timeout=None,
+    )
+    job.wait_for_exclusions([*liars, "relay-0"])
+    job.wait_for_more_versions()
+    job.finish([*liars, "relay-0"])
+
+
+def test_scenario_4_download_continues_elsewhere_when_its_source_dies(start_job):
+    settings = SMALL_CODE | {"model.parameters": 1_000_000}
+    job = start_job(create_fault("crash_in_download"), workers=4, relays=1, settings=settings)
+    job.wait_for_version(RETAINED_UPDATE_COUNT + 2)  # From here on, a join needs a snapshot.
+    name = job.cluster.add_worker()
+    job.wait_for_state("relay-0", "gone")
+    job.wait_for_state(name, "active")
+    # Only with the new worker's gradients can the group still vouch for a shard.
+    for other in list_workers(0, 1, 2):
+        job.cluster.kill(other)
+    job.wait_for_more_versions()
+    job.finish()
