@@ -1,0 +1,130 @@
+"""Measures what a fault costs in time, on a local cluster. Run it on a quiet machine.
+
+Each case runs clean versions, injects one fault, and compares the longest interval between saved
+versions after the fault with its limit:
+
+  plan ... audit  max_stragglers workers per group fall silent at that phase, with the failure
+                  detector off: twice the clean median
+  leader          SIGKILL of the leader: 5 s plus the clean median
+  mass_loss       SIGKILL of 40% of the workers: 15 s
+
+The case "clean" has no fault, and shows how much of the limit the machine's noise takes. Every
+saved digest is compared with a single-process run. The exit status is 1 if a limit is missed.
+"""
+
+import argparse
+import sys
+import tempfile
+from itertools import islice, pairwise
+from pathlib import Path
+from statistics import median
+from typing import Any, get_args
+
+from gradcode.data.blobs import open_input_reader
+from gradcode.job import JobSpec, create_job_spec
+from gradcode.job_file import load_job_config
+from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.parallel import get_core_count, set_thread_count
+from gradcode.planning import choose_relay_count
+from gradcode.records import VersionRecord
+from gradcode.tasks.registry import create_task, prepare_inputs
+from gradcode.testing.faults import Phase, parse_faults
+from gradcode.testing.local_job import iterate_clean_digests, start_job
+
+PHASES = get_args(Phase)
+CASES = ("clean", *PHASES, "leader", "mass_loss")
+WARMUP_VERSIONS, FAULT_VERSION, LAST_VERSION = 5, 20, 35
+HEADING = "case       median s    max s  max/median  limit s  refusals  result"
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
+    parser.add_argument("--workers", type=int, default=32)
+    parser.add_argument("--samples-per-worker", type=int, default=1024)
+    parser.add_argument("--parameters", type=int, default=2_000_000)
+    parser.add_argument("--relays", type=int, help="default: as `train` chooses")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--repeats", type=int, default=1, help="each with other victims")
+    parser.add_argument("--verbose", action="store_true", help="print each version after a fault")
+    return parser.parse_args()
+
+
+def list_faults(case: str, spec: JobSpec) -> list[dict[str, Any]]:
+    if case in PHASES:
+        count = spec.config.coding.max_stragglers
+        return [{"kind": "stop", "phase": case, "placement": "each_group", "count": count}]
+    faults: dict[str, list[dict[str, Any]]] = {
+        "clean": [],
+        "leader": [{"kind": "kill_leader"}],
+        "mass_loss": [{"kind": "kill", "fraction": 0.4}],
+    }
+    return faults[case]
+
+
+def run_case(
+    options: argparse.Namespace, spec: JobSpec, case: str, seed: int
+) -> list[VersionRecord]:
+    entries = [fault | {"step": FAULT_VERSION} for fault in list_faults(case, spec)]
+    faults = parse_faults({"seed": seed, "faults": entries})
+    relay_count = options.relays
+    if relay_count is None:
+        relay_count = choose_relay_count(options.workers, 1, spec.inputs.parameter_count)
+    detector = {"failure_timeout": None} if case in PHASES else {}
+    with tempfile.TemporaryDirectory(prefix="fault-latency-") as directory:
+        cluster = LocalCluster(directory, options.workers, relay_count, faults=faults, **detector)
+        with start_job(cluster, spec, faults):
+            return list(cluster.client.watch_versions())
+
+
+def report_case(case: str, records: list[VersionRecord], is_verbose: bool) -> bool:
+    """Print the case's row. Return whether it is within its limit."""
+    # intervals[v] ends at version v + 2.
+    intervals = [new.metrics.saved_at - old.metrics.saved_at for old, new in pairwise(records)]
+    clean_median = median(intervals[WARMUP_VERSIONS : FAULT_VERSION - 1])
+    faulty_intervals = intervals[FAULT_VERSION - 1 :]
+    longest = max(faulty_intervals)
+    limit = {"leader": 5 + clean_median, "mass_loss": 15}.get(case, 2 * clean_median)
+    refusal_count = sum(record.metrics.refused_count for record in records[FAULT_VERSION:])
+    print(
+        f"{case:10} {clean_median:8.3f} {longest:8.3f} {longest / clean_median:11.2f} "
+        f"{limit:8.3f} {refusal_count:9}  {'ok' if longest <= limit else 'MISSED'}",
+        flush=True,
+    )
+    if is_verbose:
+        for record, interval in zip(records[FAULT_VERSION:], faulty_intervals, strict=True):
+            phases = " ".join(f"{k} {v:.3f}" for k, v in record.metrics.phase_seconds.items())
+            print(f"  {record.version} {interval:.3f} s: {phases} {record.metrics.event_counts}")
+    return longest <= limit
+
+
+def main() -> None:
+    options = parse_options()
+    settings = [
+        f"model.parameters={options.parameters}",
+        f"training.batch_size={options.samples_per_worker * options.workers}",
+        *options.set,
+        f"training.steps={LAST_VERSION}",
+    ]
+    config, missed_count = load_job_config(None, settings), 0
+    set_thread_count(get_core_count())
+    with tempfile.TemporaryDirectory(prefix="fault-latency-") as directory:
+        inputs = prepare_inputs(config, Path(directory))
+        spec = create_job_spec("fault-latency", config, inputs, options.workers)
+        task = create_task(spec, open_input_reader(inputs))
+        clean_digests = list(islice(iterate_clean_digests(spec, task), LAST_VERSION))
+        print(HEADING)
+        for seed in range(options.repeats):
+            for case in options.cases:
+                records = run_case(options, spec, case, seed)
+                if [record.model_digest for record in records] != clean_digests:
+                    sys.exit(f"case {case} did not save the versions of a clean run")
+                missed_count += not report_case(case, records, options.verbose)
+    print(f"{missed_count} of {options.repeats * len(options.cases)} runs missed their limit")
+    sys.exit(bool(missed_count))
+
+
+if __name__ == "__main__":
+    main()
