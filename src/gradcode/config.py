@@ -25,7 +25,7 @@ class TrainingConfig(Section, frozen=True):
     steps: PositiveCount = 200
     batch_size: Annotated[int, Meta(ge=2, le=100_000_000)] = 2048
     optimizer: Literal["adam", "sgd"] = "adam"
-    learning_rate: PositiveFloat = 1e-3
+    learning_rate: PositiveFloat = 2e-3
     # The learning rate never depends on `steps`, so a longer run extends a shorter one.
     warmup_steps: Count = 20
     decay_steps: PositiveCount = 180
