@@ -3,6 +3,7 @@
 import os
 import platform
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from glob import glob
 
 from setuptools import Extension, setup
@@ -18,17 +19,20 @@ if platform.machine() == "x86_64":
 
 
 class BuildKernels(build_ext):
+    def compile_kernels(self, instruction_set):
+        return self.compiler.compile(
+            [f"{SOURCE_DIRECTORY}/kernels.c"],
+            output_dir=os.path.join(self.build_temp, instruction_set),
+            macros=[("KERNEL_TABLE", f"{instruction_set}_kernels")],
+            extra_postargs=COMMON_FLAGS + INSTRUCTION_SET_FLAGS[instruction_set],
+        )[0]
+
     def build_extension(self, extension):
         """Compile kernels.c once per instruction set; module.c selects one at run time."""
-        extension.extra_objects = [
-            self.compiler.compile(
-                [f"{SOURCE_DIRECTORY}/kernels.c"],
-                output_dir=os.path.join(self.build_temp, name),
-                macros=[("KERNEL_TABLE", f"{name}_kernels")],
-                extra_postargs=COMMON_FLAGS + flags,
-            )[0]
-            for name, flags in INSTRUCTION_SET_FLAGS.items()
-        ]
+        with ThreadPoolExecutor() as executor:
+            extension.extra_objects = list(
+                executor.map(self.compile_kernels, INSTRUCTION_SET_FLAGS)
+            )
         super().build_extension(extension)
 
     def copy_file(self, source, destination, *args, **kwargs):

@@ -44,7 +44,7 @@ static void encode_blocks(const Code *code, uint8_t *message) {
 INLINE void unpack_pair(const uint8_t *restrict low, const uint8_t *restrict high, int bits,
                         uint32_t *restrict pairs) {
   if (bits == 8) {
-  UNROLL for (int i = 0; i < BLOCK_LENGTH / 4; i += LANES) {
+    UNROLL for (int i = 0; i < BLOCK_LENGTH / 4; i += LANES) {
       u32v low_words = AT(u32v, low + 4 * i), high_words = AT(u32v, high + 4 * i);
       UNROLL for (int part = 0; part < 4; part++) AT(u32v, pairs + part * BLOCK_LENGTH / 4 + i) =
           (low_words >> 8 * part & 0xff) | (high_words >> 8 * part << 16 & 0xff0000);

@@ -10,7 +10,7 @@ INLINE void multiply_keys(const int16_t *values, const int16_t *keys, int64_t *p
   i32v sums[KEY_COUNT] = {0};
   for (int i = 0; i < KEY_LENGTH; i += 2 * LANES) {
     prefetch_range(source, (KEY_LENGTH + i) * item_size, 2 * LANES * item_size);
-  UNROLL for (int key = 0; key < KEY_COUNT; key++) sums[key] +=
+    UNROLL for (int key = 0; key < KEY_COUNT; key++) sums[key] +=
         multiply_pairs(AT(i32v, values + i), AT(i32v, keys + key * KEY_LENGTH + i));
   }
   int32_t lanes[KEY_COUNT][LANES];

@@ -55,7 +55,7 @@ static void pack_columns(float *restrict packed, const float *b, long row_stride
       float *panel = get_packed_column(packed, depth, j);
       for (long k = 0; k < full_depth; k += LANES) {
         f32v rows[LANES];
-  UNROLL for (int i = 0; i < LANES; i++) rows[i] = AT(f32v, b + (j + i) * column_stride + k);
+        UNROLL for (int i = 0; i < LANES; i++) rows[i] = AT(f32v, b + (j + i) * column_stride + k);
         transpose_vectors(rows);
         UNROLL for (int i = 0; i < LANES; i++) AT(f32v, panel + (k + i) * TILE_COLUMNS) = rows[i];
       }
@@ -70,13 +70,14 @@ static void pack_columns(float *restrict packed, const float *b, long row_stride
     }
 }
 
-INLINE void multiply_rows(const int row_count, const int vector_count, long depth, const float *a, long row_stride,
-                          long depth_stride, const float *b, float *output, long output_stride,
-                          TileOptions options, Prefetcher *cursor) {
+INLINE void multiply_rows(const int row_count, const int vector_count, long depth, const float *a,
+                          long row_stride, long depth_stride, const float *b, float *output,
+                          long output_stride, TileOptions options, Prefetcher *cursor) {
   f32v sums[TILE_ROWS][TILE_VECTORS];
   UNROLL for (int i = 0; i < row_count; i++) {
     UNROLL for (int v = 0; v < vector_count; v++) {
-      sums[i][v] = options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
+      sums[i][v] =
+          options.load_output ? AT(f32v, output + i * output_stride + v * LANES) : (f32v){0};
     }
   }
   for (; depth > 0; depth -= PREFETCH_INTERVAL) {
@@ -96,21 +97,31 @@ INLINE void multiply_rows(const int row_count, const int vector_count, long dept
       f32v sum = sums[i][v];
       if (options.bias) sum += AT(f32v, options.bias + v * LANES);
       if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
-      if (options.stream_output) stream_vector(output + i * output_stride + v * LANES, sum);
-      else AT(f32v, output + i * output_stride + v * LANES) = sum;
+      if (options.stream_output)
+        stream_vector(output + i * output_stride + v * LANES, sum);
+      else
+        AT(f32v, output + i * output_stride + v * LANES) = sum;
     }
   }
 }
 
 /* column_count is TILE_COLUMNS or HALF_TILE. */
-static void multiply_tile(long row_count, long column_count, long depth, const float *a, long row_stride,
-                          long depth_stride, const float *b, float *output, long output_stride,
-                          TileOptions options, Prefetcher *cursor) {
-#define TILE_CASE(rows, columns) \
-  if (row_count == rows && column_count == columns) \
-    return multiply_rows(rows, columns / LANES, depth, a, row_stride, depth_stride, b, output, output_stride, options, cursor)
-#define ROW_CASE(rows) TILE_CASE(rows, TILE_COLUMNS); TILE_CASE(rows, HALF_TILE)
-  ROW_CASE(6); ROW_CASE(5); ROW_CASE(4); ROW_CASE(3); ROW_CASE(2); ROW_CASE(1);
+static void multiply_tile(long row_count, long column_count, long depth, const float *a,
+                          long row_stride, long depth_stride, const float *b, float *output,
+                          long output_stride, TileOptions options, Prefetcher *cursor) {
+#define TILE_CASE(rows, columns)                                                             \
+  if (row_count == rows && column_count == columns)                                          \
+  return multiply_rows(rows, columns / LANES, depth, a, row_stride, depth_stride, b, output, \
+                       output_stride, options, cursor)
+#define ROW_CASE(rows)           \
+  TILE_CASE(rows, TILE_COLUMNS); \
+  TILE_CASE(rows, HALF_TILE)
+  ROW_CASE(6);
+  ROW_CASE(5);
+  ROW_CASE(4);
+  ROW_CASE(3);
+  ROW_CASE(2);
+  ROW_CASE(1);
 }
 
 /* Multiply row_count rows of a by one packed block of b. */
@@ -127,9 +138,11 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
     a = rows, row_stride = 1, depth_stride = 8;
   }
   for (long j = 0; j < column_count; j += TILE_COLUMNS) {
-    long count = MIN(TILE_COLUMNS, column_count - j), width = count > HALF_TILE ? TILE_COLUMNS : HALF_TILE;
+    long count = MIN(TILE_COLUMNS, column_count - j),
+         width = count > HALF_TILE ? TILE_COLUMNS : HALF_TILE;
     if (count == width) {
-      multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth, output + j, output_stride, options, cursor);
+      multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth,
+                    output + j, output_stride, options, cursor);
       if (options.bias) options.bias += width;
       continue;
     }
@@ -138,8 +151,10 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
     size_t size = count * sizeof(float);
     options.stream_output = 0;
     if (options.bias) options.bias = memcpy(bias, options.bias, size);
-    for (long i = 0; options.load_output && i < row_count; i++) memcpy(edge[i], output + i * output_stride + j, size);
-    multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth, edge[0], TILE_COLUMNS, options, cursor);
+    for (long i = 0; options.load_output && i < row_count; i++)
+      memcpy(edge[i], output + i * output_stride + j, size);
+    multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth, edge[0],
+                  TILE_COLUMNS, options, cursor);
     for (long i = 0; i < row_count; i++) memcpy(output + i * output_stride + j, edge[i], size);
   }
 }

@@ -34,9 +34,11 @@ INLINE void pack_block(const uint32_t *values, int bits, uint8_t *output) {
   int shift = 0;
   for (; shift + 8 <= bits; shift += 8)
     pack_plane(values, shift, 8, output + get_block_size(shift));
-  UNROLL for (int width = 4; width; width /= 2) if (bits & width)
-      pack_plane(values, shift, width, output + get_block_size(shift)),
-      shift += width;
+  UNROLL for (int width = 4; width; width /= 2) {
+    if (!(bits & width)) continue;
+    pack_plane(values, shift, width, output + get_block_size(shift));
+    shift += width;
+  }
 }
 
 INLINE void unpack_block(const uint8_t *data, int bits, uint32_t *values) {
@@ -44,9 +46,11 @@ INLINE void unpack_block(const uint8_t *data, int bits, uint32_t *values) {
   clear_block(values);
   for (; shift + 8 <= bits; shift += 8)
     unpack_plane(data + get_block_size(shift), shift, 8, values);
-  UNROLL for (int width = 4; width; width /= 2) if (bits & width)
-      unpack_plane(data + get_block_size(shift), shift, width, values),
-      shift += width;
+  UNROLL for (int width = 4; width; width /= 2) {
+    if (!(bits & width)) continue;
+    unpack_plane(data + get_block_size(shift), shift, width, values);
+    shift += width;
+  }
 }
 
 /* Write each block as one byte of bit width and its zigzag-encoded values. Return the size. */

@@ -29,10 +29,12 @@ INLINE f32v transform_lanes(f32v x) {
 }
 
 INLINE void transform_vectors(f32v *vectors, const int count) {
-  UNROLL for (int stride = 1; stride < count; stride *= 2)
-      UNROLL for (int i = 0; i < count; i++) if (!(i & stride)) {
-    f32v low = vectors[i], high = vectors[i + stride];
-    vectors[i] = low + high, vectors[i + stride] = low - high;
+  UNROLL for (int stride = 1; stride < count; stride *= 2) {
+    UNROLL for (int i = 0; i < count; i++) {
+      if (i & stride) continue;
+      f32v low = vectors[i], high = vectors[i + stride];
+      vectors[i] = low + high, vectors[i + stride] = low - high;
+    }
   }
 }
 

@@ -17,11 +17,11 @@ Variances = NDArray[np.float64]
 
 # The half range of a residue, in predicted standard deviations of a group sum.
 HEADROOM = 12.0
-# A scale shrinks by at most this factor per step.
-SCALE_DECAY = 0.9
-# The first scale is an upper bound, so the first steps may shrink faster.
-INITIAL_SCALE_DECAY = 0.7
-INITIAL_STEP_COUNT = 4
+# Gradient norms spike, so a scale shrinks slowly while it is within HOLD_FACTOR of the predicted
+# one. Above that (the first steps, or after an overflow) it shrinks fast.
+HOLD_FACTOR = 3.0
+SLOW_DECAY = 0.98
+FAST_DECAY = 0.7
 OVERFLOW_FACTOR = 16
 MIN_SCALE = 2.0**-80
 MAX_SCALE = 2.0**100
@@ -129,5 +129,6 @@ class ScaleRule:
             # The shards' own variance is one step old; their covariance is current.
             own_variances = np.maximum(lagged - self._pair_fraction * state.previous_variances, 0)
             predicted = own_variances + self._pair_fraction * state.variances
-        decay = INITIAL_SCALE_DECAY if version <= INITIAL_STEP_COUNT else SCALE_DECAY
-        return np.maximum(self._convert_to_scales(predicted), state.scales * np.float32(decay))
+        needed = self._convert_to_scales(predicted)
+        held = (HOLD_FACTOR * needed).clip(FAST_DECAY * state.scales, SLOW_DECAY * state.scales)
+        return np.maximum(needed, held)
