@@ -33,11 +33,15 @@ from gradcode.transport.credentials import Identity, Role
 LIVENESS_TIMEOUT_SECONDS = 300.0
 AUTOSCALER_INTERVAL_SECONDS = 3.0
 SLOWDOWN_FACTOR = 5
+MUTATION_RATE = 0.6
 RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace")
 
 
 class Simulation:
-    def __init__(self, schedule: Schedule) -> None:
+    def __init__(
+        self, schedule: Schedule, faulty_core_type: type[FaultyWorkerCore] = FaultyWorkerCore
+    ) -> None:
+        self._faulty_core_type = faulty_core_type
         self.schedule = schedule
         self.random = Random(schedule.seed)
         self.clock = Clock()
@@ -89,13 +93,18 @@ class Simulation:
             ):
                 self.clock.run_next_event()
 
+    def run_until_saved(self, version: int) -> None:
+        self.run_until(lambda: len(self.history.commits) >= version)
+
     def create_worker_core(self, process: WorkerProcess) -> WorkerCore:
         if process.name not in self._faulty_names:
             return WorkerCore(process, self.job, process.name)
         if process.name in self.liar_names:
             process.compute_factor = self.schedule.liar_compute_factor
         names = self.schedule.worker_names
-        return FaultyWorkerCore(process, self.job, process.name, self._fault_file, names, process)
+        return self._faulty_core_type(
+            process, self.job, process.name, self._fault_file, names, process
+        )
 
     def create_relay_core(self, process: RelayProcess) -> RelayCore:
         if process.name not in self._faulty_names:
@@ -160,6 +169,10 @@ class Simulation:
             case "slow_network":
                 client.latency_factor = SLOWDOWN_FACTOR**2
                 self._end_fault(fault, partial(setattr, client, "latency_factor", 1))
+            case "mutate":
+                self.liar_names.add(client.name)
+                client.mutation_rate = MUTATION_RATE
+                self._end_fault(fault, partial(setattr, client, "mutation_rate", 0))
             case "withhold":
 
                 def is_withheld(message: Message) -> bool:

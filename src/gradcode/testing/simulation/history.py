@@ -80,7 +80,7 @@ class History:
             simulation.reach_phase("audit" if message.is_audit else "vouch", version)
 
     def record_delivery(self, sender: Process, message: Message, payload: Buffer) -> None:
-        """Keep each validly signed answer to a fingerprint request."""
+        """Keep the first validly signed answer to a fingerprint request."""
         if not isinstance(message, Vouch):
             return
         fields = (message.step_id, message.key, message.shards)
@@ -88,7 +88,9 @@ class History:
         summaries = tuple(bytes(payload[i : i + size]) for i in range(0, len(payload), size))
         statement = encode_vouch_statement(*fields, tuple(map(compute_short_digest, summaries)))
         request = self.requests.get((sender.name, *fields))
-        if request and message.signature == sender.sign(statement):
+        is_complete = len(payload) == size * len(message.shards)
+        if request and is_complete and message.signature == sender.sign(statement):
+            del self.requests[(sender.name, *fields)]
             self.vouches.append(ReceivedVouch(sender.name, message, summaries, request.is_audit))
 
     def record_commit(self, record: VersionRecord, payload: bytes) -> Commit:

@@ -39,6 +39,7 @@ from gradcode.protocol.step import OpenAudit
 from gradcode.records import ControlState, VersionRecord
 from gradcode.tasks.base import Task
 from gradcode.testing.effects import Channel
+from gradcode.testing.simulation.mutation import mutate_frame
 from gradcode.testing.simulation.processes import Connection, Process
 from gradcode.testing.simulation.task import ScriptedTask
 from gradcode.training.chain import Checkpoint
@@ -169,6 +170,7 @@ class ClientProcess(Process):
         super().__init__(simulation, identity)
         self.connection: Connection | None = None
         self.filters: list[FrameFilter] = []
+        self.mutation_rate = 0.0  # The probability of one more mutated copy before a frame.
 
     @property
     def is_connected(self) -> bool:
@@ -204,6 +206,8 @@ class ClientProcess(Process):
         connection = self.find_connection(name)
         is_withheld = any(is_match(message) for is_match in self.filters)
         if connection and not connection.is_closed and not is_withheld:
+            while self.mutation_rate and self.random.random() < self.mutation_rate:
+                connection.send(self, *mutate_frame(message, payload, self.random, self.sign))
             connection.send(self, message, payload)
 
 
@@ -280,6 +284,8 @@ class RelayProcess(ClientProcess):
         return True
 
     def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
+        if sender.identity.role == "worker" and not isinstance(message, Part):
+            return
         match message:
             case JobOffer():
                 self.core = self.simulation.create_relay_core(self)

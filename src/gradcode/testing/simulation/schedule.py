@@ -13,6 +13,7 @@ from gradcode.job import (
     Region,
     choose_code,
 )
+from gradcode.protocol.group_rounds import PART_FRAMING_BYTES
 from gradcode.testing import faults as fault_file
 from gradcode.testing.faults import Collude, Lie, RelayFault, Stop
 from gradcode.testing.simulation.task import SEGMENT_LENGTH
@@ -27,6 +28,7 @@ FaultKind = Literal[
     "slow_compute",
     "slow_network",
     "withhold",  # The node drops its frames of one message type.
+    "mutate",  # The node also sends frames with hostile values.
     "join",
     "pause_leader",
     "failover",
@@ -35,6 +37,7 @@ WITHHELD_TYPES = {
     "worker": ("Ready", "Progress", "Part", "Vouch"),
     "relay": ("Receipt", "SliceSum", "TracedPart"),
 }
+BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (6, 61), (13, 4093), (24, 251))
 # Idle; beyond the first prime's range; beyond the range of a repair.
 AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
 
@@ -89,8 +92,10 @@ class Schedule:
         code = choose_code(JobConfig(coding=self.coding, compression=self.compression))
         regions = [Region(f"region-{i}", SEGMENT_LENGTH) for i in range(self.segment_count)]
         inputs = JobInputs("", tuple(regions), "")
+        # Framing and control traffic, which do not shrink with the model, come on top.
         message_bits = self.compression.bit_budget * inputs.parameter_count
-        bit_budget = CONTROL_BITS + message_bits / MIN_BUDGETED_PARAMETERS
+        message_bits += 8 * PART_FRAMING_BYTES * 3 * max(1, self.relay_count)
+        bit_budget = CONTROL_BITS / 2 + message_bits / MIN_BUDGETED_PARAMETERS
         compression = CompressionConfig(bit_budget, code.prime, self.compression.reference)
         config = JobConfig(self.seed, config.model, training, self.coding, compression)
         return JobSpec("job", config, inputs, code, self.group_count, self.shards_per_group)
@@ -105,7 +110,7 @@ def draw_job(seed: int, random: Random) -> Schedule:
         schedule=random.choice(("adaptive", "adaptive", "static")),
         placement=random.choice(("declustered", "repetition")),
     )
-    bit_budget, prime = random.choice(((8.5, 251), (8.5, 251), (6, 61), (13, 4093), (24, 251)))
+    bit_budget, prime = random.choice(BUDGETS_AND_PRIMES)
     compression = CompressionConfig(
         bit_budget, prime, random.choice(("none", "none", "none", "diana"))
     )
@@ -119,7 +124,7 @@ def draw_job(seed: int, random: Random) -> Schedule:
         coding,
         compression,
         group_count=random.choice((1, 1, 2, 2, 3)),
-        group_size=least_size + random.choice((0, 1, 2, 4)),
+        group_size=max(2, least_size + random.choice((0, 1, 2, 4))),
         shards_per_group=random.choice((2, 4, 6)),
         site_count=random.choice((1, 1, 2, 3)),
         relay_count=random.choice((0, 0, 1, 2, 4)),

@@ -12,7 +12,7 @@ from gradcode.tasks.base import FloatArray
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 
 SEGMENT_LENGTH = 4096
-NOISE_LENGTH = 1 << 18
+NOISE_LENGTH = 1 << 19
 
 
 @cache

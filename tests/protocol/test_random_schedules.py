@@ -1,0 +1,56 @@
+"""`make simulate` runs thousands more."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from protocol.protocol_fixtures import finish_simulation, run_schedule
+
+from gradcode.protocol.step import Step
+from gradcode.testing.simulation.cluster import Simulation
+from gradcode.testing.simulation.promises import list_violations
+from gradcode.testing.simulation.schedule import Schedule, draw_schedule
+from gradcode.testing.faults import Lie
+
+PRINT_DIGESTS = """
+from gradcode.testing.simulation.cluster import Simulation
+from gradcode.testing.simulation.schedule import draw_schedule
+for seed in range(12):
+    simulation = Simulation(draw_schedule(seed))
+    simulation.run_until()
+    print(simulation.history.trace_digest)
+"""
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_a_random_schedule_keeps_every_promise(seed):
+    run_schedule(draw_schedule(seed))
+
+
+def test_a_seed_gives_the_same_trace_in_another_process():
+    digests = [
+        subprocess.check_output(
+            [sys.executable, "-c", PRINT_DIGESTS], env=os.environ | {"PYTHONHASHSEED": hash_seed}
+        ).split()
+        for hash_seed in ("1", "2")
+    ]
+    assert digests[0] == digests[1]
+    assert len(set(digests[0])) == 12
+
+
+def test_the_checker_catches_a_skipped_fingerprint_check(monkeypatch):
+    monkeypatch.setattr("gradcode.verification.check.Claims.find_wrong_segments", lambda *_: ())
+    lie = Lie(workers=("worker-0",), behavior="garbage")
+    simulation = Simulation(Schedule(shards_per_group=2, group_size=3, behaviors=(lie,)))
+    simulation.run_until()
+    assert list_violations(simulation)[0].startswith("P3, P7, P9")
+
+
+def test_the_checker_catches_a_liar_that_is_not_excluded(monkeypatch):
+    schedule = Schedule(behaviors=(Lie(workers=("worker-0",), target="fingerprint"),))
+    finish_simulation(Simulation(schedule))
+    monkeypatch.setattr(Step, "_convict", lambda *_: None)
+    simulation = Simulation(schedule)
+    simulation.run_until()
+    assert list_violations(simulation)[0].startswith("P5: ['worker-0'] lied")
