@@ -10,6 +10,7 @@ from gradcode.job import CONTROL_BITS
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.fleet import Fleet, Member
 from gradcode.protocol.messages import Plan
+from gradcode.protocol.timing import LatencyTracker
 from gradcode.training.numerics import TrainingState
 from gradcode.training.shard import JobResources
 
@@ -44,12 +45,19 @@ class Attempt:
     event_counts: Counter[str] = field(default_factory=Counter)
 
     def __post_init__(self) -> None:
+        self._sampled: set[tuple[LatencyTracker, str]] = set()
         self.spec = self.job.spec
         self.layout = self.job.layout
         self.timings = self.fleet.timings
         self.slices = self.layout.split_slices(self.plan.slice_count)
         control_bytes = CONTROL_BITS * self.spec.budgeted_parameter_count / 8
         self.message_budget = self.spec.byte_budget - control_bytes / 2
+
+    def add_sample(self, tracker: LatencyTracker, member: Member, seconds: float) -> None:
+        """Count one sample per worker, so that repeated reports cannot move the timeouts."""
+        if (tracker, member.name) not in self._sampled:
+            self._sampled.add((tracker, member.name))
+            tracker.add_sample(seconds)
 
     def is_available(self, member: Member) -> bool:
         return member.is_connected and member not in self.dropped

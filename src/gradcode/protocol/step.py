@@ -157,7 +157,7 @@ class Step:
         match message:
             case Ready() if member not in attempt.ready_at:
                 attempt.ready_at[member] = now
-                attempt.timings.ready.add_sample(now - attempt.started_at)
+                attempt.add_sample(attempt.timings.ready, member, now - attempt.started_at)
             case Progress():
                 self._handle_progress(member, message, now)
             case Part():
@@ -206,7 +206,7 @@ class Step:
         member.last_progress_at = now
         if 0 < message.seconds < MAX_SHARD_SECONDS:
             member.add_shard_sample(message.seconds)
-            attempt.timings.shard.add_sample(message.seconds)
+            attempt.add_sample(attempt.timings.shard, member, message.seconds)
         group, index = divmod(shard, attempt.spec.shards_per_group)
         is_holder = member in attempt.placements[group].holders[index]
         if is_holder and member not in attempt.finished[shard]:
