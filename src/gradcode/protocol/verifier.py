@@ -1,7 +1,7 @@
 """Requests the fingerprints of one Check from holders and auditors, and replaces late ones."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from gradcode.hashing import Buffer
@@ -20,6 +20,7 @@ from gradcode.verification.check import SUMMARY_BYTES_PER_SEGMENT, Check, Signed
 
 # A worker that is slow now and then must not end up on probation; one that always withholds must.
 LATE_REPLY_STRIKE = 0.34
+MIN_POOL_TIMEOUT_SECONDS = 1.0
 
 
 @dataclass
@@ -38,6 +39,7 @@ class Verifier:
         self._control = control
         self.check = check
         self.is_auditing = False
+        self._audit_at = 0.0
         self.unauditable: set[int] = set()  # No worker is eligible; the coordinator audits.
         self._requests: dict[tuple[str, tuple[int, ...]], Request] = {}
         self._asked: defaultdict[int, set[Member]] = defaultdict(set)
@@ -65,7 +67,7 @@ class Verifier:
         self._request_vouchers(now)
 
     def start_audit(self, now: float) -> None:
-        self.is_auditing = True
+        self.is_auditing, self._audit_at = True, now
         for vouch in self.check.vouches:
             for shard in vouch.shards:
                 self._voucher_sites[shard].add(vouch.signer.site)
@@ -184,6 +186,9 @@ class Verifier:
             for member in self._list_candidates()
             if attempt.fleet.is_reliable(member, now) and member.is_responsive
         }
+        if self._is_pool_incomplete(members, now):
+            self._short_of_auditors = set(shards)
+            return
         groups = self._control.saved.groups
         deck = AuditorDeck(
             {
@@ -205,6 +210,28 @@ class Verifier:
                 ineligible.add(name)
                 orders[members[name]].append(shard)
         self._send_requests(orders, now, is_audit=True, is_cached=False)
+
+    def _is_pool_incomplete(self, pool: Collection[str], now: float) -> bool:
+        """Return whether the draw must wait for workers that are only slightly behind.
+
+        A coalition needs no weights to forge a sum. Without the wait, it could finish a step
+        before any honest worker is ready, and would be the only source of auditors.
+        """
+        attempt, fleet = self._attempt, self._attempt.fleet
+        tolerated_count = attempt.spec.group_count * attempt.spec.config.coding.max_stragglers
+        timeout = max(MIN_POOL_TIMEOUT_SECONDS, attempt.timings.shard.get_timeout(8))
+        if len(fleet.workers) - len(pool) <= tolerated_count or now - self._audit_at > timeout:
+            return False
+        placed = {member for placement in attempt.placements for member in placement.members}
+        absent_count = sum(
+            member.name not in pool
+            and (member.has_synced or member in placed)
+            and attempt.is_available(member)
+            and not fleet.is_on_probation(member.name, now)
+            and now - (member.unacknowledged_since or member.missed_request_at) < timeout
+            for member in fleet.workers.values()
+        )
+        return absent_count > tolerated_count
 
     def _send_requests(
         self, orders: Mapping[Member, Iterable[int]], now: float, *, is_audit: bool, is_cached: bool
