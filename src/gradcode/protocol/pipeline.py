@@ -132,7 +132,7 @@ class Pipeline:
         if step in self.steps and not (self._is_committing and step is self.steps[0]):
             message = f"the claimed sum of version {step.version} fails its fingerprints"
             self._events.add_event("refusal", step.version, message)
-            self._discard_steps(self.steps.index(step) + 1)
+            self._discard_steps(self.steps.index(step) + (0 if step.is_forgotten else 1))
         else:
             self._halt_on_late_dissent(step)
 
@@ -209,7 +209,9 @@ class Pipeline:
         step_id = compute_identifier(
             self._job.spec.job_id, self._term, history.attempt_count, context
         )
-        open_steps = (step for step in self.steps if not step.is_verified)
+        for step in self.steps:
+            step.is_forgotten |= step.is_verified
+        open_steps = (step for step in self.steps if not step.is_forgotten)
         plan = Plan(step_id, *context, (*(s.attempt.plan.step_id for s in open_steps), step_id))
         checked = [s.version for s in self.steps if s.claim and s.claim.ratios is not None]
         attempt = Attempt(

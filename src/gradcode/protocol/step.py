@@ -86,6 +86,7 @@ class Step:
         self.collection = Collection(attempt, owner.advance)
         self.claim: Claim | None = None
         self.is_discarded = False
+        self.is_forgotten = False  # A later plan has told workers and relays to drop this step.
         self.rejected_count = 0
         self.losses: defaultdict[int, list[float]] = defaultdict(list)
         self.milestones: dict[str, float] = {}  # When each phase last ended.
