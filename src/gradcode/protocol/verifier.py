@@ -222,10 +222,8 @@ class Verifier:
         timeout = max(MIN_POOL_TIMEOUT_SECONDS, attempt.timings.shard.get_timeout(8))
         if len(fleet.workers) - len(pool) <= tolerated_count or now - self._audit_at > timeout:
             return False
-        placed = {member for placement in attempt.placements for member in placement.members}
         absent_count = sum(
             member.name not in pool
-            and (member.has_synced or member in placed)
             and attempt.is_available(member)
             and not fleet.is_on_probation(member.name, now)
             and now - (member.unacknowledged_since or member.missed_request_at) < timeout
