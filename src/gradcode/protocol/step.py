@@ -304,7 +304,7 @@ class Step:
         """Find the wrong pieces. The old key may reject a sum, but only a new one accepts it."""
         self._is_diagnosing = True
         claims, slices = check.get_claims(self.attempt.layout), self.attempt.slices
-        pieces = [piece for piece in self.collection.list_pieces() if piece.source != "recomputed"]
+        pieces = self.collection.list_pieces()  # A recomputed one fails only on false vouches.
 
         def find_wrong_segments() -> list[tuple[int, ...]]:
             return [
