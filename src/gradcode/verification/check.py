@@ -51,7 +51,8 @@ class Claims:
         dtype = np.dtype([("fingerprints", "<u8", shape), ("energies", "<f4", shape)])
         table = np.frombuffer(b"".join(summaries), dtype)
         self._fingerprints = table["fingerprints"]
-        self.energies: NDArray[np.float32] = np.ascontiguousarray(table["energies"])
+        # The scales of a later step derive from these before the audit has finished.
+        self.energies: NDArray[np.float32] = np.nan_to_num(table["energies"])
 
     def find_wrong_segments(
         self, values: NDArray[np.int32], groups: Iterable[int], segments: range
