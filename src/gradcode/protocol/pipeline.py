@@ -19,7 +19,7 @@ from gradcode.protocol.step import OpenAudit, Step
 from gradcode.records import Exclusion, JobRecord, JobState, VersionRecord
 from gradcode.tasks.base import FloatArray
 from gradcode.training.chain import Checkpoint
-from gradcode.training.numerics import TrainingState
+from gradcode.training.numerics import NonFiniteGradient, TrainingState
 from gradcode.training.shard import JobResources, ShardFailure
 from gradcode.verification.recompute import Conviction
 
@@ -155,9 +155,14 @@ class Pipeline:
             self._halt_on_late_dissent(step)
         elif failure.kind == "overflow":
             attempt = step.attempt
-            self._enlarged_scales[attempt.plan.parent_id] = self._job.numerics.enlarge_scales(
-                attempt.scales, failure.overflow_segments
-            )
+            try:
+                scales = self._job.numerics.enlarge_scales(
+                    attempt.scales, failure.overflow_segments
+                )
+            except NonFiniteGradient as error:
+                self.end_job("failed", f"shard {shard} of version {step.version}: {error}")
+                return
+            self._enlarged_scales[attempt.plan.parent_id] = scales
             self._refuse_step(step, f"shard {shard} needs larger scales")
         else:
             self.end_job("failed", f"shard {shard} of version {step.version}: {failure.detail}")
