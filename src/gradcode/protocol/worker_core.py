@@ -154,9 +154,11 @@ class WorkerCore:
             if (step.plan.parent_id, step.plan.scales) == (plan.parent_id, plan.scales):
                 results = step.results
             step.assigned, step.orders = (), []  # The leader holds the sums of earlier steps.
+        # After a reconnection the leader repeats its plans, whose budgets are partly spent.
+        sent_bytes = self.steps[plan.step_id].sent_bytes if plan.step_id in self.steps else 0
         self.steps = {key: step for key, step in self.steps.items() if key in plan.live_steps}
         slices = self.job.layout.split_slices(plan.slice_count)
-        self.steps[plan.step_id] = WorkerStep(plan, slices, results)
+        self.steps[plan.step_id] = WorkerStep(plan, slices, results, sent_bytes=sent_bytes)
 
     def _advance(self) -> None:
         for step in self.steps.values():
