@@ -35,6 +35,7 @@ from gradcode.protocol.messages import (
     encode_sum_statement,
 )
 from gradcode.transport.credentials import Identity
+from gradcode.transport.frames import get_wire_size
 
 MAX_EARLY_PARTS = 256  # For each worker; their bytes are bounded by the bit budget.
 
@@ -149,9 +150,10 @@ class RelayCore:
     def _keep_early_part(self, sender: Identity, header: Part, payload: Buffer) -> None:
         parts = self._early_parts[sender]
         parts.append((header, payload))
-        self._early_bytes[sender] += len(payload)
+        self._early_bytes[sender] += get_wire_size(header, len(payload))
         while len(parts) > MAX_EARLY_PARTS or self._early_bytes[sender] > self.spec.byte_budget:
-            self._early_bytes[sender] -= len(parts.popleft()[1])
+            header, payload = parts.popleft()
+            self._early_bytes[sender] -= get_wire_size(header, len(payload))
 
     def _decode_group(self, step: RelayStep, index: int, group: int) -> None:
         state = step.slices[index]
