@@ -1,0 +1,215 @@
+"""Records the frames of an unmodified worker, by wrapping the transport of its process."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+from gradcode.hashing import Buffer
+from gradcode.nodes import factory
+from gradcode.nodes.links import Link
+from gradcode.protocol import messages
+from gradcode.protocol.messages import FingerprintRequest, JobOffer, Message, Plan, Vouch
+from gradcode.protocol.worker_core import WorkerCore
+from gradcode.testing.faults import FaultFile, RelayFault
+from gradcode.testing.faulty_worker import FaultyWorkerCore, ForgedShard
+from gradcode.testing.history.rows import (
+    PARENT_PREFIX_SIZE,
+    SUFFIX,
+    HistoryWriter,
+    Lying,
+    Planned,
+    Row,
+    StepTraffic,
+    Truncated,
+)
+from gradcode.testing.victims import VictimDraw
+from gradcode.transport.connection import Connection, get_wire_size
+from gradcode.transport.credentials import Credentials
+
+DEFAULT_MAX_BYTES = 120 << 10  # 480 workers stay within 64 MiB.
+REMEMBERED_STEP_COUNT = 64
+# Every other frame without a step_id is charged to the latest plan.
+SESSION_MESSAGES = (messages.Hello, messages.Heartbeat, messages.Probe, messages.JobOffer)
+LYING_RELAY_BEHAVIORS = ("add_prime", "wrong_sum", "wrong_sum_without_trace", "false_receipts")
+
+
+class RecordedStep:
+    def __init__(self, job_id: str, index: int, planned: Planned) -> None:
+        self.job_id, self.index, self.planned = job_id, index, planned
+        self.unwritten: StepTraffic | None = StepTraffic()
+        self.total_sent_bytes = 0
+        self.is_live = True
+        self.audits: set[tuple[bytes, tuple[int, ...]]] = set()  # Requested keys and shards.
+        self.forgeries: set[tuple[bytes, tuple[int, ...]]] = set()
+
+    def get_traffic(self) -> StepTraffic:
+        self.unwritten = self.unwritten or StepTraffic()
+        return self.unwritten
+
+
+class FrameRecorder:
+    """Sums a worker's frames by step, and writes a step once a plan has dropped it."""
+
+    def __init__(self, writer: HistoryWriter, max_bytes: int) -> None:
+        self._writer = writer
+        self._max_bytes = max_bytes
+        self._steps: OrderedDict[bytes, RecordedStep] = OrderedDict()
+        self._job_id = ""
+        self._plan_count = self._peak_bytes = 0
+        self._is_truncated = self._is_lying = False
+
+    def record_received(self, message: Message, wire_size: int) -> None:
+        if isinstance(message, JobOffer):
+            self._drop_steps((), [])
+            self._job_id = message.spec.job_id if message.spec else self._job_id
+        elif isinstance(message, Plan):
+            self._add_plan(message)
+        if step := self._find_step(message):
+            step.get_traffic().received_frames += 1
+            step.get_traffic().received_bytes += wire_size
+            if isinstance(message, FingerprintRequest) and message.is_audit:
+                step.audits.add((message.key, message.shards))
+
+    def record_sent(self, message: Message, payload: Buffer) -> None:
+        if (step := self._find_step(message)) is None:
+            return
+        traffic, wire_size = step.get_traffic(), get_wire_size(message, memoryview(payload).nbytes)
+        traffic.sent_frames += 1
+        traffic.sent_bytes += wire_size
+        step.total_sent_bytes += wire_size
+        if isinstance(message, Vouch):
+            request = (message.key, message.shards)
+            shards = traffic.audited_shards if request in step.audits else traffic.vouched_shards
+            shards += message.shards
+            traffic.is_forged |= request in step.forgeries
+        if not step.is_live:
+            self._write_rows(self._take_rows(step))
+
+    def record_summaries(self, request: FingerprintRequest, shards: Sequence[object]) -> None:
+        step = self._steps.get(request.step_id)
+        if step and any(isinstance(shard, ForgedShard) for shard in shards):
+            step.forgeries.add((request.key, request.shards))
+
+    def record_lie(self) -> None:
+        if not self._is_lying:
+            self._is_lying = True
+            self._writer.write_rows([Lying()])
+
+    def close(self) -> None:
+        self._drop_steps((), [])
+        self._writer.close()
+
+    def _find_step(self, message: Message) -> RecordedStep | None:
+        if isinstance(message, SESSION_MESSAGES):
+            return None
+        return self._steps.get(getattr(message, "step_id", next(reversed(self._steps), b"")))
+
+    def _add_plan(self, plan: Plan) -> None:
+        if step := self._steps.get(plan.step_id):  # Sent again after a reconnect.
+            step.is_live = True
+            return
+        if self._writer.size > self._max_bytes and not self._is_truncated:
+            self._drop_steps((), [Truncated()])
+            self._is_truncated = True
+        planned = Planned(plan.version, bytes.fromhex(plan.parent_id)[:PARENT_PREFIX_SIZE])
+        self._steps[plan.step_id] = RecordedStep(self._job_id, self._plan_count, planned)
+        self._plan_count += 1
+        self._drop_steps(plan.live_steps, [] if self._is_truncated else [planned])
+        if len(self._steps) > REMEMBERED_STEP_COUNT:
+            self._steps.popitem(last=False)
+
+    def _drop_steps(self, live_steps: Sequence[bytes], rows: list[Row]) -> None:
+        for step_id, step in self._steps.items():
+            if step_id not in live_steps:
+                step.is_live = False
+                rows += self._take_rows(step)
+        self._write_rows(rows)
+
+    def _take_rows(self, step: RecordedStep) -> list[Row]:
+        traffic, step.unwritten = step.unwritten, None
+        is_peak = step.total_sent_bytes > self._peak_bytes
+        self._peak_bytes = max(self._peak_bytes, step.total_sent_bytes)
+        if traffic is None or (self._is_truncated and not is_peak):
+            return []
+        if self._is_truncated:
+            return [step.planned, StepTraffic(sent_bytes=step.total_sent_bytes)]
+        traffic.step_offset = self._plan_count - 1 - step.index
+        return [traffic]
+
+    def _write_rows(self, rows: list[Row]) -> None:
+        if rows:
+            self._writer.write_rows(rows, self._job_id)
+
+
+def wrap_function(owner: object, name: str, observe: Callable[..., None]) -> None:
+    """Call observe with the arguments of each call of owner.name, before the call."""
+    function = getattr(owner, name)
+
+    def call_function(*arguments: Any, **options: Any) -> Any:
+        observe(*arguments, **options)
+        return function(*arguments, **options)
+
+    setattr(owner, name, call_function)
+
+
+def _wrap_worker(recorder: FrameRecorder) -> None:
+    find_lie = FaultyWorkerCore.find_lie
+
+    def observe_lie(core: FaultyWorkerCore, step: Any) -> None:
+        if find_lie(core, step):
+            recorder.record_lie()
+
+    def observe_send(_: Connection, message: Message, payload: Buffer = b"") -> None:
+        recorder.record_sent(message, payload)
+
+    def observe_frame(_: Link, __: Connection, message: Message, ___: Buffer, size: int) -> None:
+        recorder.record_received(message, size)
+
+    wrap_function(Connection, "send", observe_send)
+    wrap_function(Link, "handle_frame", observe_frame)
+    wrap_function(FaultyWorkerCore, "find_lie", observe_lie)
+    wrap_function(WorkerCore, "summarize_shards", lambda *a: recorder.record_summaries(*a[2:]))
+
+
+def _is_lying_relay(name: str, faults: FaultFile, fleet_names: Sequence[str]) -> bool:
+    draw = VictimDraw(faults, "relay", fleet_names or [name])
+    return any(
+        isinstance(fault, RelayFault)
+        and fault.behavior in LYING_RELAY_BEHAVIORS
+        and name in draw.list_victims(index, 0)
+        for index, fault in draw.faults.items()
+    )
+
+
+def record_nodes(output_directory: Path, max_bytes: int = DEFAULT_MAX_BYTES) -> None:
+    """Make each worker or relay that this process, or a fork of it, runs write a history file.
+
+    max_bytes limits the files of one worker together, over its restarts.
+    """
+    run_role = factory.run_role
+
+    def run_recorded_role(
+        role: str,
+        credentials_directory: Path,
+        options: dict[str, Any],
+        faults: FaultFile | None = None,
+        fleet_names: Sequence[str] = (),
+    ) -> None:
+        if role == "coordinator":
+            return run_role(role, credentials_directory, options)
+        name = Credentials.load(credentials_directory).identity.name
+        paths = output_directory.glob(f"{role}.{name}.*{SUFFIX}")
+        remaining_bytes = max_bytes - sum(path.stat().st_size for path in paths)
+        writer = HistoryWriter(output_directory, "worker" if role == "worker" else "relay", name)
+        recorder = FrameRecorder(writer, remaining_bytes)
+        if role == "worker":
+            _wrap_worker(recorder)
+        elif faults and _is_lying_relay(name, faults, fleet_names):
+            recorder.record_lie()
+        try:
+            run_role(role, credentials_directory, options, faults, fleet_names)
+        finally:
+            recorder.close()
+
+    factory.run_role = run_recorded_role

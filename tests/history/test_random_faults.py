@@ -1,0 +1,61 @@
+"""Every promise holds in the record of a cluster whose nodes fail and lie."""
+
+import pytest
+from history.process_faults import ProcessFaults
+from history.recorded_run import RecordedRun
+
+SHORT_RUN_KINDS = [
+    "pause_leader",
+    "kill_leader",
+    "power_loss_of_all",
+    "empty_disk",
+    "corrupt_payload",
+    "pause_workers",
+    "terminate_workers",
+    "kill_relay",
+]
+SHORT_RUN_FAULTS = [
+    {"kind": "lie", "step": 3, "count": 1},
+    {"kind": "collude", "step": 10, "count": 2},
+    {"kind": "faulty_relay", "step": 6, "count": 1, "behavior": "add_prime"},
+]
+# At most max_liars liars are active at once, unless an earlier one has not been caught.
+LONG_RUN_FAULTS = [
+    {"kind": "slow_compute", "count": 1, "resample": True},
+    {"kind": "slow_reply", "count": 1, "resample": True},
+    {"kind": "lie", "step": 5, "count": 1, "behavior": "flip_bit", "probability": 0.1},
+    {"kind": "lie", "step": 30, "count": 1, "behavior": "sign_flip", "target": "message"},
+    {"kind": "lie", "step": 60, "count": 1, "behavior": "zero", "target": "fingerprint"},
+    {"kind": "lie", "step": 90, "count": 1, "behavior": "equivocate"},
+    {"kind": "lie", "step": 120, "count": 1, "behavior": "false_objection"},
+    {"kind": "collude", "step": 150, "count": 2, "abandon": True},
+    {"kind": "collude", "step": 180, "count": 2},
+    {"kind": "faulty_relay", "step": 20, "count": 1, "behavior": "wrong_sum"},
+    {"kind": "faulty_relay", "step": 50, "until_step": 70, "count": 1, "behavior": "silent"},
+    {"kind": "faulty_relay", "step": 100, "count": 1, "behavior": "corrupt_downloads"},
+]
+
+
+def run_faults(run, seed, kinds):
+    faults = ProcessFaults(run, seed)
+    with run.record_job():
+        for kind in faults.random.sample(kinds, len(kinds)):
+            faults.apply_fault(kind)
+    report = run.check_promises()
+    print(dict(report.checked_counts), report.figures)
+    assert {promise: report.violations[promise][:5] for promise in report.list_violated()} == {}
+    assert report.list_unchecked() == []
+    assert report.figures["excluded"]
+
+
+def test_short_run_keeps_every_promise(tmp_path):
+    run_faults(RecordedRun(tmp_path, 12, 3, SHORT_RUN_FAULTS), 1, SHORT_RUN_KINDS)
+
+
+@pytest.mark.long
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize(("seed", "schedule"), [(1, "adaptive"), (2, "static"), (3, "adaptive")])
+def test_long_run_keeps_every_promise(tmp_path, seed, schedule):
+    settings = [f"coding.schedule={schedule}", "coding.group_size=12"]
+    run = RecordedRun(tmp_path, 24, 6, LONG_RUN_FAULTS, seed, settings)
+    run_faults(run, seed, 2 * ProcessFaults.list_kinds())
