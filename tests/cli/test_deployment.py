@@ -14,7 +14,7 @@ from gradcode.errors import GradcodeError
 from gradcode.job_file import load_job_config
 from gradcode.ledger import LEADER_HEADER
 from gradcode.nodes.ports import LOOPBACK, reserve_ports
-from gradcode.operations.remote import send_https_request
+from gradcode.operations.https import HttpsServer
 from gradcode.transport.credentials import Credentials
 
 LISTEN_OPTION = f"--listen-host={LOOPBACK}"
@@ -53,7 +53,9 @@ def cluster(tmp_path_factory):
 
 def request_status(credentials, address):
     endpoint, context = (address.host, address.api_port), credentials.client_context
-    return send_https_request(endpoint, context, address.name, "GET", "/v1/status", None, 60)[0]
+    return HttpsServer(endpoint, context, address.name).send_request("GET", "/v1/status", None, 60)[
+        0
+    ]
 
 
 def test_nodes_outlive_jobs(cluster, job_file, tmp_path, call_main):

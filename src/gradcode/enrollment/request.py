@@ -17,7 +17,7 @@ from gradcode.enrollment.messages import (
     Token,
 )
 from gradcode.errors import GradcodeError, InputError
-from gradcode.operations.remote import send_https_request
+from gradcode.operations.https import HttpsServer
 from gradcode.run_directory import create_output_directory
 from gradcode.transport.credentials import (
     CA_FILE,
@@ -59,15 +59,8 @@ def _send_request(token: Token, context: ssl.SSLContext, public_key: bytes) -> E
     body = msgspec.json.encode(EnrollmentRequest(token.secret, public_key))
     server = f"the enrollment server at {token.host}:{token.port}"
     try:
-        response, data = send_https_request(
-            (token.host, token.port),
-            context,
-            SERVER_NAME,
-            "POST",
-            ENROLL_PATH,
-            body,
-            TIMEOUT_SECONDS,
-        )
+        endpoint = HttpsServer((token.host, token.port), context, SERVER_NAME)
+        response, data = endpoint.send_request("POST", ENROLL_PATH, body, TIMEOUT_SECONDS)
     except (OSError, HTTPException) as error:
         raise GradcodeError(f"cannot reach {server}: {error}") from error
     if response.status != HTTPStatus.OK:

@@ -1,9 +1,7 @@
 """Requests to the operator API of a running cluster."""
 
-import socket
-import ssl
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.client import HTTPException
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -13,6 +11,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobSpec
 from gradcode.ledger import LEADER_HEADER, Ledger
+from gradcode.operations.https import HttpsServer
 from gradcode.records import VersionRecord
 from gradcode.status import ClusterStatus
 from gradcode.transport.credentials import Credentials
@@ -20,7 +19,6 @@ from gradcode.transport.credentials import Credentials
 if TYPE_CHECKING:
     from gradcode.tasks.base import FloatArray
 
-CONNECT_TIMEOUT_SECONDS = 2.0
 READ_TIMEOUT_SECONDS = 5.0
 TRANSFER_TIMEOUT_SECONDS = 60.0
 RESTORE_TIMEOUT_SECONDS = 3600.0
@@ -40,6 +38,11 @@ class RemoteCluster:
                 f"{credentials_directory} holds credentials of the role {role}, not operator"
             )
         self._preferred_name = ""
+        context = self.credentials.client_context
+        self._servers = {
+            address.name: HttpsServer((address.host, address.api_port), context, address.name)
+            for address in self.credentials.cluster.coordinators
+        }
 
     def get_status(self) -> ClusterStatus:
         return msgspec.msgpack.decode(self.send_request("GET", "/v1/status"), type=ClusterStatus)
@@ -73,19 +76,12 @@ class RemoteCluster:
     ) -> bytes:
         """Return the response's body. Raise KeyError if the resource does not exist."""
         pending = {address.name: address for address in self.credentials.cluster.coordinators}
-        context = self.credentials.client_context
         name, causes = self._preferred_name, []
         while pending:
             address = pending.pop(name if name in pending else next(iter(pending)))
             try:
-                response, data = send_https_request(
-                    (address.host, address.api_port),
-                    context,
-                    address.name,
-                    method,
-                    path,
-                    body,
-                    timeout,
+                response, data = self._servers[address.name].send_request(
+                    method, path, body, timeout
                 )
             except (OSError, HTTPException) as error:
                 causes.append(f"{address.name} at {address.host}:{address.api_port}: {error}")
@@ -98,29 +94,6 @@ class RemoteCluster:
             causes.append(f"{address.name}: {message}")
             name = response.getheader(LEADER_HEADER, "")
         raise ClusterUnavailable(f"the cluster is unavailable ({'; '.join(sorted(causes))})")
-
-
-def send_https_request(
-    endpoint: tuple[str, int],
-    context: ssl.SSLContext,
-    server_name: str,
-    method: str,
-    path: str,
-    body: Buffer | None,
-    timeout: float,
-) -> tuple[HTTPResponse, bytes]:
-    """Send one request to the server whose certificate has server_name."""
-    with (
-        socket.create_connection(endpoint, CONNECT_TIMEOUT_SECONDS) as tcp_socket,
-        context.wrap_socket(tcp_socket, server_hostname=server_name) as tls_socket,
-    ):
-        tls_socket.settimeout(timeout)
-        tls_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection = HTTPConnection(*endpoint)
-        connection.sock = tls_socket
-        connection.request(method, path, body)
-        with connection.getresponse() as response:
-            return response, response.read()
 
 
 def _raise_unless_transient(status: int, message: str) -> None:
