@@ -126,7 +126,7 @@ class OperatorApi:
             raise web.HTTPInternalServerError(text=str(error)) from error
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        return _encode_response(self._coordinator.get_status())
+        return _encode_response(await self._coordinator.read_status())
 
     async def _get_ledger(self, request: web.Request) -> web.Response:
         return _encode_response(await read_ledger(self._replica, request.query.get("job")))

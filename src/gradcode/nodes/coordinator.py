@@ -9,6 +9,7 @@ import msgspec
 
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer
+from gradcode.ledger import Ledger
 from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.api import serve_api
 from gradcode.nodes.leader import Leader
@@ -29,7 +30,7 @@ from gradcode.protocol.messages import (
 from gradcode.records import CONTROL_STREAM, ControlState, JobRecord
 from gradcode.status import ClusterStatus
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
-from gradcode.training.history import decode_entry
+from gradcode.training.history import decode_entry, read_ledger
 from gradcode.transport.connection import listen
 from gradcode.transport.credentials import Credentials
 
@@ -43,6 +44,15 @@ FAILURE_BACKOFF_SECONDS = 3.0
 
 class NotLeader(GradcodeError):
     """This coordinator does not lead."""
+
+
+def _apply_ledger(status: ClusterStatus, ledger: Ledger) -> ClusterStatus:
+    """A leader's own view can be ahead of what is saved, or behind what a reader has seen."""
+    status.job, status.saved_version = ledger.job, ledger.saved_version
+    status.exclusions = list(ledger.exclusions)
+    status.loss = ledger.head.metrics.loss if ledger.head else None
+    status.bits_per_parameter = ledger.head.metrics.bits_mean if ledger.head else None
+    return status
 
 
 class Coordinator:
@@ -92,13 +102,18 @@ class Coordinator:
             self._local_control = (head.index, decode_entry(head, ControlState))
         return self._local_control[1]
 
-    def get_status(self) -> ClusterStatus:
-        return self._get_leader().get_status()
+    async def read_status(self) -> ClusterStatus:
+        """Return the status if this coordinator leads. Its saved state is linearizable."""
+        self._get_leader()
+        ledger = await read_ledger(self.replica)
+        if self.replica.leader_name != self.credentials.identity.name:  # As of that read.
+            raise NotLeader(f"{self.credentials.identity.name} is no longer the leader")
+        return _apply_ledger(self._get_leader().get_status(), ledger)
 
     async def fetch_status(self) -> ClusterStatus:
         """Return the leader's status from any coordinator."""
         if self._leader:
-            return self._leader.get_status()
+            return await self.read_status()
         link = self._peers.links.get(self.replica.leader_name or "")
         if link is None:
             raise NotLeader(f"no leader is known. {self.replica.state}")
@@ -111,12 +126,14 @@ class Coordinator:
             raise NotLeader(f"the leader {link.name} does not answer") from None
         finally:
             self._status_replies.remove(reply)
-        return msgspec.msgpack.decode(data, type=ClusterStatus)
+        status = msgspec.msgpack.decode(data, type=ClusterStatus)
+        return _apply_ledger(status, await read_ledger(self.replica))
 
     async def submit_job(self, record: JobRecord) -> None:
         await asyncio.shield(self._get_leader().submit_job(record))
 
     async def stop_job(self) -> None:
+        await self.read_status()  # An idle ex-leader would report success without a write.
         await asyncio.shield(self._get_leader().stop_job())
 
     async def revoke(self, name: str) -> None:

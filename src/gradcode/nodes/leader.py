@@ -121,6 +121,7 @@ class Leader:
         self._sessions.enforce_denials()
 
     def get_status(self) -> ClusterStatus:
+        """Return the live state. The coordinator adds the saved state from the ledger."""
         state, core = self.control.saved, self._core
         status = ClusterStatus(self._name, self._leadership.term, state.job, 0, "no job is running")
         if core:
@@ -133,17 +134,10 @@ class Leader:
                 status.activity = "loading the job"
             final = self._final_status or status
             status.steps_per_hour, status.nodes = final.steps_per_hour, self._list_idle_nodes(final)
-        if state.job and (head := self._replica.get_local_head(state.job.spec.job_id)):
-            metrics = decode_entry(head, VersionRecord).metrics
-            status.saved_version = core.pipeline.saved.state.version if core else head.index
-            status.loss, status.bits_per_parameter = metrics.loss, metrics.bits_mean
         if state.job and self._validation.job_id == state.job.spec.job_id:
             status.validation_version = self._validation.validation_version
             status.validation = self._validation.validation or {}
-        status.exclusions, status.events = (
-            list(state.exclusions.values()),
-            list(self._events.recent),
-        )
+        status.events = list(self._events.recent)
         return status
 
     def handle_join(self, session: Session) -> None:
