@@ -20,6 +20,7 @@ from gradcode.verification.check import SUMMARY_BYTES_PER_SEGMENT, Check, Signed
 
 # A worker that is slow now and then must not end up on probation; one that always withholds must.
 LATE_REPLY_STRIKE = 0.34
+AUDIT_TIMEOUT_STEPS = 0.3
 MIN_POOL_TIMEOUT_SECONDS = 1.0
 
 
@@ -122,7 +123,11 @@ class Verifier:
         if request.is_cached:
             # A replacement must compute the shards, so a wait of half a shard is cheap.
             return now - request.sent_at > reply_timeout + attempt.timings.shard.median / 2
-        return attempt.is_overdue(request.member, now - reply_timeout / 2, request.sent_at)
+        grace_seconds = reply_timeout / 2
+        if request.is_audit:  # Off the critical path, so a needless replacement costs more.
+            least_timeout = AUDIT_TIMEOUT_STEPS * attempt.timings.step.median
+            grace_seconds += max(0.0, least_timeout - request.member.shard_timeout)
+        return attempt.is_overdue(request.member, now - grace_seconds, request.sent_at)
 
     def _expire_request(self, request: Request, now: float) -> None:
         request.is_expired = True
