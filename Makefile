@@ -5,7 +5,7 @@ NATIVE_SOURCES := $(wildcard src/gradcode/_native/*.c src/gradcode/_native/*.h)
 # The release that the tests are run with.
 TORCH ?= torch==2.13.0
 
-.PHONY: demo test test-long lint compare-peers install
+.PHONY: demo test test-long simulate lint compare-peers install
 
 demo: install
 	rm -rf runs/demo
@@ -16,6 +16,9 @@ test: lint
 
 test-long: .venv/.dev-installed
 	$(BIN)/pytest -m long
+
+simulate: install
+	$(BIN)/python -m gradcode.testing.simulation 0 3000
 
 lint: .venv/.dev-installed
 	$(BIN)/ruff check .

@@ -118,7 +118,9 @@ def start_late_dissent(first_version=2, **options):
     """Delay an honest auditor until an accomplice has replaced it and approved a forgery."""
     for seed in range(100):
         schedule = replace(ONE_GROUP, seed=seed, step_count=12, **options)
-        simulation = create_coalition_simulation(schedule, 7, False, OneAttemptColluder, first_version)
+        simulation = create_coalition_simulation(
+            schedule, 7, False, OneAttemptColluder, first_version
+        )
         auditor = run_until_honest_auditor(simulation)
         if auditor is None or auditor.name in simulation.liar_names:
             continue

@@ -8,10 +8,10 @@ import pytest
 from protocol.protocol_fixtures import finish_simulation, run_schedule
 
 from gradcode.protocol.step import Step
+from gradcode.testing.faults import Lie
 from gradcode.testing.simulation.cluster import Simulation
 from gradcode.testing.simulation.promises import list_violations
 from gradcode.testing.simulation.schedule import Schedule, draw_schedule
-from gradcode.testing.faults import Lie
 
 PRINT_DIGESTS = """
 from gradcode.testing.simulation.cluster import Simulation
