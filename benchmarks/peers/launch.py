@@ -92,7 +92,7 @@ def run_peer(run: Run, system: str, spec_path: Path, bucket_mb: float | None) ->
     trainer += ["--bucket-mb", bucket_mb] if bucket_mb else []
     if preemptions:
         trainer += ["--checkpoint", run.directory / "checkpoint.pt"]
-        trainer += ["--collective-timeout", 1 + 1.5 * run.expected_step_seconds]
+        trainer += ["--collective-timeout", 3 + 1.5 * run.expected_step_seconds]
     with contextlib.ExitStack() as stack:
 
         def start_process(*arguments: object) -> subprocess.Popen[bytes]:

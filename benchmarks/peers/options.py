@@ -7,15 +7,17 @@ from pathlib import Path
 from .stragglers import STRAGGLER_KINDS
 from .workload import DEFAULT_PARAMETER_COUNT
 
-# System: its default bucket size in MiB (journal/peer-tuning.md).
-BUCKET_MEGABYTES = {"ddp": 3, "ddp-fp16": 3, "torchft": 25, "ddp-kernel": 3, "ddp-kernel-fp16": 3}
+SYSTEMS = ("ddp", "ddp-fp16", "torchft", "ddp-kernel", "ddp-kernel-fp16")
+# One bucket for the whole gradient. Buckets of 3 MiB overlap the allreduce with the backward pass,
+# but were slower on one machine (journal/peer-tuning.md); try them on a slow network.
+DEFAULT_BUCKET_MEGABYTES = 100
 
 
 def parse_options(description: str | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--system", choices=BUCKET_MEGABYTES, default="ddp")
+    parser.add_argument("--system", choices=SYSTEMS, default="ddp")
     for option, variable, value_type, default in (
         ("--rank", "RANK", int, "0"),
         ("--world-size", "WORLD_SIZE", int, "1"),
@@ -33,7 +35,7 @@ def parse_options(description: str | None) -> argparse.Namespace:
     parser.add_argument("--spec", type=Path, help="a prepared job, in place of the two above")
     parser.add_argument("--stragglers", choices=STRAGGLER_KINDS, help="2%% of the ranks at 5x")
     parser.add_argument("--duration", type=float, default=30, help="seconds after the warm-up")
-    parser.add_argument("--bucket-mb", type=float, help="allreduce bucket size")
+    parser.add_argument("--bucket-mb", type=float, default=DEFAULT_BUCKET_MEGABYTES)
     parser.add_argument("--checkpoint", type=Path, help="DDP: a shared file to restart from")
     parser.add_argument("--step-log", type=Path, help="rank 0 appends one JSON line per step")
     parser.add_argument(
@@ -42,6 +44,4 @@ def parse_options(description: str | None) -> argparse.Namespace:
         default=30,
         help="torchft: seconds until an allreduce fails; must exceed a straggler's step",
     )
-    options = parser.parse_args()
-    options.bucket_mb = options.bucket_mb or BUCKET_MEGABYTES[options.system]
-    return options
+    return parser.parse_args()

@@ -20,6 +20,8 @@ from .workload import Workload
 # Minimizes the sum of checkpoint time and repeated steps at one preemption a minute.
 CHECKPOINT_INTERVAL_SECONDS = 2.5
 HEARTBEAT_TIMEOUT_MILLISECONDS = 1000
+# A quorum waits this long only for ranks that still send heartbeats.
+JOIN_TIMEOUT_MILLISECONDS = 60_000
 
 
 class System:
@@ -118,7 +120,7 @@ class TorchftSystem(System):
             self._lighthouse = LighthouseServer(
                 bind=f"[::]:{lighthouse_port}",
                 min_replicas=max(options.world_size - 2, 1),
-                join_timeout_ms=int(options.collective_timeout * 1000),
+                join_timeout_ms=JOIN_TIMEOUT_MILLISECONDS,
                 quorum_tick_ms=10,
                 heartbeat_timeout_ms=HEARTBEAT_TIMEOUT_MILLISECONDS,
             )
