@@ -58,6 +58,7 @@ class JobRecord(Struct, frozen=True):
     inherited_exclusions: tuple[Exclusion, ...] = ()
     probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
     invalid_version: int | None = None  # A saved version that late dissent proved wrong.
+    submitted_term: int = 0  # Set by the leader.
 
 
 class ControlState(Struct, frozen=True):

@@ -12,6 +12,7 @@ from history.power_loss import PowerLoss
 
 from gradcode.client import ClusterUnavailable
 from gradcode.data.synthetic import generate_history, write_history
+from gradcode.errors import InputError
 from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
@@ -52,6 +53,7 @@ def create_spec(directory, worker_count, settings=()):
 class RecordedRun:
     def __init__(self, directory, workers, relays=0, faults=(), seed=1, settings=(), bugs=()):
         self.directory, self.output_directory = directory, directory / "history"
+        self.stall = None
         self.spec = create_spec(directory, workers, settings)
         self._faults = parse_faults({"seed": seed, "faults": faults})
         self.cluster = LocalCluster(
@@ -83,13 +85,15 @@ class RecordedRun:
                 self.wait_for_versions()
                 yield
             except Stall as stall:
+                self.stall = stall
                 self.writer.write_rows([Failure("P4", str(stall))])
             for name in self.cluster.names("worker"):
                 self.cluster.kill(name, signal.SIGTERM)  # A worker then records its open steps.
         self.dump_disks("final")
 
     def check_promises(self):
-        replay_job(self.cluster.directory, self.output_directory)
+        with suppress(InputError):  # No disk holds the job, which violates P1.
+            replay_job(self.cluster.directory, self.output_directory)
         return check_history(load_history([self.output_directory]), CheckOptions())
 
     def dump_disks(self, label):

@@ -36,6 +36,9 @@ from gradcode.transport.credentials import Credentials
 
 CoreMessage = Probe | WorkerStepMessage | RelayStepMessage
 MAX_TICK_DELAY_SECONDS = 0.005
+DATA_LOSS_MESSAGE = (
+    "a recovery with --accept-data-loss may have lost its versions; submit a new job"
+)
 
 
 class Leader:
@@ -93,6 +96,8 @@ class Leader:
                 raise InputError(f"job {previous.spec.job_id} is running; stop it first")
             if previous and is_resumed and previous.invalid_version is not None:
                 raise InputError(f"job {spec.job_id} cannot be resumed: {previous.message}")
+            if previous and is_resumed and self._may_have_lost_versions(previous):
+                raise InputError(f"job {spec.job_id} cannot be resumed: {DATA_LOSS_MESSAGE}")
             if not is_resumed and self._replica.get_local_head(spec.job_id):
                 raise InputError(f"job {spec.job_id} has ended and another job has run since")
             job = await self._standby.get_job(spec)
@@ -102,6 +107,7 @@ class Leader:
                 self._core.pipeline.end_job("running", "")  # It restarts with the new record.
                 await self._await_job_end(self._core)
             inherited = {exclusion.name: exclusion for exclusion in record.inherited_exclusions}
+            record = replace(record, submitted_term=self._leadership.term)
             await self._update_control(
                 job=replace(record, state="running", message="", probe_digest=job.probe_digest),
                 groups=self.control.latest.groups if is_resumed else {},
@@ -203,10 +209,18 @@ class Leader:
     async def _take_over(self) -> None:
         async with self._job_lock:
             job = self.control.saved.job
+            if job and job.state == "running" and self._may_have_lost_versions(job):
+                job = replace(job, state="failed", message=DATA_LOSS_MESSAGE)
+                await self._update_control(job=job)
             if job and job.state == "running":
                 await self._start_job(is_takeover=True)
             else:
                 self._offer_job()
+
+    def _may_have_lost_versions(self, job: JobRecord) -> bool:
+        """Continuing such a job would give a second record to a version that readers have seen."""
+        data_loss_term = self._leadership.data_loss_term
+        return data_loss_term is not None and job.submitted_term <= data_loss_term
 
     def _offer_job(self) -> None:
         for session in list(self._sessions.by_name.values()):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.decisions import Action, compute_generation, decide_recovery, list_histories
-from gradcode.storage.entry import Entry, Unavailable
+from gradcode.storage.entry import DATA_LOSS_NOTE_KEY, Entry, Note, Unavailable
 from gradcode.storage.etcd_client import EtcdClient
 from gradcode.storage.etcd_process import EtcdProcess, get_peer_url
 from gradcode.storage.ledger import Ledger
@@ -228,6 +228,10 @@ class Membership:
         statuses = [self.get_status(), *(inventory.status for inventory in inventories)]
         generation = compute_generation(statuses)
         await self._copy_data((list_histories(statuses) or [generation])[0], inventories)
+        if any(status.accept_data_loss for status in statuses):
+            # This precedes is_complete, so a peer that no longer sees the flag copies the note.
+            note = Note(DATA_LOSS_NOTE_KEY, (self._store.state.term, 0), b"")
+            await self._store.merge_notes(_NO_GENERATION, [note])
         await asyncio.to_thread(self._process.create_member_directory)
         await self._store.update_state(generation=generation, is_complete=True)
         await asyncio.sleep(FOUNDING_STAGGER_S * sum(p.name < self._name for p in self._peers))

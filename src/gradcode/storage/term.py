@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 from gradcode.hashing import Buffer
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import (
+    DATA_LOSS_NOTE_KEY,
     DivergedLog,
     Entry,
     LeadershipLost,
@@ -152,4 +153,8 @@ class Term:
     async def read_notes(self) -> dict[str, bytes]:
         notes = self._store.database.notes
         self._store.check_fence(self._fence)
-        return {key: note.value for key, note in notes.items()}
+        return {key: note.value for key, note in notes.items() if key != DATA_LOSS_NOTE_KEY}
+
+    def get_data_loss_term(self) -> int | None:
+        note = self._store.database.notes.get(DATA_LOSS_NOTE_KEY)
+        return note.version[0] if note else None
