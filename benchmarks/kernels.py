@@ -96,6 +96,8 @@ def time_cases(arguments, barrier):
         *products, list_step_kernels(rng, arguments.parameters)
     ):
         if re.search(arguments.filter, name):
+            for _ in range(3):
+                function()
             barrier.wait(timeout=60)
             times = [time.perf_counter()]
             while times[-1] < times[0] + arguments.seconds:

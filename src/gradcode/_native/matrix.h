@@ -184,7 +184,9 @@ static Prefetcher create_prefetcher(Matrix b, long row, long column, long depth,
 static int multiply_matrices(const Product *product) {
   Matrix a = product->a, b = product->b, output = product->output;
   long block_depth = choose_block_size(b.row_count, MAX_BLOCK_DEPTH, PREFETCH_INTERVAL);
-  long block_columns = choose_block_size(b.column_count, BLOCK_AREA / block_depth, TILE_COLUMNS);
+  /* A strided a is copied again for each block of columns, so wider blocks pay. */
+  long block_area = a.column_stride == 1 ? BLOCK_AREA : 8 * BLOCK_AREA / 3;
+  long block_columns = choose_block_size(b.column_count, block_area / block_depth, TILE_COLUMNS);
   long interval_count = divide_up(a.row_count, TILE_ROWS) * block_columns / TILE_COLUMNS *
                         block_depth / PREFETCH_INTERVAL;
   int is_streamed = block_depth >= b.row_count && !product->accumulate &&

@@ -73,11 +73,11 @@ INLINE void transpose_vectors(f32v rows[LANES]) {
   }
 }
 
-/* Request size bytes, starting distance bytes after address, for the level 2 cache. Prefetching
+/* Request size bytes, starting distance bytes after address. Prefetching
    never faults, so the range may lie past the end of a buffer. */
 INLINE void prefetch_range(const void *address, long distance, long size) {
   for (long i = 0; i < size; i += 64)
-    __builtin_prefetch((const void *)((uintptr_t)address + distance + i), 0, 2);
+    __builtin_prefetch((const void *)((uintptr_t)address + distance + i));
 }
 
 INLINE void prefetch_ahead(const void *address, long size) { prefetch_range(address, 4096, size); }

@@ -6,7 +6,10 @@ from numpy.typing import NDArray
 from gradcode.compression.quantizer import Quantizer
 from gradcode.tasks.base import FloatArray
 
-# The weight of the newest sum in a reference. See journal/diana-reference.md.
+# References are off by default. On fixed non-IID batches they cut the quantization error 22 to 54
+# times at prime 251; on sampled batches they gain nothing, and cost one stored vector per group and
+# step. Turn them on with training.fixed_batches. See journal/diana-reference.md.
+# The weight of the newest sum in a reference:
 REFERENCE_RATE = 0.25
 
 
