@@ -144,9 +144,13 @@ class Pipeline:
         exclusion = Exclusion(
             name, self._job.spec.job_id, step.version, conviction.reason, compute_digest(evidence)
         )
-        self.control.update(self.advance, evidence, exclusions={**exclusions, name: exclusion})
-        self._events.add_event("exclusion", step.version, f"{name} {conviction.reason}")
-        self._environment.send(name, Dismissal(f"excluded: it {conviction.reason}"))
+
+        def announce_exclusion() -> None:
+            self._events.add_event("exclusion", step.version, f"{name} {conviction.reason}")
+            self._environment.send(name, Dismissal(f"excluded: it {conviction.reason}"))
+            self.advance()
+
+        self.control.update(announce_exclusion, evidence, exclusions=exclusions | {name: exclusion})
         self._fleet.remove_member(name)
 
     def handle_shard_failure(self, step: Step, shard: int, failure: ShardFailure) -> None:
