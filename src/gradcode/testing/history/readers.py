@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from gradcode.client import Client, ClusterUnavailable
 from gradcode.errors import GradcodeError, InputError
+from gradcode.hashing import Buffer
+from gradcode.operations.remote import READ_TIMEOUT_SECONDS, RemoteCluster
 from gradcode.records import Exclusion, VersionRecord
 from gradcode.testing.history.rows import (
     Excluded,
@@ -23,7 +25,21 @@ from gradcode.testing.history.rows import (
 )
 
 LIST_LENGTH = 20
+MAX_TIMEOUT_SECONDS = 20.0
 WEIGHTS_INTERVAL_FACTOR = 300  # Restoring weights costs a coordinator far more than a read.
+
+
+class _BoundedCluster(RemoteCluster):
+    """A request to a machine that has lost power must not outlast the recording."""
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Buffer | None = None,
+        timeout: float = READ_TIMEOUT_SECONDS,
+    ) -> bytes:
+        return super().send_request(method, path, body, min(timeout, MAX_TIMEOUT_SECONDS))
 
 
 class PinnedClient(Client):
@@ -33,7 +49,8 @@ class PinnedClient(Client):
         super().__init__(credentials_directory, timeout=0)
         if self._remote is None:
             raise InputError(f"{credentials_directory} holds no operator's credentials")
-        self.name, self.remote = name, self._remote
+        self.name = name
+        self.remote = self._remote = _BoundedCluster(self._remote.credentials.directory)
         credentials = self.remote.credentials
         if name:
             address = credentials.cluster.get_coordinator(name)
