@@ -69,3 +69,14 @@ def test_every_position_of_the_draw_is_uniform(position):
         counts[[deck.draw_auditor(0, {"a"}, ()) for _ in range(position + 1)][-1]] += 1
     assert len(counts) == 8
     assert all(150 < count < 250 for count in counts.values())
+
+
+def test_vouching_for_other_shards_does_not_raise_the_chance_to_audit_one():
+    candidates = {str(index): Candidate("a", 0) for index in range(16)}
+    vouchers, accomplices, accomplice_count = set("012"), set("345"), 0
+    for seed in range(1000):
+        deck = AuditorDeck(candidates, Random(seed))
+        for _ in range(seed % 40):
+            deck.draw_auditor(0, {"a"}, accomplices)
+        accomplice_count += deck.draw_auditor(0, {"a"}, vouchers) in accomplices
+    assert accomplice_count / 1000 == pytest.approx(3 / 13, abs=0.04)

@@ -47,8 +47,10 @@ class AuditorDeck:
     def _take_first(self, pool: Collection[str], ineligible: Collection[str]) -> str:
         while True:
             for index in reversed(range(len(self._deck))):
-                if self._deck[index] in pool and self._deck[index] not in ineligible:
-                    return self._deck.pop(index)
+                # An ineligible worker loses its turn. If it stayed on top, colluders could vouch
+                # for every other shard and be the first choice for the one that they forge.
+                if self._deck[index] in pool and (name := self._deck.pop(index)) not in ineligible:
+                    return name
             # At most one leftover pass is kept, so that unequal pools cannot grow the deck.
             names = list(self._candidates)
             self._deck = self._random.sample(names, len(names)) + self._deck[-len(names) :]
