@@ -30,6 +30,7 @@ RETIRED_STEP_COUNT = 2
 MIN_STALL_SECONDS = 1.0
 # A phase is stuck after this multiple of the longest time that honest workers should need.
 STUCK_FACTOR = 2
+MAX_BACKOFF_FACTOR = 64
 
 
 @dataclass(frozen=True)
@@ -271,7 +272,8 @@ class Pipeline:
         blocked = [
             rounds
             for rounds in collection.list_unfinished_groups()
-            if rounds.is_blocked or (rounds.scheduler and now - rounds.progress_at > timeout)
+            if (rounds.is_blocked and not rounds.may_recover(now))
+            or (rounds.scheduler and now - rounds.progress_at > timeout)
         ]
         late = {rounds: rounds.list_late_workers(now) for rounds in blocked}
         blocked = [rounds for rounds in blocked if rounds.is_blocked or late[rounds]]
@@ -294,11 +296,13 @@ class Pipeline:
         elif any(
             placements[rounds.group].members != attempt.placements[rounds.group].members
             for rounds in blocked
-        ) or (
-            any(rounds.is_blocked for rounds in blocked)
-            and now - attempt.started_at > timeout * 2 ** min(history.refused_count, 6)
         ):
             self._refuse_step(step, self.wait_reason)
+        elif (
+            any(rounds.is_blocked for rounds in blocked)
+            and now - attempt.started_at > timeout * history.backoff_factor
+        ):
+            self._retry_with_backoff(step, self.wait_reason)
 
     def _retry_if_stuck(self, step: Step, now: float) -> None:
         """Refill a group that lacks vouchers, and retry a phase that no hedge has finished."""
@@ -311,9 +315,14 @@ class Pipeline:
             self._planner.place_groups(now)
         timings = self._fleet.timings
         timeout += timings.shard.get_timeout(attempt.max_backlog) + timings.part.get_timeout(8)
-        timeout *= STUCK_FACTOR * 2 ** min(self._histories[step.version].refused_count, 6)
+        timeout *= STUCK_FACTOR * self._histories[step.version].backoff_factor
         if idle_seconds > timeout and not isinstance(self._planner.place_groups(now), str):
-            self._refuse_step(step, f"no phase has finished for {idle_seconds:.0f} s")
+            self._retry_with_backoff(step, f"no phase has finished for {idle_seconds:.0f} s")
+
+    def _retry_with_backoff(self, step: Step, reason: str) -> None:
+        history = self._histories[step.version]
+        history.backoff_factor = min(2 * history.backoff_factor, MAX_BACKOFF_FACTOR)
+        self._refuse_step(step, reason)
 
     def _refuse_step(self, step: Step, reason: str) -> None:
         self._events.add_event("refusal", step.version, f"version {step.version}: {reason}")

@@ -21,6 +21,7 @@ class VersionHistory:
 
     attempt_count: int = 0
     refused_count: int = 0
+    backoff_factor: int = 1  # Of the timeouts after which the same workers get a new attempt.
     max_used_bytes: int = 0
     event_counts: Counter[str] = field(default_factory=Counter)
 
