@@ -1,7 +1,7 @@
 """A slow, dead, withholding or lying relay costs time only."""
 
 import pytest
-from cluster.cluster_fixtures import SMALL_CODE, count_events, list_workers
+from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals, list_workers
 
 from gradcode.nodes.weight_server import RETAINED_UPDATE_COUNT
 
@@ -42,7 +42,9 @@ def test_relay_that_withholds_is_bypassed(start_job, behavior, relay_count):
     job = start_job(create_fault(behavior), workers=8, relays=relay_count)
     job.wait_for_state("relay-0", "probation")
     job.wait_for_more_versions(10)
-    assert count_events(job.finish())["abandoned_relays"] > 0
+    records = job.finish()
+    assert count_events(records)["abandoned_relays"] > 0
+    assert count_refusals(records) == 0
 
 
 @pytest.mark.parametrize(

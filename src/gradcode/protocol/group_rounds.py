@@ -18,6 +18,8 @@ TLS_EXPANSION = 1.002
 MAX_PATCH_STRIPES = 4
 # When most of a group is late, the cause is probably shared and a hedge would only add load.
 SHARED_DELAY_FACTOR = 4
+# A group without a hedge waits this long, or one step, for the next part of a late worker.
+MIN_PART_GAP_SECONDS = 1.0
 
 
 class GroupRounds:
@@ -83,6 +85,7 @@ class GroupRounds:
         if senders is None or name in senders or name not in self.rounds[round_id].members:
             return False
         senders.add(name)
+        self.progress_at = now
         coded = self.rounds[round_id]
         self._attempt.used_bytes[name] += self._get_round_size(coded, [slice_index])
         is_timed = coded.header.kind == "first" and not self._is_static
@@ -96,6 +99,15 @@ class GroupRounds:
     def is_sufficient(self, slice_index: int) -> bool:
         senders = self.senders[slice_index]
         return find_sufficient_rounds(self.list_headers(), senders, {}) is not None
+
+    def may_recover(self, now: float) -> bool:
+        """Return whether late workers, unlike lost ones, may soon unblock the group."""
+        timeout = max(MIN_PART_GAP_SECONDS, self._attempt.timings.step.median)
+        return (
+            self.scheduler is None
+            and now - self.progress_at < timeout
+            and any(map(self._attempt.is_available, self.list_late_workers(now)))
+        )
 
     def list_late_workers(self, now: float) -> list[Member]:
         if self.scheduler:
@@ -165,7 +177,13 @@ class GroupRounds:
             for round_id in self.senders[slice_index]
             if self.rounds[round_id].header.kind in ("first", "patch")
         ]
-        return all(self._order_round(coded, [slice_index], now) for coded in relayed)
+        while relayed and self._order_round(relayed[0], [slice_index], now):
+            relayed.pop(0)
+        for coded in relayed:  # Only the relay has these parts.
+            del self.senders[slice_index][coded.header.round_id]
+        terminal_id = self._terminal and self._terminal.header.round_id
+        is_covered = not relayed or terminal_id in self.senders[slice_index]
+        return is_covered or self._order_terminal_round([slice_index], now)
 
     def order_repair(self, slice_index: int, segments: tuple[int, ...], now: float) -> bool:
         """Order segments modulo the repair prime. Return False if that is impossible."""
@@ -208,7 +226,8 @@ class GroupRounds:
 
     def _find_late_senders(self, coded: CodedRound, slice_index: int, now: float) -> set[str]:
         attempt, round_id = self._attempt, coded.header.round_id
-        senders = self.senders[slice_index][round_id]
+        if (senders := self.senders[slice_index].get(round_id)) is None:
+            return set()
         ordered_at = self._ordered_at[round_id, slice_index]
         timeout = attempt.timings.part.get_timeout(2)
         if 2 * len(senders) < len(coded.members) and coded.header.kind != "patch":
@@ -318,10 +337,11 @@ class GroupRounds:
         """Order a round if every contributor can afford it and the terminal message."""
         attempt = self._attempt
         size = self._get_round_size(coded, slices)
-        reserve = 0 if self._terminal else self._terminal_bytes
+        reserve = self._terminal_bytes - (size if coded is self._terminal else 0)
         spent = max(attempt.ordered_bytes[name] for name in coded.members)
         if spent + size + reserve > attempt.message_budget:
             return False
+        self._terminal_bytes = reserve  # Of the slices that have no terminal order yet.
         is_resend = coded.header.round_id in self.rounds
         attempt.event_counts["resend" if is_resend else coded.header.kind] += 1
         self._send_orders(coded, slices, now)
@@ -331,7 +351,7 @@ class GroupRounds:
         attempt, header = self._attempt, coded.header
         is_direct = header.kind in ("terminal", "repair")
         routes = {index: LEADER if is_direct else self.routes[index] for index in slices}
-        self.rounds[header.round_id] = coded
+        self.rounds[header.round_id], self.progress_at = coded, now
         for index in slices:
             self.senders[index][header.round_id] = set()
             self._ordered_at[header.round_id, index] = now
