@@ -137,10 +137,12 @@ class LeaderProcess(Process):
             self.core.handle_leave(connection.client.name)
 
     def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
-        if self.core.fleet.get_member(sender.name):
-            self.simulation.history.record_delivery(sender, message, payload)
         core_message = cast(Probe | WorkerStepMessage | RelayStepMessage, message)
         wire_size = get_wire_size(message, len(payload))
+        step = self.core.pipeline.steps_by_id.get(getattr(message, "step_id", b""))
+        size = wire_size + (step.attempt.used_bytes[sender.name] if step else 0)
+        if self.core.fleet.get_member(sender.name) and size <= self.simulation.spec.byte_budget:
+            self.simulation.history.record_delivery(sender, message, payload)
         self.core.handle_message(sender.name, core_message, payload, wire_size)
 
     def _write(self, apply: Callable[[], None], callback: Callable[[], None]) -> None:
