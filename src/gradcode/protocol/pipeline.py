@@ -96,6 +96,8 @@ class Pipeline:
         self._fleet.timings.refresh()
         self._is_planning_blocked = False
         for step in list(self.steps):
+            if step.is_discarded:  # With an ancestor that this tick has refused.
+                break
             step.hedge(now)
             if not step.collection.is_complete and not step.has_objections:
                 self._retry_if_blocked(step, now)
