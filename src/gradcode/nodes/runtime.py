@@ -19,7 +19,7 @@ from gradcode.protocol.messages import Message
 from gradcode.transport.credentials import Credentials
 
 Result = TypeVar("Result")
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8
 # A kernel thread that returns to Python must not wait 5 ms for the interpreter lock.
 SWITCH_INTERVAL_SECONDS = 0.0005
 
@@ -33,8 +33,8 @@ def run_node(node: Node) -> None:
     # Buffers of one step are reused by the next in place of being faulted in again.
     set_allocator_option = ctypes.CDLL(None).mallopt
     set_allocator_option(M_ARENA_MAX, 1)
-    set_allocator_option(M_MMAP_THRESHOLD, 32 << 20)
-    set_allocator_option(M_TRIM_THRESHOLD, 256 << 20)
+    set_allocator_option(M_MMAP_MAX, 0)
+    set_allocator_option(M_TRIM_THRESHOLD, 2**31 - 1)
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     gc.freeze()
     gc.set_threshold(20_000, 5, 5)

@@ -8,6 +8,7 @@ from concurrent.futures import Executor
 
 import numpy as np
 
+from gradcode._native.arrays import allocate_array
 from gradcode.nodes.downloads import Downloader
 from gradcode.protocol.messages import Message, Plan, SyncReply, SyncRequest, UpdateManifest
 from gradcode.protocol.timing import LatencyTracker
@@ -89,7 +90,7 @@ class WeightClient:
         return weights
 
     async def _download_snapshot(self, digests: tuple[str, ...]) -> FloatArray:
-        weights = np.empty(self._core.job.layout.parameter_count, np.float32)
+        weights = allocate_array(self._core.job.layout.parameter_count, np.float32)
         remaining = weights.data.cast("B")
         for start in range(0, len(digests), SNAPSHOT_WINDOW):
             window = digests[start : start + SNAPSHOT_WINDOW]

@@ -42,6 +42,7 @@ class GroupRounds:
         # By slice, then by round.
         self.senders: dict[int, dict[bytes, set[str]]] = {index: {} for index in self.routes}
         self._ordered_at: dict[tuple[bytes, int], float] = {}
+        self._part_sizes: dict[tuple[bytes, int], int] = {}
         self._terminal: CodedRound | None = None
         self._terminal_bytes = self._get_order_size(
             get_message_size(
@@ -87,7 +88,7 @@ class GroupRounds:
         senders.add(name)
         self.progress_at = now
         coded = self.rounds[round_id]
-        self._attempt.used_bytes[name] += self._get_round_size(coded, [slice_index])
+        self._attempt.used_bytes[name] += self._part_sizes[round_id, slice_index]
         is_timed = coded.header.kind == "first" and not self._is_static
         if is_timed and all(name in rounds.get(round_id, ()) for rounds in self.senders.values()):
             self._attempt.timings.part.add_sample(now - self._ordered_at[round_id, slice_index])
@@ -355,6 +356,7 @@ class GroupRounds:
         for index in slices:
             self.senders[index][header.round_id] = set()
             self._ordered_at[header.round_id, index] = now
+            self._part_sizes[header.round_id, index] = self._get_round_size(coded, [index])
         for relay in sorted(set(routes.values()) - {LEADER}):
             attempt.environment.send(relay, header)
         size = self._get_round_size(coded, slices)

@@ -7,6 +7,7 @@ from typing import Literal
 
 import numpy as np
 
+from gradcode._native.arrays import allocate_array
 from gradcode.hashing import compute_digest
 from gradcode.job import JobSpec
 from gradcode.tasks.base import FloatArray, Task
@@ -46,7 +47,7 @@ class JobResources:
     ) -> tuple[FloatArray, float]:
         """Return the gradient, in a buffer that this thread's next call reuses, and the loss."""
         if not hasattr(self._buffers, "gradient"):
-            self._buffers.gradient = np.empty(self.layout.parameter_count, np.float32)
+            self._buffers.gradient = allocate_array(self.layout.parameter_count, np.float32)
         batch = self.task.load_batch(version, shard)
         loss = self.task.compute_gradient(weights, batch, self._buffers.gradient)
         return self._buffers.gradient, float(loss)
