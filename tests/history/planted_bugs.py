@@ -3,6 +3,7 @@
 import os
 
 from gradcode.protocol.messages import Part
+from gradcode.protocol.pipeline import Pipeline
 from gradcode.protocol.worker_core import WorkerCore
 from gradcode.storage.database import Database
 from gradcode.storage.service import StorageService
@@ -53,5 +54,4 @@ def convict_every_signer():
 
 
 def convict_nobody():
-    settle_shard = Check.settle_shard
-    Check.settle_shard = lambda *arguments: settle_shard(*arguments)[:0]
+    Pipeline.handle_conviction = lambda *arguments: None

@@ -51,13 +51,20 @@ def create_spec(directory, worker_count, settings=()):
 
 
 class RecordedRun:
-    def __init__(self, directory, workers, relays=0, faults=(), seed=1, settings=(), bugs=()):
+    def __init__(
+        self, directory, workers, relays=0, faults=(), *, sites=1, seed=1, settings=(), bugs=()
+    ):
         self.directory, self.output_directory = directory, directory / "history"
         self.stall = None
         self.spec = create_spec(directory, workers, settings)
         self._faults = parse_faults({"seed": seed, "faults": faults})
         self.cluster = LocalCluster(
-            directory / "run", workers, relays, 3, self._faults, preload_modules=["history.preload"]
+            directory / "run",
+            workers,
+            relays,
+            sites,
+            self._faults,
+            preload_modules=["history.preload"],
         )
         self.power = PowerLoss(self.cluster.run.replicas, directory / "shadow")
         search_path = [str(Path(__file__).parents[1]), os.environ.get("PYTHONPATH", "")]

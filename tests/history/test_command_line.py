@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import pytest
 from history.recorded_run import create_spec
 
 from gradcode.nodes.local_cluster import LocalCluster
@@ -20,6 +21,7 @@ def start_command(*arguments):
     return subprocess.Popen([sys.executable, "-m", "gradcode.testing.history", *arguments])
 
 
+@pytest.mark.long
 def test_commands_record_and_check_a_job(tmp_path, capsys):
     output = ["--output-dir", str(tmp_path / "out")]
     (tmp_path / "faults.toml").write_text(FAULT_FILE)

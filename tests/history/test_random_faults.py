@@ -30,9 +30,15 @@ LONG_RUN_FAULTS = [
     {"kind": "lie", "step": 120, "count": 1, "behavior": "false_objection"},
     {"kind": "collude", "step": 150, "count": 2, "abandon": True},
     {"kind": "collude", "step": 180, "count": 2},
-    {"kind": "faulty_relay", "step": 20, "count": 1, "behavior": "wrong_sum"},
-    {"kind": "faulty_relay", "step": 50, "until_step": 70, "count": 1, "behavior": "silent"},
-    {"kind": "faulty_relay", "step": 100, "count": 1, "behavior": "corrupt_downloads"},
+    # A group uses only the relays of its site, so each fault has a victim in every site.
+    *(
+        {"kind": "faulty_relay", "relays": [f"relay-{first + site}" for site in range(3)], **fault}
+        for first, fault in [
+            (0, {"step": 20, "behavior": "wrong_sum"}),
+            (3, {"step": 50, "until_step": 70, "behavior": "silent"}),
+            (3, {"step": 100, "until_step": 120, "behavior": "corrupt_downloads"}),
+        ]
+    ),
 ]
 
 
@@ -45,7 +51,7 @@ def run_faults(run, seed, kinds):
     print(dict(report.checked_counts), report.figures)
     assert {promise: report.violations[promise][:5] for promise in report.list_violated()} == {}
     assert report.list_unchecked() == []
-    assert report.figures["excluded"]
+    assert {name.split("-")[0] for name in report.figures["excluded"]} == {"worker", "relay"}
 
 
 def test_short_run_keeps_every_promise(tmp_path):
@@ -57,5 +63,5 @@ def test_short_run_keeps_every_promise(tmp_path):
 @pytest.mark.parametrize(("seed", "schedule"), [(1, "adaptive"), (2, "static"), (3, "adaptive")])
 def test_long_run_keeps_every_promise(tmp_path, seed, schedule):
     settings = [f"coding.schedule={schedule}", "coding.group_size=12"]
-    run = RecordedRun(tmp_path, 24, 6, LONG_RUN_FAULTS, seed, settings)
+    run = RecordedRun(tmp_path, 24, 9, LONG_RUN_FAULTS, sites=3, seed=seed, settings=settings)
     run_faults(run, seed, 2 * ProcessFaults.list_kinds())
