@@ -2,6 +2,7 @@
 
 import os
 
+from gradcode.nodes import api
 from gradcode.protocol.messages import Part
 from gradcode.protocol.pipeline import Pipeline
 from gradcode.protocol.worker_core import WorkerCore
@@ -25,6 +26,18 @@ def read_local_head():
         return service.store.database.heads.get(stream)
 
     StorageService.read_head = read_head
+
+
+def cache_ledger():
+    """A coordinator answers ten requests with one read of the ledger."""
+    read_ledger, cached_ledgers = api.read_ledger, []
+
+    async def read_cached_ledger(*arguments):
+        if not cached_ledgers:
+            cached_ledgers.extend(10 * [await read_ledger(*arguments)])
+        return cached_ledgers.pop()
+
+    api.read_ledger = read_cached_ledger
 
 
 def skip_fingerprint_check():

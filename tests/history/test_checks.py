@@ -43,7 +43,7 @@ def list_violated(*files):
         ([create_read(15, 30, 1, 0)], []),  # Concurrent reads may return in either order.
         ([create_read(21, 30, 2, 1)], []),
         ([create_read(21, 30, 1, 1)], ["P2"]),
-        ([create_read(21, 30, 2, 0)], ["P5"]),
+        ([create_read(21, 30, 2, 0)], ["P2"]),
         ([Job(""), create_read(21, 30, 0, 1)], ["P2"]),
         ([VERSION, replace(VERSION, record_digest="other")], ["P2"]),
     ],

@@ -1,23 +1,37 @@
 """The checker reports the promise that a planted bug breaks."""
 
 import signal
+import time
 
 import pytest
 from history import planted_bugs as bugs
 from history.recorded_run import RecordedRun
 
+from gradcode.operations.https import CONNECT_TIMEOUT_SECONDS
 from gradcode.run_directory import COORDINATOR_NAMES
+from gradcode.testing.history.checks import MAX_UNPUNISHED_FORGERIES
 
 LIAR = {"kind": "lie", "step": 2, "count": 1}
 LYING_RELAY = {"kind": "faulty_relay", "step": 2, "count": 1, "behavior": "wrong_sum"}
 long = pytest.mark.long
 
 
+def pause_follower(run, pause_count=5):
+    """The readers' requests wait in the sockets of a follower whose log falls behind."""
+    follower = min(set(COORDINATOR_NAMES) - {run.get_leader()})
+    for _ in range(pause_count):
+        run.cluster.kill(follower, signal.SIGSTOP)
+        run.wait_for_versions()
+        time.sleep(1.1 * CONNECT_TIMEOUT_SECONDS)  # Every waiting request is now a new one.
+        run.cluster.kill(follower, signal.SIGCONT)
+        run.wait_for_replicas()
+
+
 @pytest.mark.parametrize(
     ("planted_bugs", "expected_promises"),
     [
         pytest.param(
-            [bugs.skip_payload_fsync, bugs.read_local_head, bugs.skip_fingerprint_check],
+            [bugs.skip_payload_fsync, bugs.cache_ledger, bugs.skip_fingerprint_check],
             ["P1", "P2", "P3", "P7"],
             id="three_bugs",
         ),
@@ -28,6 +42,7 @@ long = pytest.mark.long
                 (bugs.skip_payload_fsync, ["P1"]),
                 (bugs.skip_record_fsync, ["P1"]),
                 (bugs.read_local_head, ["P2"]),
+                (bugs.cache_ledger, ["P2"]),
                 (bugs.skip_fingerprint_check, ["P3", "P7"]),
                 (bugs.convict_nobody, ["P5"]),
                 (bugs.send_parts_three_times, ["P6"]),
@@ -40,12 +55,8 @@ long = pytest.mark.long
 def test_checker_reports_planted_bug(tmp_path, planted_bugs, expected_promises):
     run = RecordedRun(tmp_path, 12, 3, [LIAR, LYING_RELAY], bugs=planted_bugs)
     with run.record_job():
-        # The readers' requests wait in the sockets of a follower whose log falls behind.
-        follower = min(set(COORDINATOR_NAMES) - {run.get_leader()})
-        for _ in range(3):
-            run.cluster.kill(follower, signal.SIGSTOP)
-            run.wait_for_versions(8)
-            run.cluster.kill(follower, signal.SIGCONT)
-            run.wait_for_versions(2)
+        run.wait_for_versions(2 * MAX_UNPUNISHED_FORGERIES)
+        if bugs.read_local_head in planted_bugs or not planted_bugs:
+            pause_follower(run)
         run.cut_power(COORDINATOR_NAMES)
     assert run.check_promises().list_violated() == expected_promises

@@ -131,8 +131,8 @@ def check_reads(history: History, options: CheckOptions, report: Report) -> None
             if read.exclusion_count is not None:
                 holds = job_order.get(job_id, len(job_order)) >= len(job_order) - 1
                 report.add_result("P2", holds, f"{read} returned the replaced job {job_id!r}")
-                if read.exclusion_count < exclusion_count:
-                    report.add_result("P5", False, f"{read} lacks some of {exclusion_count} liars")
+                holds = read.exclusion_count >= exclusion_count
+                report.add_result("P2", holds, f"{read} lacks one of {exclusion_count} exclusions")
     report.figures["reads"] = dict(operation_counts)
 
 
