@@ -42,6 +42,7 @@ class Attempt:
     dropped: set[Member] = field(default_factory=set)  # Workers that objected or overspent.
     used_bytes: Counter[str] = field(default_factory=Counter)
     ordered_bytes: Counter[str] = field(default_factory=Counter)
+    arrival_at: dict[str, float] = field(default_factory=dict)  # The latest part, by destination.
     event_counts: Counter[str] = field(default_factory=Counter)
 
     def __post_init__(self) -> None:

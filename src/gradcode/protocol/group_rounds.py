@@ -4,6 +4,7 @@ The order of hedges is: a patch, the terminal message, a new attempt.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from statistics import median
 
 from gradcode.coding import get_message_size
 from gradcode.protocol.attempt import Attempt
@@ -18,6 +19,8 @@ TLS_EXPANSION = 1.002
 MAX_PATCH_STRIPES = 4
 # When most of a group is late, the cause is probably shared and a hedge would only add load.
 SHARED_DELAY_FACTOR = 4
+# A part is not late before this multiple of the time that half of its round needed.
+CONGESTION_FACTOR = 1.6
 # A group without a hedge waits this long, or one step, for the next part of a late worker.
 MIN_PART_GAP_SECONDS = 1.0
 
@@ -42,6 +45,7 @@ class GroupRounds:
         # By slice, then by round.
         self.senders: dict[int, dict[bytes, set[str]]] = {index: {} for index in self.routes}
         self._ordered_at: dict[tuple[bytes, int], float] = {}
+        self._median_seconds: dict[tuple[bytes, int], float] = {}  # Until half had arrived.
         self._part_sizes: dict[tuple[bytes, int], int] = {}
         self._terminal: CodedRound | None = None
         self._terminal_bytes = self._get_order_size(
@@ -89,6 +93,12 @@ class GroupRounds:
         self.progress_at = now
         coded = self.rounds[round_id]
         self._attempt.used_bytes[name] += self._part_sizes[round_id, slice_index]
+        self._attempt.arrival_at[self._get_destination(coded.header, slice_index)] = now
+        if len(senders) == (len(coded.members) + 1) // 2 and coded.header.kind != "patch":
+            waited = now - max(
+                self._ordered_at[round_id, slice_index], self._get_finish_time(coded)
+            )
+            self._median_seconds[round_id, slice_index] = waited
         is_timed = coded.header.kind == "first" and not self._is_static
         if is_timed and all(name in rounds.get(round_id, ()) for rounds in self.senders.values()):
             self._attempt.timings.part.add_sample(now - self._ordered_at[round_id, slice_index])
@@ -218,6 +228,13 @@ class GroupRounds:
     def _is_static(self) -> bool:
         return self._attempt.spec.config.coding.schedule == "static"
 
+    def _get_destination(self, header: Round, slice_index: int) -> str:
+        return LEADER if header.kind in ("terminal", "repair") else self.routes[slice_index]
+
+    def _get_finish_time(self, coded: CodedRound) -> float:
+        """Return when the median contributor of a round finished its latest shard."""
+        return median(self._attempt.finished_at.get(m, 0.0) for m in coded.members.values())
+
     def _has_reached_other_route(self, name: str, slice_index: int) -> bool:
         first_id = next(iter(self.rounds))
         return any(
@@ -231,8 +248,14 @@ class GroupRounds:
             return set()
         ordered_at = self._ordered_at[round_id, slice_index]
         timeout = attempt.timings.part.get_timeout(2)
-        if 2 * len(senders) < len(coded.members) and coded.header.kind != "patch":
+        if (median_seconds := self._median_seconds.get((round_id, slice_index))) is not None:
+            timeout = max(timeout, CONGESTION_FACTOR * median_seconds)
+        elif coded.header.kind != "patch":
+            # A destination that still receives the parts of other groups is only congested.
+            destination = self._get_destination(coded.header, slice_index)
+            busy_seconds = max(attempt.arrival_at.get(destination, 0.0) - ordered_at, 0.0)
             timeout *= SHARED_DELAY_FACTOR
+            timeout += min(busy_seconds, SHARED_DELAY_FACTOR * timeout)
         late = set()
         for name, member in coded.members.items():
             if name in senders:
@@ -350,12 +373,12 @@ class GroupRounds:
 
     def _send_orders(self, coded: CodedRound, slices: Collection[int], now: float) -> None:
         attempt, header = self._attempt, coded.header
-        is_direct = header.kind in ("terminal", "repair")
-        routes = {index: LEADER if is_direct else self.routes[index] for index in slices}
+        routes = {index: self._get_destination(header, index) for index in slices}
         self.rounds[header.round_id], self.progress_at = coded, now
         for index in slices:
             self.senders[index][header.round_id] = set()
             self._ordered_at[header.round_id, index] = now
+            self._median_seconds.pop((header.round_id, index), None)
             self._part_sizes[header.round_id, index] = self._get_round_size(coded, [index])
         for relay in sorted(set(routes.values()) - {LEADER}):
             attempt.environment.send(relay, header)

@@ -57,7 +57,9 @@ class LeaderCore:
         self._control = control
         self._events = events
         self._offer = JobOffer(term, start.job.spec, start.probe_scales.tobytes())
-        self.fleet = Fleet(Timings(control.latest.job.expected_worker_count))
+        self.fleet = Fleet(
+            Timings(control.latest.job.expected_worker_count, start.job.layout.parameter_count)
+        )
         self.pipeline = Pipeline(
             environment,
             start.job,
