@@ -20,6 +20,8 @@ from .stragglers import STRAGGLER_FACTOR, STRAGGLER_FRACTION
 RESTART_DELAY_SECONDS = 5
 TIMEOUT_MARGIN_SECONDS = 300
 POLL_SECONDS = 0.05
+# The last save overlaps with no step, so a shorter run overstates the rate by more than 5%.
+MIN_GRADCODE_STEPS = 20
 
 
 class Run(NamedTuple):
@@ -142,7 +144,7 @@ def run_gradcode(run: Run, settings: Sequence[str]) -> dict[str, Any]:
         faults.append({"kind": run.straggler_kind, "step": 0} | slowdown)
     fault_path, output_directory = run.directory / "faults.toml", run.directory / "run"
     fault_path.write_text(tomli_w.dumps({"seed": 1, "faults": faults}))
-    step_count = max(round(run.duration / run.expected_step_seconds), 6)
+    step_count = max(round(run.duration / run.expected_step_seconds), MIN_GRADCODE_STEPS)
     arguments = ["-m", "gradcode", "train", "--output-dir", output_directory, "--steps", step_count]
     arguments += ["--workers", run.worker_count, "--set", "training.quality_gate=false"]
     arguments += ["--faults", fault_path] if faults else []

@@ -27,8 +27,10 @@ JOIN_TIMEOUT_MILLISECONDS = 60_000
 class System:
     """The model and optimizer of one rank."""
 
-    def __init__(self, workload: Workload, gradient: AutogradGradient | KernelGradient) -> None:
-        self.version = 0
+    def __init__(
+        self, workload: Workload, straggler: Straggler, gradient: AutogradGradient | KernelGradient
+    ) -> None:
+        self.version, self._straggler = 0, straggler
         self._gradient, self._training = gradient, workload.spec.config.training
         self._optimizer = torch.optim.Adam(gradient.parameters, fused=True)
 
@@ -79,7 +81,7 @@ class DdpSystem(System):
             gradient = KernelGradient(workload, straggler, options.bucket_mb * 2**20, use_fp16)
         else:
             gradient = AutogradGradient(workload, straggler, wrap_module)
-        super().__init__(workload, gradient)
+        super().__init__(workload, straggler, gradient)
         if options.checkpoint and options.checkpoint.exists():
             self.load_state(torch.load(options.checkpoint))
         self._checkpoint_path = options.checkpoint if options.rank == 0 else None
@@ -87,6 +89,7 @@ class DdpSystem(System):
 
     def run_step(self) -> float:
         loss = self._gradient.compute_gradient(self.version + 1)
+        self._straggler.finish_reply()
         self.apply_gradient()
         is_due = time.monotonic() - self._checkpoint_time > CHECKPOINT_INTERVAL_SECONDS
         if self._checkpoint_path and is_due:
@@ -160,13 +163,14 @@ class TorchftSystem(System):
                 self._manager, module, bucket_cap_mb=options.bucket_mb, gradient_as_bucket_view=True
             )
 
-        super().__init__(workload, AutogradGradient(workload, straggler, wrap_module))
+        super().__init__(workload, straggler, AutogradGradient(workload, straggler, wrap_module))
 
     def run_step(self) -> float:
         self._manager.start_quorum()
         loss = self._gradient.compute_gradient(self.version + 1)
         while self._pending_work:
             self._pending_work.pop().wait()
+        self._straggler.finish_reply()
         if self._manager.should_commit():
             self.apply_gradient()
         return loss

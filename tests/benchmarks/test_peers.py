@@ -2,6 +2,7 @@
 
 import importlib
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -52,11 +53,13 @@ def test_speedup_is_the_lowest_over_batch_sizes_against_the_best_stock_peer(impo
     assert (summary["speedup_over_best_peer"], summary["speedup_over_same_kernel_ddp"]) == (2, 1.5)
 
 
-@pytest.mark.parametrize("kind", ["slow_compute", "slow_reply"])
-def test_one_rank_per_step_takes_five_times_as_long(import_benchmark, monkeypatch, kind):
+@pytest.mark.parametrize(("kind", "delay"), [("slow_compute", 4), ("slow_reply", 8)])
+def test_one_rank_per_step_takes_five_times_as_long(import_benchmark, monkeypatch, kind, delay):
     module, clock, sleeps = import_benchmark("peers.stragglers"), [0.0], []
-    monkeypatch.setattr(module.time, "thread_time", lambda: clock[0])
-    monkeypatch.setattr(module.time, "sleep", sleeps.append)
+    fake_time = SimpleNamespace(
+        thread_time=lambda: clock[0], monotonic=lambda: clock[0], sleep=sleeps.append
+    )
+    monkeypatch.setattr(module, "time", fake_time)
     stragglers, slow_ranks = [module.Straggler(kind, rank, 8) for rank in range(8)], set()
     for version in range(1, 20):
         delays = []
@@ -66,9 +69,12 @@ def test_one_rank_per_step_takes_five_times_as_long(import_benchmark, monkeypatc
             for is_last in (False, True):
                 clock[0] += 0.5
                 straggler.finish_layer(is_last)
+            clock[0] += 2
+            straggler.finish_reply()
             delays.append(sum(sleeps))
-        assert sorted(delays) == [0] * 7 + [4]
-        slow_ranks.add(delays.index(4))
+        assert sorted(delays) == [0] * 7 + [delay if version > module.WARMUP_STEPS else 0]
+        if delay in delays:
+            slow_ranks.add(delays.index(delay))
     assert len(slow_ranks) > 1
 
 

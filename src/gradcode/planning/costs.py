@@ -5,8 +5,8 @@ from msgspec import Struct
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # Nanoseconds of one core per parameter.
-    gradient_ns_per_sample: float = 0.045
-    gradient_ns_per_shard: float = 0.5  # Reading the weights and writing the gradient.
+    gradient_ns_per_sample: float = 0.09  # With all cores busy (journal/peer-tuning.md).
+    gradient_ns_per_shard: float = 2.5  # Reading the weights and writing the gradient.
     quantize_ns: float = 1.0  # Per shard.
     fingerprint_ns: float = 0.2  # Per shard.
     encode_ns: float = 0.15  # Per shard.
