@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any, get_args
 
 import jinja2
+from msgspec.structs import replace
 
 from gradcode.monitoring import charts, formatting
 from gradcode.monitoring.history import History
@@ -88,5 +89,8 @@ def write_report(
     examples: Sequence[Mapping[str, Any]],
 ) -> None:
     """Write the HTML report of a run to path. records are in version order."""
+    # The leader's background validation may be many versions older than the exported model.
+    validation = {name: summary[name] for name in status.validation if name in summary}
+    status = replace(status, validation=validation, validation_version=summary.get("saved_version"))
     page = render_page(status, History(records), summary=summary, examples=examples)
     path.write_text(page, encoding="utf-8")
