@@ -49,7 +49,7 @@ class RunningJob:
                 assert status.job.state == "running", status.job.message
             except ClusterUnavailable as error:
                 status = error
-            time.sleep(0.03)
+            time.sleep(0.05)
         raise AssertionError(f"the condition is still false; the last status is {status}")
 
     def wait_for_version(self, version):

@@ -69,9 +69,9 @@ def test_overflow_enlarges_the_scales(start_job):
 @pytest.mark.parametrize(
     ("settings", "worker_count"),
     [
-        pytest.param(DIANA, 16, id="diana"),
+        pytest.param(DIANA, 8, id="diana"),
         pytest.param(LOW_BIT, 16, id="low_bit"),
-        pytest.param(LARGE_PRIME, 16, id="large_prime"),
+        pytest.param(LARGE_PRIME, 16, id="large_prime", marks=long),
         pytest.param(DIANA, 32, id="diana-two_groups", marks=long),
         pytest.param(LOW_BIT | STATIC, 16, id="low_bit-static", marks=long),
         pytest.param({"coding.placement": "repetition"}, 16, id="repetition", marks=long),
@@ -121,6 +121,7 @@ def test_scenario_11_traceback_of_a_pytorch_model_reaches_the_user(tmp_path):
         assert text in result.stderr
 
 
+@long
 def test_scenario_12_spikes_and_a_zero_series_keep_the_loss_finite(start_job, tmp_path):
     random, series_count, day_count = np.random.default_rng(12), 12, 200
     targets = 1e6 * (random.random((series_count, day_count)) < 0.01)

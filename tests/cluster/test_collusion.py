@@ -28,9 +28,9 @@ def start_attack(start_job, attack, **options):
 @pytest.mark.parametrize(
     ("attack", "options"),
     [
-        pytest.param({"placement": "one_group"}, {}, id="one_group"),
+        pytest.param({"placement": "one_group"}, {}, id="one_group", marks=long),
         pytest.param({"placement": "random"}, {}, id="random"),
-        pytest.param(COVERED, {}, id="covered"),
+        pytest.param(COVERED, {}, id="covered", marks=long),
         pytest.param(COVERED | {"abandon": True}, {}, id="abandon", marks=long),
         pytest.param(COVERED | {"probability": 0.3}, {}, id="sleepers", marks=long),
         pytest.param(COVERED, {"relays": 2, "sites": 2}, id="covered-relayed", marks=long),

@@ -18,6 +18,11 @@ PROVABLE_LIES = [
     {"behavior": "weight_decay", "strategy": "answer_first"},
     {"abandon": True},
 ]
+QUICK_LIES = [
+    {"target": "message"},
+    {"target": "fingerprint"},
+    *({"behavior": behavior} for behavior in ("non_finite", "false_objection", "half_batch")),
+]
 
 
 def describe_lie(lie):
@@ -40,11 +45,14 @@ def test_two_paused_and_two_lying_workers_do_not_change_the_model(start_job, sch
     assert verify_directory(job.cluster.directory, 1, None, None, lambda _: None).violations == []
 
 
-def test_each_kind_of_liar_is_excluded_in_one_run(start_job):
-    liars = list_workers(*range(len(PROVABLE_LIES)))
+@pytest.mark.parametrize(
+    "lies", [QUICK_LIES, pytest.param(PROVABLE_LIES, marks=pytest.mark.long)], ids=["some", "all"]
+)
+def test_several_kinds_of_liar_are_excluded_in_one_run(start_job, lies):
+    liars = list_workers(*range(len(lies)))
     faults = [
         {"kind": "lie", "step": 2 + 2 * index, "workers": [liars[index]], **lie}
-        for index, lie in enumerate(PROVABLE_LIES)
+        for index, lie in enumerate(lies)
     ]
     job = start_job(*faults, workers=len(liars) + 8)
     job.wait_for_exclusions(liars)

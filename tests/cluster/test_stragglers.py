@@ -9,13 +9,16 @@ from cluster.cluster_fixtures import SMALL_CODE, STATIC, count_refusals, list_wo
 from gradcode.testing.faults import Phase
 
 long = pytest.mark.long
+QUICK_PHASES = ("compute", "cut", "audit")
 
 
 def count_nodes(status, state):
     return sum(node.state == state for node in status.nodes)
 
 
-@pytest.mark.parametrize("phase", get_args(Phase))
+@pytest.mark.parametrize(
+    "phase", [p if p in QUICK_PHASES else pytest.param(p, marks=long) for p in get_args(Phase)]
+)
 @pytest.mark.parametrize(
     "options",
     [
@@ -52,9 +55,8 @@ def test_half_of_a_group_falls_silent_one_after_another(start_job, phase):
     job.finish()
 
 
-@pytest.mark.parametrize(
-    "settings", [{}, pytest.param(STATIC, marks=long)], ids=["adaptive", "static"]
-)
+@long
+@pytest.mark.parametrize("settings", [{}, STATIC], ids=["adaptive", "static"])
 def test_slow_workers_cause_no_refusal(start_job, settings):
     slowdown = {"count": 1, "factor": 20, "resample": True}
     job = start_job(
@@ -92,7 +94,8 @@ def test_scenario_2_group_below_its_minimum_waits_for_new_workers(start_job):
     job.finish()
 
 
-@pytest.mark.parametrize("signal_name", ["SIGKILL", pytest.param("SIGTERM", marks=long)])
+@long
+@pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGTERM"])
 def test_job_continues_after_losing_40_percent_of_the_workers(start_job, signal_name):
     job = start_job({"kind": "kill", "step": 3, "fraction": 0.4, "signal": signal_name}, workers=32)
     job.wait_until(lambda status: count_nodes(status, "gone") == 13)

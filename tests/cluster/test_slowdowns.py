@@ -1,0 +1,89 @@
+"""The delays of slow_compute and slow_reply, which every benchmark with stragglers relies on."""
+
+from collections import deque
+
+import numpy as np
+import pytest
+
+from gradcode.data.blobs import open_input_reader
+from gradcode.job import create_job_spec
+from gradcode.job_file import load_job_config
+from gradcode.protocol.messages import LEADER, Assign, Encode, Part, Plan, Progress, Ready
+from gradcode.tasks.registry import create_task, prepare_inputs
+from gradcode.testing.faults import parse_faults
+from gradcode.testing.faulty_worker import FaultyWorkerCore
+from gradcode.training.shard import JobResources
+
+SHARD_SECONDS, ENCODING_SECONDS = 3, 1
+
+
+class ManualEnvironment:
+    """The environment and the effects of one worker, on a virtual clock."""
+
+    def __init__(self):
+        self.time, self.sent, self.timers, self.pending = 0, [], [], deque()
+
+    def get_time(self):
+        return self.time
+
+    def sleep(self, seconds):
+        self.time += seconds
+
+    def call_later(self, seconds, callback):
+        self.timers.append((seconds, callback))
+
+    def send(self, name, message, payload=b""):
+        self.sent.append(message)
+
+    def sign(self, statement):
+        return b""
+
+    def submit(self, executor, function, callback):
+        self.pending.append((executor, function, callback))
+
+    def run_pending(self):
+        while self.pending:
+            executor, function, callback = self.pending.popleft()
+            self.sleep(ENCODING_SECONDS * (executor == "coding"))
+            callback(function())
+
+
+@pytest.fixture
+def run_step(tmp_path, history_file):
+    def run(kind, version):
+        settings = ["model.parameters=20000", f"data.path={history_file}"]
+        config, environment = load_job_config(None, settings), ManualEnvironment()
+        spec = create_job_spec("job", config, prepare_inputs(config, tmp_path), 16)
+        job = JobResources(spec, create_task(spec, open_input_reader(spec.inputs)))
+        load_batch = job.task.load_batch
+        job.task.load_batch = lambda *key: environment.sleep(SHARD_SECONDS) or load_batch(*key)
+        faults = parse_faults({"faults": [{"kind": kind, "step": 1, "count": 1, "factor": 5}]})
+        core = FaultyWorkerCore(environment, job, "worker", faults, ["worker"], environment)
+        core.handle_weights("parent", job.task.create_weights())
+        scales = np.ones(job.layout.segment_count, np.float32).tobytes()
+        coefficients = np.ones(2, np.uint16).tobytes()
+        for message in (
+            Plan(b"step", version, "parent", None, scales, 1, ()),
+            Assign(b"step", (0,)),
+            Encode(b"step", b"round", 251, (0,), coefficients, {0: LEADER}, (), 0),
+        ):
+            core.handle_message(message)
+            environment.run_pending()
+        return environment
+
+    return run
+
+
+@pytest.mark.parametrize(("version", "factor"), [(1, 1), (2, 5)])
+def test_slow_compute_multiplies_the_shard_duration_after_its_step(run_step, version, factor):
+    _, progress, _ = run_step("slow_compute", version).sent
+    assert progress.seconds == factor * SHARD_SECONDS
+
+
+def test_slow_reply_delays_only_the_part(run_step):
+    environment = run_step("slow_reply", 2)
+    assert list(map(type, environment.sent)) == [Ready, Progress]
+    ((seconds, send),) = environment.timers
+    assert seconds == 4 * ENCODING_SECONDS
+    send()
+    assert isinstance(environment.sent[-1], Part)
