@@ -90,7 +90,8 @@ def write_report(
 ) -> None:
     """Write the HTML report of a run to path. records are in version order."""
     # The leader's background validation may be many versions older than the exported model.
-    validation = {name: summary[name] for name in status.validation if name in summary}
+    numbers = {key: value for key, value in summary.items() if isinstance(value, int | float)}
+    validation = {name: numbers[name] for name in status.validation if name in numbers}
     status = replace(status, validation=validation, validation_version=summary.get("saved_version"))
     page = render_page(status, History(records), summary=summary, examples=examples)
     path.write_text(page, encoding="utf-8")
