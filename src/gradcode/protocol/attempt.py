@@ -66,7 +66,8 @@ class Attempt:
     def get_busy_since(self, member: Member, ordered_at: float) -> float:
         """Return when work that was ordered at ordered_at could start at the latest."""
         ready_deadline = self.started_at + self.timings.ready.get_timeout(1.5)
-        return max(ordered_at, self.ready_at.get(member, ready_deadline))
+        round_trip = self.timings.vouch.median if ordered_at > self.started_at else 0.0
+        return max(ordered_at + round_trip, self.ready_at.get(member, ready_deadline))
 
     def is_overdue(self, member: Member, now: float, ordered_at: float) -> bool:
         """Return whether a hedge should replace computation that was ordered at ordered_at."""
