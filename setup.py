@@ -16,6 +16,7 @@ INSTRUCTION_SET_FLAGS = {"scalar": []}
 if platform.machine() == "x86_64":
     INSTRUCTION_SET_FLAGS["avx2"] = ["-mavx2", "-mfma", "-mbmi2"]
     INSTRUCTION_SET_FLAGS["avx512"] = ["-march=skylake-avx512", "-mprefer-vector-width=512"]
+    INSTRUCTION_SET_FLAGS["avx512vnni"] = [*INSTRUCTION_SET_FLAGS["avx512"], "-mavx512vnni"]
 
 
 class BuildKernels(build_ext):

@@ -87,7 +87,7 @@ def train_compressed(spec, task):
 def create_job(arguments, directory):
     settings = {
         "seed": arguments.seed,
-        "model": {"parameters": arguments.parameters},
+        "model": {"parameters": arguments.parameters, "precision": arguments.precision},
         "training": arguments.training,
         "coding": {"shards_per_group": arguments.shards_per_group},
         "compression": {
@@ -112,7 +112,11 @@ def parse_arguments():
     parser.add_argument("--training", type=json.loads, default={}, help="[training] keys as JSON")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--threads", type=int, default=1)
-    return parser.parse_args()
+    parser.add_argument("--precision", choices=["int16", "float32"], default="int16")
+    arguments = parser.parse_args()
+    if not arguments.prime:
+        arguments.precision = "float32"
+    return arguments
 
 
 def main():

@@ -8,7 +8,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from gradcode._native import multiply_matrices
+from gradcode._native import compute_layer
 from gradcode.tasks import forecast_network
 from gradcode.tasks.base import FloatArray
 
@@ -76,7 +76,7 @@ class KernelGradient:
         self, a: FloatArray, b: FloatArray, out: FloatArray | None = None, **options: Any
     ) -> FloatArray:
         """Send the dense gradient, which the backward pass fills from its end, as it grows."""
-        result = multiply_matrices(a, b, out, **options)
+        result = compute_layer(a, b, out, **options)
         if np.may_share_memory(result, self._gradient):
             self._straggler.finish_layer(is_last=False)
             start = (result.ctypes.data - self._gradient.ctypes.data) // result.itemsize
@@ -90,7 +90,7 @@ class KernelGradient:
         self._pending_work: list[Any] = []
         self._unsent_stop = self._dense_size
         self._straggler.start_step(version)
-        with patch.object(forecast_network, "multiply_matrices", self._multiply_and_send):
+        with patch.object(forecast_network, "compute_layer", self._multiply_and_send):
             loss = workload.task.compute_gradient(self._weights, batch, self._gradient)
         self._straggler.finish_layer(is_last=True)
         if self._pending_work:

@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, field
 
 Count = Annotated[int, Meta(ge=0)]
+Precision = Literal["int16", "float32"]
 PositiveCount = Annotated[int, Meta(ge=1)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 
@@ -19,6 +20,10 @@ class ModelConfig(Section, frozen=True):
     factory: str | None = None
     arguments: dict[str, Any] = field(default_factory=dict)
     warm_start: str | None = None
+    # Of the matrix products in the built-in forecaster's gradient. "float32" removes a rounding
+    # error far below that of compression, and is slower; select it to compare with another
+    # implementation (journal/integer-matrix-product.md).
+    precision: Precision = "int16"
 
 
 class TrainingConfig(Section, frozen=True):

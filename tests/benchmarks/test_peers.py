@@ -78,7 +78,7 @@ def test_one_rank_per_step_takes_five_times_as_long(import_benchmark, monkeypatc
     assert len(slow_ranks) > 1
 
 
-def compute_reference_losses(workloads, step_count):
+def compute_reference_losses(workloads, step_count, precision):
     """Return rank 0's losses when one process applies Adam to the task's own gradients."""
     import torch
 
@@ -90,7 +90,13 @@ def compute_reference_losses(workloads, step_count):
     gradients = np.empty((WORKER_COUNT, len(weights)), np.float32)
     for version in range(1, step_count + 1):
         rank_losses = [
-            task.compute_gradient(weights.numpy(), workload.load_batch(version), gradient)
+            task.network.compute_gradient(
+                weights.numpy(),
+                workload.load_batch(version),
+                gradient,
+                training.batch_size,
+                precision,
+            )
             for workload, gradient in zip(workloads, gradients, strict=True)
         ]
         losses.append(rank_losses[0] * WORKER_COUNT)
@@ -111,7 +117,7 @@ def test_peer_follows_the_reference_and_survives_a_preemption(
     statistics = launch.run_peer(run, system, spec_path, bucket_mb=0.1)
     steps = import_benchmark("peers.step_log").StepLog(tmp_path / "steps.jsonl").steps
     tolerance = 1e-2 if system.endswith("fp16") else 1e-4
-    expected = compute_reference_losses(workloads, 6)
+    expected = compute_reference_losses(workloads, 6, "int16" if "kernel" in system else "float32")
     assert [step["loss"] for step in steps[:6]] == pytest.approx(expected, rel=tolerance)
     assert [step["version"] for step in steps] == list(range(1, statistics["saved_version"] + 1))
     output = (tmp_path / "output.log").read_text()

@@ -56,12 +56,22 @@ def compute_reference_loss(network, weights, batch, batch_size):
     return losses.mean(axis=(1, 2)).sum() / batch_size
 
 
-def test_gradient_matches_finite_differences_of_an_independent_loss(table, tmp_path):
-    task = open_task(create_spec(tmp_path, table, model={"parameters": 120_000}, **COVARIATES))
+# With int16, a ReLU or pinball loss whose argument is near zero can switch its slope. The error
+# along a random direction is about the relative error of the layer's gradient.
+@pytest.mark.parametrize(
+    ("precision", "loss_tolerance", "gradient_tolerance"),
+    [("float32", 1e-6, 1e-4), ("int16", 1e-4, 5e-2)],
+)
+def test_gradient_matches_finite_differences_of_an_independent_loss(
+    table, tmp_path, precision, loss_tolerance, gradient_tolerance
+):
+    model = {"parameters": 120_000, "precision": precision}
+    task = open_task(create_spec(tmp_path, table, model=model, **COVARIATES))
     network, weights, batch = task.network, task.create_weights(), task.load_batch(1, 0)
     gradient = np.full_like(weights, np.nan)
     loss = task.compute_gradient(weights, batch, gradient)
-    assert loss == pytest.approx(compute_reference_loss(network, weights.astype(float), batch, 256))
+    expected_loss = compute_reference_loss(network, weights.astype(float), batch, 256)
+    assert loss == pytest.approx(expected_loss, rel=loss_tolerance)
     generator = np.random.default_rng(0)
     for name in network.shapes:
         for _ in range(3):
@@ -71,7 +81,8 @@ def test_gradient_matches_finite_differences_of_an_independent_loss(table, tmp_p
                 compute_reference_loss(network, weights + step * direction, batch, 256)
                 for step in (1e-9, -1e-9)
             )
-            tolerance = 1e-4 * float(np.linalg.norm(network.split_weights(gradient)[name]))
+            norm = float(np.linalg.norm(network.split_weights(gradient)[name]))
+            tolerance = gradient_tolerance * norm
             assert gradient @ direction == pytest.approx((upper - lower) / 2e-9, abs=tolerance)
 
 
@@ -93,13 +104,16 @@ print(compute_digest(gradient.data), loss)
 """
 
 
-def test_gradient_bits_are_the_same_for_every_instruction_set_and_thread_count(table, tmp_path):
-    model, training = {"parameters": 500_000}, {"batch_size": 1000}
+@pytest.mark.parametrize("precision", ["float32", "int16"])
+def test_gradient_bits_are_the_same_for_every_instruction_set_and_thread_count(
+    table, tmp_path, precision
+):
+    model, training = {"parameters": 500_000, "precision": precision}, {"batch_size": 1000}
     spec = create_spec(tmp_path, table, model=model, training=training, **COVARIATES)
     simd_targets = np.show_config("dicts")["SIMD Extensions"].get("found", [])
     settings = [(get_instruction_set(), [], 1), (get_instruction_set(), [], 3)]
     settings.append(("scalar", simd_targets, 1))
-    if get_instruction_set() == "avx512":
+    if get_instruction_set().startswith("avx512"):
         settings.append(("avx2", [t for t in simd_targets if "512" in t or t == "X86_V4"], 2))
     outputs = {
         subprocess.check_output(

@@ -6,7 +6,7 @@ import numpy as np
 from numerics_fixtures import REGIONS, QuadraticTask, create_spec
 
 from gradcode import coding
-from gradcode._native import multiply_matrices
+from gradcode._native import compute_layer, multiply_matrices
 from gradcode.hashing import compute_digest
 from gradcode.job import Region
 from gradcode.parallel import set_thread_count
@@ -26,6 +26,9 @@ for shape in (70, 530, 600), (900, 300, 70):
     for a_order, b_order in "CC", "CF", "FC":
         product = multiply_matrices(a.copy(a_order), b.copy(b_order), bias=b[0], relu=True)
         print_digest("product", product.data)
+        options = {"multiplier": 0.3, "addend": product, "mask": product[::-1], "relu": True}
+        product = compute_layer(a.copy(a_order), b.copy(b_order), precision="int16", **options)
+        print_digest("int16 product", product.data)
 
 for reference, optimizer in ("none", "adam"), ("diana", "sgd"):
     regions = (*REGIONS, Region("extra", 32768))

@@ -8,7 +8,7 @@ import pytest
 
 from gradcode._native import get_instruction_set
 
-INSTRUCTION_SETS = ["scalar", "avx2", "avx512"]
+INSTRUCTION_SETS = ["scalar", "avx2", "avx512", "avx512vnni"]
 SUPPORTED_SETS = INSTRUCTION_SETS[: INSTRUCTION_SETS.index(get_instruction_set()) + 1]
 
 

@@ -3,12 +3,13 @@
 
 #include "field.h"
 #include "fingerprint.h"
+#include "int16_matrix.h"
 #include "matrix.h"
 #include "optimizer.h"
 #include "rotation.h"
 
 const KernelTable KERNEL_TABLE = {
-    multiply_matrices, encode_blocks,      decode_blocks,       lift_residues,
-    pack_integers,     unpack_integers,    compute_fingerprint, measure_energy,
-    quantize_segment,  dequantize_segment, optimize_segment,    update_segment,
+    multiply_matrices, encode_blocks,       decode_blocks,  lift_residues,    pack_integers,
+    unpack_integers,   compute_fingerprint, measure_energy, quantize_segment, dequantize_segment,
+    optimize_segment,  update_segment,      multiply_int16,
 };

@@ -26,6 +26,13 @@ typedef struct {
   int relu, accumulate;
 } Product;
 
+typedef struct {
+  Matrix a, b, output;
+  Matrix addend, mask; /* Shaped like output, with a column stride of 1, or with NULL data. */
+  float multiplier;
+  int relu;
+} Int16Product;
+
 /* A row of Layout.table. */
 typedef struct {
   int64_t offset, length;              /* In the padded, rotated vector. */
@@ -53,7 +60,7 @@ typedef struct {
   uint8_t *update;
 } Optimizer;
 
-/* Returned by multiply_matrices and decode_blocks if an allocation fails. */
+/* Returned by the matrix products and decode_blocks if an allocation fails. */
 enum { OUT_OF_MEMORY = -2 };
 
 typedef struct {
@@ -76,9 +83,10 @@ typedef struct {
                              float scale, const Optimizer *optimizer, float *scratch);
   void (*update_segment)(const Segment *segment, const uint8_t *blocks, const float *weights,
                          float *new_weights);
+  int (*multiply_int16)(const Int16Product *product);
 } KernelTable;
 
 /* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */
 enum { SCRATCH_LENGTH = MAX_SEGMENT_LENGTH };
 
-extern const KernelTable scalar_kernels, avx2_kernels, avx512_kernels;
+extern const KernelTable scalar_kernels, avx2_kernels, avx512_kernels, avx512vnni_kernels;

@@ -21,6 +21,16 @@ def get_instruction_set() -> str: ...
 def multiply_matrices(
     a: NDArray, b: NDArray, out: NDArray, bias: NDArray | None, relu: bool, accumulate: bool, /
 ) -> None: ...
+def multiply_int16(
+    a: NDArray,
+    b: NDArray,
+    out: NDArray,
+    multiplier: float,
+    addend: NDArray | None,
+    relu: bool,
+    mask: NDArray | None,
+    /,
+) -> None: ...
 def encode_blocks(
     vectors: tuple[NDArray, ...],
     coefficients: NDArray,

@@ -1,5 +1,6 @@
 /* The matrix product. Each output is sum = fma(a, b, sum) in order of increasing depth, so it
    depends on neither the vector width nor the block sizes. */
+#pragma once
 #include "kernels.h"
 #include "vector.h"
 

@@ -7,28 +7,28 @@
 
 #include "kernels.h"
 
-static const KernelTable *kernels;
-static const char *instruction_set;
+static const KernelTable* kernels;
+static const char* instruction_set;
 
 /* The buffers and memory of one call, released when the variable leaves its scope. */
 typedef struct {
   Py_buffer views[10];
-  Py_buffer *inputs;
+  Py_buffer* inputs;
   long input_count;
-  void *memory;
+  void* memory;
 } Resources;
 
-static void release_resources(Resources *resources) {
+static void release_resources(Resources* resources) {
   for (int i = 0; i < 10; i++) PyBuffer_Release(&resources->views[i]);
   for (long i = 0; i < resources->input_count; i++) PyBuffer_Release(&resources->inputs[i]);
   free(resources->inputs);
   free(resources->memory);
 }
 
-#define BINDING(name) static PyObject *name(PyObject *module, PyObject *arguments)
+#define BINDING(name) static PyObject* name(PyObject* module, PyObject* arguments)
 #define PARSE(format, ...)                                               \
   __attribute__((cleanup(release_resources))) Resources resources = {0}; \
-  Py_buffer *views = resources.views;                                    \
+  Py_buffer* views = resources.views;                                    \
   if (!PyArg_ParseTuple(arguments, format, __VA_ARGS__)) return NULL
 #define REQUIRE(condition)       \
   if (!(condition))              \
@@ -43,7 +43,7 @@ static void release_resources(Resources *resources) {
   if (!(resources.memory = aligned_alloc(64, SCRATCH_LENGTH * sizeof(float)))) \
   return PyErr_NoMemory()
 
-static int get_matrix(PyObject *object, int flags, Py_buffer *view, Matrix *matrix) {
+static int get_matrix(PyObject* object, int flags, Py_buffer* view, Matrix* matrix) {
   if (PyObject_GetBuffer(object, view, flags | PyBUF_STRIDES | PyBUF_FORMAT) < 0) return 0;
   if (view->ndim != 2 || strcmp(view->format, "f") || view->strides[0] % 4 ||
       view->strides[1] % 4) {
@@ -55,6 +55,12 @@ static int get_matrix(PyObject *object, int flags, Py_buffer *view, Matrix *matr
   return 1;
 }
 
+/* Return whether matrix has the shape of a @ b and contiguous rows. */
+static int matches_product(Matrix matrix, Matrix a, Matrix b) {
+  return matrix.row_count == a.row_count && matrix.column_count == b.column_count &&
+         (matrix.column_stride == 1 || matrix.column_count <= 1 || matrix.row_count == 0);
+}
+
 BINDING(multiply_matrices) {
   PyObject *a, *b, *output;
   Product product;
@@ -63,13 +69,30 @@ BINDING(multiply_matrices) {
   REQUIRE(get_matrix(a, 0, &views[0], &product.a) && get_matrix(b, 0, &views[1], &product.b));
   REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
   REQUIRE(product.a.column_count == product.b.row_count);
-  REQUIRE(product.output.row_count == product.a.row_count);
-  REQUIRE(product.output.column_count == product.b.column_count);
+  REQUIRE(matches_product(product.output, product.a, product.b));
   REQUIRE(!product.bias || views[3].len == 4 * product.b.column_count);
   if (views[2].len == 0) Py_RETURN_NONE;
-  REQUIRE(product.output.column_stride == 1 || product.output.column_count == 1);
   int status;
   WITHOUT_GIL(status = kernels->multiply_matrices(&product));
+  if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
+  Py_RETURN_NONE;
+}
+
+BINDING(multiply_int16) {
+  PyObject *a, *b, *output, *addend, *mask;
+  Int16Product product = {0};
+  PARSE("OOOfOpO", &a, &b, &output, &product.multiplier, &addend, &product.relu, &mask);
+  REQUIRE(get_matrix(a, 0, &views[0], &product.a) && get_matrix(b, 0, &views[1], &product.b));
+  REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
+  REQUIRE(product.a.column_count == product.b.row_count);
+  REQUIRE(matches_product(product.output, product.a, product.b));
+  REQUIRE(addend == Py_None || (get_matrix(addend, 0, &views[3], &product.addend) &&
+                                matches_product(product.addend, product.a, product.b)));
+  REQUIRE(mask == Py_None || (get_matrix(mask, 0, &views[4], &product.mask) &&
+                              matches_product(product.mask, product.a, product.b)));
+  if (views[2].len == 0) Py_RETURN_NONE;
+  int status;
+  WITHOUT_GIL(status = kernels->multiply_int16(&product));
   if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
   Py_RETURN_NONE;
 }
@@ -77,8 +100,8 @@ BINDING(multiply_matrices) {
 static int is_valid_prime(int prime) { return 53 <= prime && prime <= 4093; }
 
 /* Complete code from its inputs and coefficients, and return the size of a message, or -1. */
-static long prepare_code(Code *code, Resources *resources, PyObject *inputs, long length) {
-  Py_buffer *coefficients = &resources->views[0];
+static long prepare_code(Code* code, Resources* resources, PyObject* inputs, long length) {
+  Py_buffer* coefficients = &resources->views[0];
   if (!is_valid_prime(code->prime) || code->stripe_count < 1 || code->stripe_count > 4096)
     return -1;
   if (length < 0 || length > 1L << 40 || length % BLOCK_LENGTH) return -1;
@@ -92,7 +115,7 @@ static long prepare_code(Code *code, Resources *resources, PyObject *inputs, lon
 
   code->input_count = PyTuple_Size(inputs);
   resources->inputs = calloc(code->input_count + 1, sizeof(Py_buffer));
-  code->inputs = resources->memory = calloc(code->input_count + 1, sizeof(void *));
+  code->inputs = resources->memory = calloc(code->input_count + 1, sizeof(void*));
   if (!resources->inputs || !code->inputs) return PyErr_NoMemory(), -1;
   for (long i = 0; i < code->input_count; i++, resources->input_count++) {
     if (PyObject_GetBuffer(PyTuple_GetItem(inputs, i), &resources->inputs[i], PyBUF_SIMPLE) < 0)
@@ -103,7 +126,7 @@ static long prepare_code(Code *code, Resources *resources, PyObject *inputs, lon
 }
 
 BINDING(encode_blocks) {
-  PyObject *vectors;
+  PyObject* vectors;
   Code code;
   long length, message_size;
   PARSE("O!y*lliw*ll", &PyTuple_Type, &vectors, &views[0], &length, &code.stripe_count, &code.prime,
@@ -116,7 +139,7 @@ BINDING(encode_blocks) {
 }
 
 BINDING(decode_blocks) {
-  PyObject *messages;
+  PyObject* messages;
   Code code;
   long message_size, failed_index;
   PARSE("O!y*liw*ll", &PyTuple_Type, &messages, &views[0], &code.stripe_count, &code.prime,
@@ -160,9 +183,9 @@ BINDING(unpack_integers) {
 }
 
 /* Return the number of segments in table, or -1 if one lies outside the given lengths. */
-static long count_segments(const Py_buffer *table, long padded_length, long parameter_count) {
+static long count_segments(const Py_buffer* table, long padded_length, long parameter_count) {
   long count = table->len / sizeof(Segment);
-  for (const Segment *s = table->buf; s < (const Segment *)table->buf + count; s++)
+  for (const Segment* s = table->buf; s < (const Segment*)table->buf + count; s++)
     if (s->length < MIN_SEGMENT_LENGTH || s->length > MAX_SEGMENT_LENGTH ||
         s->length & (s->length - 1) || s->offset < 0 || s->offset % MIN_SEGMENT_LENGTH ||
         s->offset > padded_length - s->length || s->weight_count < 0 ||
@@ -174,7 +197,7 @@ static long count_segments(const Py_buffer *table, long padded_length, long para
 }
 
 #define PARSE_SEGMENTS(padded_length, parameter_count)                            \
-  const Segment *segments = views[0].buf;                                         \
+  const Segment* segments = views[0].buf;                                         \
   long segment_count = count_segments(&views[0], padded_length, parameter_count); \
   REQUIRE(segment_count >= 0)
 #define FOR_EACH_SEGMENT(...) WITHOUT_GIL(for (long i = 0; i < segment_count; i++) { __VA_ARGS__; })
@@ -186,8 +209,8 @@ BINDING(compute_fingerprints) {
   PARSE_SEGMENTS(views[1].len / item_size, LONG_MAX);
   REQUIRE(views[2].len == 2 * KEY_COUNT * KEY_LENGTH && views[3].len == 8 * MULTIPLIER_COUNT);
   REQUIRE(views[4].len == 8 * segment_count);
-  const char *values = views[1].buf;
-  uint64_t *fingerprints = views[4].buf;
+  const char* values = views[1].buf;
+  uint64_t* fingerprints = views[4].buf;
   FOR_EACH_SEGMENT(fingerprints[i] = kernels->compute_fingerprint(
                        values + segments[i].offset * item_size, item_size, segments[i].length,
                        views[2].buf, views[3].buf));
@@ -198,8 +221,8 @@ BINDING(measure_energies) {
   PARSE("y*y*w*", &views[0], &views[1], &views[2]);
   PARSE_SEGMENTS(views[1].len / 4, LONG_MAX);
   REQUIRE(views[2].len == 8 * segment_count);
-  const int32_t *values = views[1].buf;
-  double *energies = views[2].buf;
+  const int32_t* values = views[1].buf;
+  double* energies = views[2].buf;
   FOR_EACH_SEGMENT(energies[i] =
                        kernels->measure_energy(values + segments[i].offset, segments[i].length));
   Py_RETURN_NONE;
@@ -209,8 +232,8 @@ BINDING(measure_energies) {
 #define PARSE_ROTATION(padded_length, parameter_count)                           \
   PARSE_SEGMENTS(padded_length, parameter_count);                                \
   REQUIRE(views[1].len == SIGN_TABLE_SIZE && views[2].len == 4 * segment_count); \
-  const uint32_t *signs = views[1].buf;                                          \
-  const float *scales = views[2].buf;                                            \
+  const uint32_t* signs = views[1].buf;                                          \
+  const float* scales = views[2].buf;                                            \
   ALLOCATE_SCRATCH()
 
 BINDING(quantize_segments) {
@@ -250,7 +273,7 @@ BINDING(optimize_segments) {
   optimizer.new_weights = views[6].buf, optimizer.new_moments = views[7].buf;
   optimizer.update = views[8].buf;
   REQUIRE(views[9].len == 8 * segment_count);
-  double *energies = views[9].buf;
+  double* energies = views[9].buf;
   FOR_EACH_SEGMENT(energies[i] = kernels->optimize_segment(
                        &segments[i], views[3].buf, signs, scales[i], &optimizer, resources.memory));
   Py_RETURN_NONE;
@@ -262,7 +285,7 @@ BINDING(update_segments) {
   long block_count = 0;
   for (long i = 0; i < segment_count; i++) block_count += segments[i].length / BLOCK_LENGTH;
   REQUIRE(views[1].len == block_count * UPDATE_BLOCK_SIZE && views[3].len == views[2].len);
-  const uint8_t *blocks = views[1].buf;
+  const uint8_t* blocks = views[1].buf;
   FOR_EACH_SEGMENT(kernels->update_segment(&segments[i], blocks, views[2].buf, views[3].buf);
                    blocks += segments[i].length / BLOCK_LENGTH * UPDATE_BLOCK_SIZE);
   Py_RETURN_NONE;
@@ -272,16 +295,17 @@ BINDING(get_instruction_set) { return PyUnicode_FromString(instruction_set); }
 
 /* Select the widest supported instruction set, or the one that GRADCODE_ISA names. */
 static int select_kernels(void) {
-  const char *requested = getenv("GRADCODE_ISA");
+  const char* requested = getenv("GRADCODE_ISA");
   struct {
-    const char *name;
-    const KernelTable *table;
+    const char* name;
+    const KernelTable* table;
     int is_supported;
   } choices[] = {
 #ifdef __x86_64__
 #define HAS(feature) __builtin_cpu_supports(feature)
-      {"avx512", &avx512_kernels,
-       HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl")},
+#define HAS_AVX512 (HAS("avx512f") && HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl"))
+      {"avx512vnni", &avx512vnni_kernels, HAS_AVX512 && HAS("avx512vnni")},
+      {"avx512", &avx512_kernels, HAS_AVX512},
       {"avx2", &avx2_kernels, HAS("avx2") && HAS("fma") && HAS("bmi2")},
 #endif
       {"scalar", &scalar_kernels, 1},
@@ -293,25 +317,24 @@ static int select_kernels(void) {
       return 1;
     }
   PyErr_Format(PyExc_ImportError,
-               "GRADCODE_ISA = %s must be one of avx512, avx2 and scalar that this CPU supports",
+               "GRADCODE_ISA = %s must be one of avx512vnni, avx512, avx2 and scalar "
+               "that this CPU supports",
                requested);
   return 0;
 }
 
 #define METHOD(name) {#name, name, METH_VARARGS}
 static PyMethodDef methods[] = {
-    METHOD(multiply_matrices),   METHOD(encode_blocks),
-    METHOD(decode_blocks),       METHOD(lift_residues),
-    METHOD(pack_integers),       METHOD(unpack_integers),
-    METHOD(measure_energies),    METHOD(compute_fingerprints),
-    METHOD(quantize_segments),   METHOD(update_segments),
-    METHOD(dequantize_segments), METHOD(optimize_segments),
-    METHOD(get_instruction_set), {NULL},
+    METHOD(multiply_matrices),   METHOD(encode_blocks),        METHOD(decode_blocks),
+    METHOD(lift_residues),       METHOD(pack_integers),        METHOD(unpack_integers),
+    METHOD(measure_energies),    METHOD(compute_fingerprints), METHOD(quantize_segments),
+    METHOD(update_segments),     METHOD(dequantize_segments),  METHOD(optimize_segments),
+    METHOD(get_instruction_set), METHOD(multiply_int16),       {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit_kernels(void) {
-  PyObject *module = select_kernels() ? PyModule_Create(&definition) : NULL;
+  PyObject* module = select_kernels() ? PyModule_Create(&definition) : NULL;
 #define EXPORT(name) PyModule_AddIntMacro(module, name)
   if (module &&
       (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||

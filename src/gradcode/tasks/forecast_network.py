@@ -5,12 +5,15 @@ constant multiplier restores the size of the activations. One Adam learning rate
 model size (journal/forecaster.md).
 """
 
+from functools import partial
 from math import isqrt, prod, sqrt
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
-from gradcode._native import multiply_matrices
+from gradcode._native import compute_layer
+from gradcode.config import Precision
 from gradcode.hashing import derive_seed
 from gradcode.job import Region
 from gradcode.tasks.base import FloatArray
@@ -80,11 +83,11 @@ class Network:
         self.regions = (Region("dense", dense_size), *([embedding] if embedding.size else []))
         self.parameter_count = dense_size + embedding.size
         # A product with a stored matrix multiplies the RMS by WEIGHT_DEVIATION * its input width.
-        self._input_multiplier = np.float32(1 / (WEIGHT_DEVIATION * input_width))
-        self._block_multiplier = np.float32(
-            BLOCK_GAIN / (WEIGHT_DEVIATION * width * WEIGHT_DEVIATION * hidden_width)
+        self._input_multiplier = 1 / (WEIGHT_DEVIATION * input_width)
+        self._block_multiplier = BLOCK_GAIN / (
+            WEIGHT_DEVIATION * width * WEIGHT_DEVIATION * hidden_width
         )
-        self._output_multiplier = np.float32(OUTPUT_GAIN / (WEIGHT_DEVIATION * width * sqrt(width)))
+        self._output_multiplier = OUTPUT_GAIN / (WEIGHT_DEVIATION * width * sqrt(width))
 
     def split_weights(self, weights: FloatArray) -> dict[str, FloatArray]:
         """Return a named view of each matrix in the flat weights."""
@@ -109,7 +112,7 @@ class Network:
         return weights
 
     def _run_forward(
-        self, matrices: dict[str, FloatArray], batch: ForecastBatch
+        self, matrices: dict[str, FloatArray], batch: ForecastBatch, precision: Precision
     ) -> tuple[FloatArray, list[FloatArray]]:
         """Return [sample, horizon, quantile] and the input of each matrix product."""
         embeddings = matrices["embedding"][batch.series] * np.float32(EMBEDDING_MULTIPLIER)
@@ -117,52 +120,63 @@ class Network:
         inputs = np.concatenate([batch.features, embeddings], axis=1)
         inputs *= self._input_multiplier
         activations = [inputs]
-        state = multiply_matrices(inputs, matrices["input"])
+        multiply = partial(compute_layer, precision=precision)
+        state = multiply(inputs, matrices["input"])
         for block in range(self.architecture.block_count):
-            hidden = multiply_matrices(state, matrices[f"block{block}.up"], relu=True)
+            up, down = matrices[f"block{block}.up"], matrices[f"block{block}.down"]
+            hidden = multiply(state, up, multiplier=self._block_multiplier, relu=True)
             activations += [state, hidden]
-            update = multiply_matrices(hidden, matrices[f"block{block}.down"])
-            update *= self._block_multiplier
-            update += state
-            state = update
+            state = multiply(hidden, down, addend=state)
         activations.append(state)
-        outputs = multiply_matrices(state, matrices["output"])
-        outputs *= self._output_multiplier
+        outputs = multiply(state, matrices["output"], multiplier=self._output_multiplier)
         return outputs.reshape(len(outputs), -1, len(self._quantiles)), activations
 
     def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
         """Return [sample, horizon, quantile] in the data's units, sorted so that none cross."""
-        outputs, _ = self._run_forward(self.split_weights(weights), batch)
+        outputs, _ = self._run_forward(self.split_weights(weights), batch, "float32")
         outputs.sort(axis=2)
         return batch.centers[:, :, None] + batch.scales[:, :, None] * outputs
 
     def compute_gradient(
-        self, weights: FloatArray, batch: ForecastBatch, gradient: FloatArray, batch_size: int
+        self,
+        weights: FloatArray,
+        batch: ForecastBatch,
+        gradient: FloatArray,
+        batch_size: int,
+        precision: Precision,
     ) -> float:
         """Overwrite gradient and return the pinball loss, both divided by batch_size."""
         matrices, gradients = self.split_weights(weights), self.split_weights(gradient)
-        outputs, activations = self._run_forward(matrices, batch)
+        outputs, activations = self._run_forward(matrices, batch, precision)
         errors = outputs - batch.targets[:, :, None]
         slopes = (errors > 0) - self._quantiles
         slopes *= batch.has_target[:, :, None] * np.float32(1 / (batch_size * outputs[0].size))
         loss = float((slopes * errors).sum(dtype=np.float64))
 
-        def propagate_gradient(name: str, output_gradient: FloatArray) -> FloatArray:
-            multiply_matrices(activations.pop().T, output_gradient, out=gradients[name])
-            return multiply_matrices(output_gradient, matrices[name].T)
+        multiply = partial(compute_layer, precision=precision)
+
+        def propagate_gradient(
+            name: str, output_gradient: FloatArray, **options: Any
+        ) -> FloatArray:
+            multiply(activations.pop().T, output_gradient, gradients[name])
+            return multiply(output_gradient, matrices[name].T, **options)
 
         slopes *= self._output_multiplier
         state_gradient = propagate_gradient("output", slopes.reshape(len(slopes), -1))
         for block in reversed(range(self.architecture.block_count)):
-            is_active = activations[-1] > 0
-            update_gradient = state_gradient * self._block_multiplier
-            hidden_gradient = propagate_gradient(f"block{block}.down", update_gradient)
-            hidden_gradient *= is_active
-            state_gradient += propagate_gradient(f"block{block}.up", hidden_gradient)
-        multiply_matrices(activations.pop().T, state_gradient, out=gradients["input"])
+            hidden_gradient = propagate_gradient(
+                f"block{block}.down",
+                state_gradient,
+                multiplier=self._block_multiplier,
+                mask=activations[-1],
+            )
+            state_gradient = propagate_gradient(
+                f"block{block}.up", hidden_gradient, addend=state_gradient
+            )
+        multiply(activations.pop().T, state_gradient, gradients["input"])
         if self.architecture.embedding_width:
-            rows = multiply_matrices(state_gradient, matrices["input"][self._feature_count :].T)
-            rows *= self._input_multiplier * np.float32(EMBEDDING_MULTIPLIER)
+            rows = multiply(state_gradient, matrices["input"][self._feature_count :].T)
+            rows *= self._input_multiplier * EMBEDDING_MULTIPLIER
             gradients["embedding"].fill(0)
             cells = batch.series[:, None] * rows.shape[1] + np.arange(rows.shape[1])
             np.add.at(gradients["embedding"].reshape(-1), cells.reshape(-1), rows.reshape(-1))

@@ -59,8 +59,10 @@ class ForecastTask:
     def compute_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: FloatArray
     ) -> float:
-        batch_size = self._spec.config.training.batch_size
-        return self.network.compute_gradient(weights, batch, gradient, batch_size)
+        config = self._spec.config
+        return self.network.compute_gradient(
+            weights, batch, gradient, config.training.batch_size, config.model.precision
+        )
 
     def iterate_validation_forecasts(
         self, weights: FloatArray
