@@ -27,10 +27,9 @@ def _prepare_output(a: Matrix, b: Matrix, out: Matrix | None) -> Matrix:
     return allocate_array(shape, np.float32) if out is None else out
 
 
-def _run_product(
-    multiply_part: Callable[[slice, slice], None], row_count: int, depth: int, column_count: int
-) -> None:
+def _run_product(multiply_part: Callable[[slice, slice], None], a: Matrix, b: Matrix) -> None:
     """Call multiply_part(rows, columns) on parts that cover the output, on all threads."""
+    (row_count, depth), column_count = a.shape, b.shape[1]
     whole = slice(None)
 
     def multiply_columns(start: int, stop: int) -> None:
@@ -70,7 +69,7 @@ def multiply_matrices(
         output = result[rows, columns]
         kernels.multiply_matrices(a[rows], b[:, columns], output, part_bias, relu, accumulate)
 
-    _run_product(multiply_part, *a.shape, b.shape[1])
+    _run_product(multiply_part, a, b)
     return result
 
 
@@ -112,5 +111,5 @@ def compute_layer(
             a[rows], b[:, columns], output, multiplier, part_addend, relu, part_mask
         )
 
-    _run_product(multiply_part, *a.shape, b.shape[1])
+    _run_product(multiply_part, a, b)
     return result

@@ -5,6 +5,8 @@
 
 enum { DEPTH_UNIT = 32 }; /* Blocks of depth are multiples of this; it defines the result. */
 
+enum { PAIR_INTERVAL = 32 }; /* Pairs of depth between prefetches. */
+
 typedef int32_t TileSums[TILE_ROWS][TILE_COLUMNS];
 
 /* Return sum + multiply_pairs(a, b). With intrinsics, GCC copies and spills the accumulators. */
@@ -28,7 +30,10 @@ INLINE void sum_rows(const int row_count, const int vector_count, long pair_coun
   }
   do {
     advance_prefetcher(cursor);
-    const int32_t* stop = a + MIN(pair_count, PREFETCH_INTERVAL);
+    /* The rows of the next tile follow these rows in memory. */
+    UNROLL for (int i = TILE_ROWS; i < 2 * TILE_ROWS; i++)
+        prefetch_range(a, 4 * i * row_stride, 4 * PAIR_INTERVAL);
+    const int32_t* stop = a + MIN(pair_count, PAIR_INTERVAL);
     do {
       i32v columns[TILE_VECTORS];
       UNROLL for (int v = 0; v < vector_count; v++) columns[v] = AT(const i32v, b + v * LANES);
@@ -40,7 +45,7 @@ INLINE void sum_rows(const int row_count, const int vector_count, long pair_coun
       }
       b += TILE_COLUMNS;
     } while (++a < stop);
-  } while ((pair_count -= PREFETCH_INTERVAL) > 0);
+  } while ((pair_count -= PAIR_INTERVAL) > 0);
   UNROLL for (int i = 0; i < row_count; i++) {
     UNROLL for (int v = 0; v < vector_count; v++) AT(i32v, output[i] + v * LANES) = sums[i][v];
   }
@@ -74,28 +79,45 @@ INLINE float* get_element(Matrix matrix, long row, long column) {
   return matrix.data + row * matrix.row_stride + column;
 }
 
-INLINE f32v load_lanes(const float* values, long count) {
-  if (count == LANES) return AT(const f32v, values);
-  float lanes[LANES] = {0};
-  return AT(f32v, memcpy(lanes, values, count * sizeof(float)));
+#define FOR_EACH_VECTOR UNROLL for (int v = 0; v < TILE_VECTORS; v++)
+
+/* Return width values of a row. A partial row is copied into buffer, which has TILE_COLUMNS. */
+INLINE const f32v* load_row(const float* values, long width, float* buffer) {
+  return (const f32v*)(width == TILE_COLUMNS ? values : memcpy(buffer, values, 4 * width));
 }
 
-INLINE void store_lanes(Epilogue epilogue, long row, long column, long count, i32v sums,
-                        f32v scales) {
-  f32v values = __builtin_convertvector(sums, f32v) * scales;
-  if (epilogue.addend.data) values += load_lanes(get_element(epilogue.addend, row, column), count);
-  if (epilogue.relu) values = (f32v)((i32v)values & ~(values <= 0));
-  if (epilogue.mask.data) {
-    i32v is_active = load_lanes(get_element(epilogue.mask, row, column), count) > 0;
-    values *= (f32v)(is_active & (i32v)broadcast(1));
+INLINE void store_tile(const Epilogue* epilogue, long row, long column, long height, long width,
+                       TileSums sums, const float* row_scales, const float* column_scales) {
+  Epilogue options = *epilogue;
+  float buffer[TILE_COLUMNS] = {0};
+  f32v scales[TILE_VECTORS], values[TILE_VECTORS];
+  const f32v* source = load_row(column_scales, width, buffer);
+  FOR_EACH_VECTOR scales[v] = source[v];
+  for (long i = 0; i < height; i++) {
+    float row_scale = row_scales[i] * options.multiplier;
+    FOR_EACH_VECTOR {
+      values[v] = __builtin_convertvector(AT(i32v, sums[i] + v * LANES), f32v);
+      values[v] *= row_scale * scales[v];
+    }
+    if (options.addend.data) {
+      source = load_row(get_element(options.addend, row + i, column), width, buffer);
+      FOR_EACH_VECTOR values[v] += source[v];
+    }
+    if (options.relu) FOR_EACH_VECTOR values[v] = (f32v)((i32v)values[v] & ~(values[v] <= 0));
+    if (options.mask.data) {
+      source = load_row(get_element(options.mask, row + i, column), width, buffer);
+      FOR_EACH_VECTOR values[v] *= (f32v)((source[v] > 0) & (i32v)broadcast(1));
+    }
+    float* output = get_element(options.output, row + i, column);
+    if (width < TILE_COLUMNS) {
+      FOR_EACH_VECTOR AT(f32v, buffer + v * LANES) = values[v];
+      memcpy(output, buffer, 4 * width);
+    } else if (options.stream_output) {
+      FOR_EACH_VECTOR stream_vector(output + v * LANES, values[v]);
+    } else {
+      FOR_EACH_VECTOR AT(f32v, output + v * LANES) = values[v];
+    }
   }
-  float *output = get_element(epilogue.output, row, column), lanes[LANES];
-  if (count < LANES)
-    AT(f32v, lanes) = values, memcpy(output, lanes, count * sizeof(float));
-  else if (epilogue.stream_output)
-    stream_vector(output, values);
-  else
-    AT(f32v, output) = values;
 }
 
 INLINE void prefetch_tile(Matrix matrix, long row, long column) {
@@ -117,18 +139,11 @@ static void multiply_packed(PackedLines rows, PackedLines columns, long depth, l
       if (depth)
         sum_tile(height, width, divide_up(depth, 2), rows.words + row * rows.pair_stride,
                  rows.pair_stride, get_column_word(columns, j, 0), sums, cursor);
-      for (long i = 0; i < height; i++) {
-        float row_scale = rows.scales[row + i] * epilogue.multiplier;
-#define STORE_LANES(offset, count)                                                   \
-  store_lanes(epilogue, row + i, column + offset, count, AT(i32v, sums[i] + offset), \
-              row_scale * AT(f32v, columns.scales + j + offset))
-        if (width == TILE_COLUMNS) {
-          UNROLL for (int v = 0; v < TILE_VECTORS; v++) STORE_LANES(v * LANES, LANES);
-        } else {
-          for (long offset = 0; offset < width; offset += LANES)
-            STORE_LANES(offset, MIN(LANES, width - offset));
-        }
-      }
+      const float *row_scales = rows.scales + row, *column_scales = columns.scales + j;
+      if (width == TILE_COLUMNS) /* A constant width removes the copies of partial rows. */
+        store_tile(&epilogue, row, column, height, TILE_COLUMNS, sums, row_scales, column_scales);
+      else
+        store_tile(&epilogue, row, column, height, width, sums, row_scales, column_scales);
     }
 }
 
@@ -139,7 +154,7 @@ static int multiply_int16(const Int16Product* product) {
   long block_columns = choose_strip_size(b.column_count, block_depth);
   long padded_row_count = round_up(a.row_count, 16);
   long interval_count = divide_up(a.row_count, TILE_ROWS) * block_columns / TILE_COLUMNS *
-                        pair_stride / PREFETCH_INTERVAL;
+                        pair_stride / PAIR_INTERVAL;
   int is_streamed = block_count == 1 && !product->addend.data &&
                     a.row_count * b.column_count >= MIN_STREAMED_AREA;
   /* All of a is packed once, followed by one block of b at a time. */
