@@ -238,7 +238,12 @@ class WorkerCore:
             return
         if not needed:
             return
-        _, step, shard = min(needed, key=lambda entry: entry[0])
+        priority, step, shard = min(needed, key=lambda entry: entry[0])
+        # An audit that started during a download would delay the shards that wait for it.
+        if any(
+            s.assigned and not s.is_ready and s.plan.version < priority for s in self.steps.values()
+        ):
+            return
         computation = self._computation = Computation(step.results, shard, threading.Event())
         weights, started_at = self.weights[step.plan.parent_id], self.environment.get_time()
 
