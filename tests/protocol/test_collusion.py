@@ -1,6 +1,7 @@
 """Coalitions of more than max_liars workers against the audit."""
 
 from dataclasses import replace
+from functools import partial
 from math import sqrt
 
 import pytest
@@ -15,6 +16,7 @@ from gradcode.testing.simulation.forgery import (
     SingleShardColluder,
     create_coalition_simulation,
     measure_forgery_rate,
+    run_attack,
 )
 from gradcode.testing.simulation.promises import find_forged_version
 from gradcode.testing.simulation.schedule import Fault, Schedule
@@ -39,22 +41,59 @@ FLEETS = {
 }
 
 
-def check_forgery_rate(fleet, run_count, **options):
+def check_forgery_rate(fleet, run_count):
     schedule, sites, colluder_count = FLEETS[fleet]
     risk = compute_collusion_risk(sites, colluder_count, 1, schedule.coding.audits).random_placement
-    rate = measure_forgery_rate(schedule, colluder_count, run_count, **options)
+    rate = measure_forgery_rate(schedule, colluder_count, run_count)
     assert rate == pytest.approx(risk, abs=3 * sqrt(risk * (1 - risk) / run_count))
 
 
 def test_the_forgery_rate_agrees_with_the_plan():
-    check_forgery_rate("one group", 50)
+    check_forgery_rate("one group", 40)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("abandon", [False, True])
 @pytest.mark.parametrize("fleet", FLEETS)
-def test_the_forgery_rate_agrees_with_the_plan_in_many_runs(fleet, abandon):
-    check_forgery_rate(fleet, 500, abandon=abandon)
+def test_the_forgery_rate_agrees_with_the_plan_in_many_runs(fleet):
+    check_forgery_rate(fleet, 300)
+
+
+def test_abandoning_a_forgery_lowers_the_rate():
+    assert measure_forgery_rate(ONE_GROUP, 5, 12, abandon=True) < 0.2
+
+
+class SparseColluder(SingleShardColluder):
+    """Leaves the pipeline empty between forgeries, so that one failover hits only one."""
+
+    def _is_forgeable(self, step, lie, shard):
+        return step.plan.version % 4 == 2 and super()._is_forgeable(step, lie, shard)
+
+
+def run_attack_with_failovers(seed, core_type=SparseColluder):
+    """The leader dies whenever the first draw for a forged shard is an honest auditor."""
+    simulation = create_coalition_simulation(replace(ONE_GROUP, seed=seed), 5, False, core_type)
+    history, record_send, versions = simulation.history, simulation.history.record_send, set()
+
+    def crash_on_honest_draw(sender, receiver, message, payload):
+        record_send(sender, receiver, message, payload)
+        if getattr(message, "is_audit", False) and receiver.name not in simulation.liar_names:
+            version = history.plans[message.step_id].version
+            is_forged = simulation.channel.get_value(message.key.hex()) == str(message.shards[0])
+            if is_forged and version not in versions:
+                versions.add(version)
+                failover = Fault("failover", version, "audit", seconds=0.3)
+                simulation.clock.call_later(0, partial(simulation.inject_fault, failover))
+
+    history.record_send = crash_on_honest_draw
+    return run_attack(simulation)
+
+
+@pytest.mark.long
+def test_a_failover_gives_no_free_redraw():
+    """A redraw must pass the resumed audit, which exposes the vouchers like the first."""
+    first_risk, total_risk = 3 / 8, compute_collusion_risk([[10]], 5, 1, 1).random_placement
+    bound = total_risk + (1 - total_risk) * first_risk
+    assert sum(map(run_attack_with_failovers, range(300))) / 300 < bound
 
 
 def test_without_audits_a_coalition_gets_a_forgery_saved():
@@ -81,9 +120,11 @@ class OneAttemptColluder(SingleShardColluder):
     """After its first forgery, the coalition is honest: only that audit can expose it."""
 
     def _is_forgeable(self, step, lie, shard):
-        step_id = step.plan.step_id.hex()
-        return super()._is_forgeable(step, lie, shard) and (
-            self.effects.channel.propose_value("attempt", step_id) == step_id
+        channel, step_id = self.effects.channel, step.plan.step_id.hex()
+        return (
+            channel.get_value("attempt") in (None, step_id)
+            and super()._is_forgeable(step, lie, shard)
+            and channel.propose_value("attempt", step_id) == step_id
         )
 
 

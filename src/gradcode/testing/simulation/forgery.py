@@ -1,16 +1,19 @@
 """The coalition that planning.collusion assumes, for a measurement of its success rate."""
 
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import replace
 from random import Random
 from statistics import fmean
 
-from gradcode.protocol.worker_core import WorkerStep
+from gradcode.protocol.messages import FingerprintRequest
+from gradcode.protocol.worker_core import WorkerCore, WorkerStep
 from gradcode.testing.faults import Collude, Lie
 from gradcode.testing.faulty_worker import FaultyWorkerCore
 from gradcode.testing.simulation.cluster import Simulation
 from gradcode.testing.simulation.promises import find_forged_version
 from gradcode.testing.simulation.schedule import Schedule
+from gradcode.training.numerics import QuantizedShard
 
 
 class SingleShardColluder(FaultyWorkerCore):
@@ -21,6 +24,22 @@ class SingleShardColluder(FaultyWorkerCore):
             return False
         key = self._get_key(step, "target")
         return self.effects.channel.propose_value(key, str(shard)) == str(shard)
+
+    def summarize_shards(
+        self, step: WorkerStep, request: FingerprintRequest, shards: Sequence[QuantizedShard]
+    ) -> list[bytes]:
+        """Lie under the attempt's first key only, and also in a resumed audit of that key."""
+        channel, key = self.effects.channel, request.key.hex()
+        target = channel.get_value(key)
+        if target is None:
+            is_first = channel.propose_value(self._get_key(step, "key"), key) == key
+            step_target = channel.get_value(self._get_key(step, "target")) if is_first else None
+            target = channel.propose_value(key, step_target or "")
+        shown = [
+            shard if str(number) == target else getattr(shard, "honest", shard)
+            for number, shard in zip(request.shards, shards, strict=True)
+        ]
+        return WorkerCore.summarize_shards(self, step, request, shown)
 
 
 def create_coalition_simulation(

@@ -141,7 +141,8 @@ class LeaderProcess(Process):
         wire_size = get_wire_size(message, len(payload))
         step = self.core.pipeline.steps_by_id.get(getattr(message, "step_id", b""))
         size = wire_size + (step.attempt.used_bytes[sender.name] if step else 0)
-        if self.core.fleet.get_member(sender.name) and size <= self.simulation.spec.byte_budget:
+        member = self.core.fleet.get_member(sender.name)
+        if member and member.is_compatible and size <= self.simulation.spec.byte_budget:
             self.simulation.history.record_delivery(sender, message, payload)
         self.core.handle_message(sender.name, core_message, payload, wire_size)
 
