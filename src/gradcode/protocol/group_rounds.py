@@ -47,6 +47,7 @@ class GroupRounds:
         self._ordered_at: dict[tuple[bytes, int], float] = {}
         self._median_seconds: dict[tuple[bytes, int], float] = {}  # Until half had arrived.
         self._part_sizes: dict[tuple[bytes, int], int] = {}
+        self._half_message_seconds: dict[str, float] = {}
         self._terminal: CodedRound | None = None
         self._terminal_bytes = self._get_order_size(
             get_message_size(
@@ -100,12 +101,20 @@ class GroupRounds:
             )
             self._median_seconds[round_id, slice_index] = waited
         is_timed = coded.header.kind == "first" and not self._is_static
-        if is_timed and all(name in rounds.get(round_id, ()) for rounds in self.senders.values()):
-            self._attempt.timings.part.add_sample(now - self._ordered_at[round_id, slice_index])
+        if is_timed:
+            self._time_message(round_id, name, now - self._ordered_at[round_id, slice_index])
         elif self._is_static and slice_index == 0:
             started_at = max(coded.members[name].last_progress_at, self._ordered_at[round_id, 0])
             self._attempt.timings.part.add_sample(now - started_at)
         return True
+
+    def _time_message(self, round_id: bytes, name: str, seconds: float) -> None:
+        """Sample a complete message. A minority of slow relays can at most double the sample."""
+        slice_count = sum(name in rounds.get(round_id, ()) for rounds in self.senders.values())
+        if 2 * slice_count >= len(self.routes) and len(set(self.routes.values())) > 1:
+            seconds = min(seconds, 2 * self._half_message_seconds.setdefault(name, seconds))
+        if slice_count == len(self.routes):
+            self._attempt.timings.part.add_sample(seconds)
 
     def is_sufficient(self, slice_index: int) -> bool:
         senders = self.senders[slice_index]
