@@ -317,6 +317,8 @@ class Pipeline:
             self._planner.place_groups(now)
         timings = self._fleet.timings
         timeout += timings.shard.get_timeout(attempt.max_backlog) + timings.part.get_timeout(8)
+        if any(placement.relays for placement in attempt.placements):
+            timeout += timings.relay.get_timeout(3)
         timeout *= STUCK_FACTOR * self._histories[step.version].backoff_factor
         if idle_seconds > timeout and not isinstance(self._planner.place_groups(now), str):
             self._retry_with_backoff(step, f"no phase has finished for {idle_seconds:.0f} s")
