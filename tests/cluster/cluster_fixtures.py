@@ -65,7 +65,8 @@ class RunningJob:
         return self.wait_until(find_node)
 
     def wait_for_exclusions(self, names):
-        self.wait_until(lambda _: self.get_excluded() >= set(names))
+        for name in names:
+            self.wait_until(lambda _, name=name: name in self.get_excluded())
 
     def get_excluded(self):
         return {exclusion.name for exclusion in self.client.get_ledger().exclusions}

@@ -1,5 +1,7 @@
 """A slow, dead, withholding or lying relay costs time only."""
 
+import signal
+
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals, list_workers
 
@@ -56,12 +58,20 @@ def test_workers_download_elsewhere_when_a_relay_serves_no_valid_update(start_jo
     job.finish()
 
 
-@pytest.mark.parametrize("kind", ["kill", pytest.param("pause", marks=long)])
-def test_job_continues_without_any_relay_and_uses_them_again(start_job, kind):
-    fault = {"kind": kind, "step": 3, "role": "relay", "count": 2, "duration_s": 2}
-    job = start_job(fault, workers=8, relays=2, failure_timeout=None)
+@pytest.mark.parametrize(
+    "number", [signal.SIGKILL, pytest.param(signal.SIGSTOP, marks=long)], ids=["kill", "pause"]
+)
+def test_job_continues_without_any_relay_and_uses_them_again(start_job, number):
+    job = start_job(workers=8, relays=2, failure_timeout=None)
+    job.wait_for_version(3)
+    for name in job.cluster.names("relay"):
+        job.cluster.kill(name, number)
     job.wait_for_state("relay-0", "gone", "probation")
     job.wait_for_more_versions()
+    for name in job.cluster.names("relay"):
+        if number == signal.SIGKILL:
+            job.cluster.start_node(name)
+        job.cluster.kill(name, signal.SIGCONT)
     job.wait_for_state("relay-0", "active")
     job.wait_for_more_versions()
     job.finish()
