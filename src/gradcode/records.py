@@ -58,7 +58,7 @@ class JobRecord(Struct, frozen=True):
     inherited_exclusions: tuple[Exclusion, ...] = ()
     probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
     invalid_version: int | None = None  # A saved version that late dissent proved wrong.
-    submitted_term: int = 0  # Set by the leader.
+    data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
 
 
 class ControlState(Struct, frozen=True):

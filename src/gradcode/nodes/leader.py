@@ -107,7 +107,7 @@ class Leader:
                 self._core.pipeline.end_job("running", "")  # It restarts with the new record.
                 await self._await_job_end(self._core)
             inherited = {exclusion.name: exclusion for exclusion in record.inherited_exclusions}
-            record = replace(record, submitted_term=self._leadership.term)
+            record = replace(record, data_loss_id=self._leadership.data_loss_id)
             await self._update_control(
                 job=replace(record, state="running", message="", probe_digest=job.probe_digest),
                 groups=self.control.latest.groups if is_resumed else {},
@@ -219,8 +219,7 @@ class Leader:
 
     def _may_have_lost_versions(self, job: JobRecord) -> bool:
         """Continuing such a job would give a second record to a version that readers have seen."""
-        data_loss_term = self._leadership.data_loss_term
-        return data_loss_term is not None and job.submitted_term <= data_loss_term
+        return job.data_loss_id != self._leadership.data_loss_id
 
     def _offer_job(self) -> None:
         for session in list(self._sessions.by_name.values()):

@@ -212,7 +212,10 @@ class Membership:
         self, history: str, inventories: list[Inventory], committed_heads: Iterable[Entry] = ()
     ) -> None:
         """Copy everything that this replica may have acknowledged or promised."""
-        term = max(self._store.state.term, *(inventory.status.term for inventory in inventories))
+        sources = [self.get_inventory(), *inventories]
+        # After a loss of two disks, a note may be the only trace of the latest term.
+        note_terms = (note.version[0] for source in sources for note in source.notes.values())
+        term = max(*(source.status.term for source in sources), *note_terms)
         await self._store.update_state(history=history, term=term)
         for peer, inventory in zip(self._peers, inventories, strict=True):
             await self._store.merge_notes(_NO_GENERATION, list(inventory.notes.values()))
@@ -228,9 +231,11 @@ class Membership:
         statuses = [self.get_status(), *(inventory.status for inventory in inventories)]
         generation = compute_generation(statuses)
         await self._copy_data((list_histories(statuses) or [generation])[0], inventories)
-        if any(status.accept_data_loss for status in statuses):
-            # This precedes is_complete, so a peer that no longer sees the flag copies the note.
-            note = Note(DATA_LOSS_NOTE_KEY, (self._store.state.term, 0), b"")
+        # If a peer has founded already, its note has been copied and its log may have grown.
+        is_first_founder = not any(status.generation for status in statuses)
+        if is_first_founder and any(status.accept_data_loss for status in statuses):
+            entry_count = sum(head.index for head in self._store.database.heads.values())
+            note = Note(DATA_LOSS_NOTE_KEY, (0, entry_count), b"")
             await self._store.merge_notes(_NO_GENERATION, [note])
         await asyncio.to_thread(self._process.create_member_directory)
         await self._store.update_state(generation=generation, is_complete=True)

@@ -81,8 +81,8 @@ class Leadership:
     def __init__(self, term: Term, bridge: _LoopBridge, lost: asyncio.Event) -> None:
         self.term = term.record.term
         self.lost = lost
-        # Entries of this and of earlier terms may have been rolled back by accept_data_loss.
-        self.data_loss_term = term.get_data_loss_term()
+        # Changes with each recovery by accept_data_loss, which may roll entries back.
+        self.data_loss_id = term.get_data_loss_id()
         self._term = term
         self._bridge = bridge
 

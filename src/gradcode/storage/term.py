@@ -155,6 +155,6 @@ class Term:
         self._store.check_fence(self._fence)
         return {key: note.value for key, note in notes.items() if key != DATA_LOSS_NOTE_KEY}
 
-    def get_data_loss_term(self) -> int | None:
+    def get_data_loss_id(self) -> int:
         note = self._store.database.notes.get(DATA_LOSS_NOTE_KEY)
-        return note.version[0] if note else None
+        return note.version[1] if note else 0
