@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 BATCH_SIZE = 128
-MAX_DOWNLOAD_COUNT = 4
+MAX_DOWNLOAD_COUNT = 8
 STALLED_UPLOAD_TIMEOUT_S = 1.0
 # A peer's snapshot is worth a download if it is this many entries ahead of the local one.
 MIN_SNAPSHOT_LEAD = 64

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any, TypeVar
@@ -48,6 +49,7 @@ class Peer:
         self.refused_at = -math.inf  # Start of the last poll that found the port closed.
         self.stragglers: set[asyncio.Task[Any]] = set()
         self._traffic = traffic
+        self._request_timeouts: set[asyncio.Timeout] = set()
         self._context = credentials.create_client_context()
         self._session = self._create_session()
 
@@ -78,9 +80,21 @@ class Peer:
             except TimeoutError:
                 self.status, timeout_count = None, timeout_count + 1
                 if timeout_count > 1:
+                    # Closing a session does not wake a request that awaits the rest of a body.
+                    while self._request_timeouts:
+                        self._request_timeouts.pop().reschedule(0)
                     session, self._session = self._session, self._create_session()
                     await session.close()
             await asyncio.sleep(0.2 if self.status and self.status.has_quorum else 0.1)
+
+    @asynccontextmanager
+    async def _abort_on_silence(self) -> AsyncIterator[None]:
+        async with asyncio.timeout(None) as timeout:
+            self._request_timeouts.add(timeout)
+            try:
+                yield
+            finally:
+                self._request_timeouts.discard(timeout)
 
     async def _stream_body(self, view: memoryview) -> AsyncIterator[memoryview]:
         for start in range(0, len(view), CHUNK_SIZE):
@@ -91,13 +105,16 @@ class Peer:
         view = memoryview(body).cast("B")
         self._traffic.sent_bytes += len(view)
         try:
-            async with self._session.request(
-                method,
-                PATH_PREFIX + path,
-                data=self._stream_body(view) if len(view) > CHUNK_SIZE else bytes(view),
-                headers={"Content-Length": str(len(view))},
-                server_hostname=self.name,
-            ) as response:
+            async with (
+                self._abort_on_silence(),
+                self._session.request(
+                    method,
+                    PATH_PREFIX + path,
+                    data=self._stream_body(view) if len(view) > CHUNK_SIZE else bytes(view),
+                    headers={"Content-Length": str(len(view))},
+                    server_hostname=self.name,
+                ) as response,
+            ):
                 reply = await response.read()
         except (aiohttp.ClientError, OSError, RuntimeError) as error:  # RuntimeError: aborted.
             raise Unavailable(f"{self.name}: {path}: {error!r}") from error
