@@ -152,7 +152,10 @@ def create_job_spec(
     """Fix the shards, groups and code of a job for an expected fleet of worker_count."""
     coding, code = config.coding, choose_code(config)
     fault_count = coding.max_stragglers + coding.max_liars
-    least_workers = max(code.stripe_count, coding.max_liars + 1) + fault_count
+    least_workers = max(
+        max(code.stripe_count, coding.max_liars + 1) + fault_count,
+        code.terminal_stripe_count + coding.max_stragglers,
+    )
     group_size = coding.group_size or max(DEFAULT_GROUP_SIZE, code.holder_count)
     if min(worker_count, group_size) < least_workers:
         raise InputError(

@@ -131,7 +131,7 @@ class Quantizer:
     def compute_error_bounds(self, scales: FloatArray) -> NDArray[np.float64]:
         """Return the bound on each segment's L2 distance from the true full gradient."""
         expected_errors = np.sqrt(self.spec.shard_count * self.layout.lengths / 12) * scales
-        return ERROR_BOUND_FACTOR * expected_errors
+        return np.asarray(ERROR_BOUND_FACTOR * expected_errors, np.float64)
 
     def measure_errors(
         self, total: NDArray[np.int32], version: int, scales: FloatArray, true_gradient: NDArray

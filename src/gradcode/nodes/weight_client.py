@@ -46,9 +46,11 @@ class WeightClient:
     async def run(self) -> None:
         while True:
             self.has_new_plan.clear()
-            plan = self._core.find_plan_without_weights()
             try:
-                if plan is None or not await self._load_parent(plan):
+                for plan in self._core.list_plans_without_weights():
+                    if await self._load_parent(plan):
+                        break
+                else:
                     await self.has_new_plan.wait()
             except TimeoutError as error:
                 logger.warning("retrying the download of weights: %s", error)

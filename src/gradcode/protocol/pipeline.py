@@ -134,7 +134,7 @@ class Pipeline:
     def handle_rejection(self, step: Step) -> None:
         if step in self.steps and not (self._is_committing and step is self.steps[0]):
             message = f"the claimed sum of version {step.version} fails its fingerprints"
-            self._events.add_event("refusal", step.version, message)
+            self._events.add_event("rejection", step.version, f"{message}: a wraparound or a lie")
             self._discard_steps(self.steps.index(step) + (0 if step.is_forgotten else 1))
         else:
             self._halt_on_late_dissent(step)

@@ -91,9 +91,9 @@ class WorkerCore:
         self.download_request_bytes = 0  # Charged to the next step.
         self._computation: Computation | None = None
 
-    def find_plan_without_weights(self) -> Plan | None:
-        """Return the oldest plan whose parent must be downloaded and passed to handle_weights."""
-        return next((step.plan for step in self.steps.values() if not step.is_ready), None)
+    def list_plans_without_weights(self) -> list[Plan]:
+        """Return the plans, oldest first, whose parents must be passed to handle_weights."""
+        return [step.plan for step in self.steps.values() if not step.is_ready]
 
     def handle_weights(self, weights_id: str, weights: FloatArray) -> None:
         self.weights.pop(weights_id, None)

@@ -132,7 +132,7 @@ class Numerics(Quantizer):
 
     def encode_state(self, state: TrainingState) -> list[memoryview]:
         scale_state = state.scale_state
-        arrays = [
+        arrays: list[NDArray] = [
             np.array([state.version], np.int64),
             state.weights,
             state.moments,

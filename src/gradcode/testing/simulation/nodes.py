@@ -261,7 +261,7 @@ class WorkerProcess(ClientProcess):
                 self.simulation.crash_client(self, 0)
 
     def _download_weights(self) -> None:
-        plan = self.core.find_plan_without_weights()
+        plan = next(iter(self.core.list_plans_without_weights()), None)
         if plan is None or self._is_downloading:
             return
         self._is_downloading = True
