@@ -1,7 +1,6 @@
 """The layout of the directory of a local cluster, and its lock."""
 
 import fcntl
-import os
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,6 +9,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from gradcode.atomic_files import write_atomically
 from gradcode.errors import InputError
 from gradcode.job import JobInputs
 from gradcode.storage.database import DATABASE_FILE
@@ -17,15 +17,6 @@ from gradcode.storage.database import DATABASE_FILE
 COORDINATOR_NAMES = ("coordinator-0", "coordinator-1", "coordinator-2")
 # Covers a concurrent is_running call and the exit of the nodes of a run that was just killed.
 LOCK_TIMEOUT_SECONDS = 3.0
-
-
-def write_atomically(path: Path, data: bytes) -> None:
-    temporary_path = path.with_name(f".{path.name}.tmp")
-    with temporary_path.open("wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(path)
 
 
 def write_json(path: Path, value: object) -> None:

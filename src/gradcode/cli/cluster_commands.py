@@ -170,9 +170,8 @@ def _enroll_with_token(args: argparse.Namespace) -> int:
 
 def run_revoke(args: argparse.Namespace) -> int:
     from gradcode.client import Client
-    from gradcode.enrollment.issuer import get_issued_host
     from gradcode.run_directory import COORDINATOR_NAMES
-    from gradcode.transport.authority import AUTHORITY_DIRECTORY
+    from gradcode.transport.authority import AUTHORITY_DIRECTORY, get_issued_host
 
     client, authority_directory = Client(args.cluster), args.cluster / AUTHORITY_DIRECTORY
     for name in args.names:

@@ -1,11 +1,12 @@
 """Content-addressed blobs at LOCATION/blobs/DIGEST, in a directory or at an fsspec URL."""
 
 import re
-import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
+from gradcode.atomic_files import write_atomically
 from gradcode.errors import InputError
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobInputs
@@ -69,22 +70,21 @@ def open_input_reader(inputs: JobInputs) -> BlobReader:
         try:
             return read_dataset_blob(digest)
         except FileNotFoundError:
-            return read_job_blob(digest)
+            with suppress(FileNotFoundError):
+                return read_job_blob(digest)
+            raise
 
     return read_blob
 
 
 def write_file(location: str, relative_path: str, data: Buffer) -> None:
-    """Write a file that readers see either whole or not at all."""
+    """Write a durable file that readers see either whole or not at all."""
     from fsspec.implementations.local import LocalFileSystem
 
     filesystem, root = open_location(location)
     path = f"{root}/{relative_path}"
     if isinstance(filesystem, LocalFileSystem):
-        temporary_path = f"{path}.{uuid.uuid4().hex}.tmp"
-        filesystem.makedirs(path.rpartition("/")[0], exist_ok=True)
-        filesystem.pipe_file(temporary_path, bytes(data))
-        filesystem.mv(temporary_path, path)
+        write_atomically(Path(path), data)
     else:  # An object store's PUT is atomic.
         with convert_to_os_error(path):
             filesystem.pipe_file(path, bytes(data))

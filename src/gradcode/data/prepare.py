@@ -257,7 +257,7 @@ def prepare_dataset(
     with tempfile.TemporaryDirectory(prefix="gradcode-prepare-") as directory:
         scan = TableScan(table, config, Path(directory, "rows"))
         frequency = _choose_frequency(scan, config, base.manifest.frequency if base else frequency)
-        with ThreadPoolExecutor(IO_THREAD_COUNT if "://" in location else 1) as executor:
+        with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
             writer = _DatasetWriter(scan, config, frequency, base, location, executor)
             for panel in _iterate_panel_records(scan, writer.series_indices, Path(directory)):
                 writer.write_panel(*panel)

@@ -69,9 +69,10 @@ def _select_columns(path: str, header: list[str], config: DataConfig) -> list[in
     for key, name in list_columns(config):
         matches = _find_column(header, name)
         if len(matches) != 1:
+            count = f"{len(matches)} columns" if matches else "no column"
             raise InputError(
-                f"{path} has {len(matches) or 'no'} columns named {name!r} ({key}); its columns "
-                f"are {', '.join(repr(cell[:40]) for cell in header[:30])}"
+                f"{path} has {count} named {name!r}; set {key} to one of its columns: "
+                + ", ".join(repr(cell[:40]) for cell in header[:30])
             )
         if matches[0] in indices:
             raise InputError(f"{key} names column {name!r}, which another data key also names")

@@ -2,7 +2,6 @@
 
 import re
 import secrets
-import tempfile
 import time
 from collections.abc import Collection
 from ipaddress import ip_address
@@ -10,18 +9,15 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from gradcode.enrollment.messages import TOKEN_FORMAT, EnrollmentRequest, EnrollmentResponse, Token
 from gradcode.errors import InputError
 from gradcode.hashing import compute_digest
 from gradcode.run_directory import write_json
-from gradcode.transport.authority import Authority
-from gradcode.transport.credentials import CA_FILE, CERTIFICATE_FILE, CLUSTER_FILE, KEY_FILE
-
-LABEL_PATTERN = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
+from gradcode.transport.authority import Authority, check_label, get_issued_host
+from gradcode.transport.credentials import CA_FILE, CLUSTER_FILE
 
 
 class Grant(msgspec.Struct):
@@ -43,11 +39,9 @@ def create_token(
     count: int,
     expires_at: float,
 ) -> Token:
-    if not re.fullmatch(LABEL_PATTERN, site):
-        raise InputError(f"--site {site!r} is not a lowercase DNS label")
+    check_label("--site", site)
     token = Token(*server, (authority.directory / CA_FILE).read_text(), secrets.token_hex(32))
     path = _get_grant_path(authority, token.secret)
-    path.parent.mkdir(exist_ok=True)
     write_json(path, Grant(role, site, count, expires_at))
     return token
 
@@ -80,46 +74,14 @@ def redeem_token(
     for barred_name in barred_names:
         if barred_name == name or get_issued_host(authority.directory, barred_name) == address:
             raise InputError(f"host {address} was excluded or revoked as {barred_name}")
-    with tempfile.TemporaryDirectory(dir=authority.directory) as directory:
-        authority.enroll(name, grant.role, grant.site, address, directory)
-        template = x509.load_pem_x509_certificate(Path(directory, CERTIFICATE_FILE).read_bytes())
+    certificate = authority.certify_key(public_key, name, grant.role, grant.site, address)
     grant.addresses.add(address)
     write_json(_get_grant_path(authority, request.secret), grant)
-    certificate = _replace_public_key(authority, template, public_key)
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(),
         (authority.directory / CLUSTER_FILE).read_text(),
     )
 
 
-def get_issued_host(authority_directory: Path, name: str) -> str | None:
-    """Return the host for which name was enrolled, if it was."""
-    path = authority_directory / "issued" / name
-    if not (re.fullmatch(LABEL_PATTERN, name) and path.is_file()):
-        return None
-    return path.read_text().split()[-1]
-
-
 def _get_grant_path(authority: Authority, secret: str) -> Path:
     return authority.directory / "tokens" / f"{compute_digest(secret.encode())}.json"
-
-
-def _replace_public_key(
-    authority: Authority, template: x509.Certificate, public_key: Ed25519PublicKey
-) -> x509.Certificate:
-    ca_key = load_pem_private_key((authority.directory / f"ca-{KEY_FILE}").read_bytes(), None)
-    assert isinstance(ca_key, Ed25519PrivateKey)
-    builder = x509.CertificateBuilder(
-        template.issuer,
-        template.subject,
-        public_key,
-        template.serial_number,
-        template.not_valid_before_utc.replace(tzinfo=None),
-        template.not_valid_after_utc.replace(tzinfo=None),
-    )
-    for extension in template.extensions:
-        value = extension.value
-        if isinstance(value, x509.SubjectKeyIdentifier):
-            value = x509.SubjectKeyIdentifier.from_public_key(public_key)
-        builder = builder.add_extension(value, extension.critical)
-    return builder.sign(ca_key, None)

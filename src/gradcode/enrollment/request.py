@@ -7,8 +7,8 @@ from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from gradcode.atomic_files import sync_path, write_atomically
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
     SERVER_NAME,
@@ -19,6 +19,7 @@ from gradcode.enrollment.messages import (
 from gradcode.errors import GradcodeError, InputError
 from gradcode.operations.https import HttpsServer
 from gradcode.run_directory import create_output_directory
+from gradcode.transport.authority import write_key
 from gradcode.transport.credentials import (
     CA_FILE,
     CERTIFICATE_FILE,
@@ -45,13 +46,12 @@ def request_credentials(token_file: Path, directory: Path) -> Identity:
     create_output_directory(directory)
     key = Ed25519PrivateKey.generate()
     response = _send_request(token, context, key.public_key().public_bytes_raw())
-    key_file = directory / KEY_FILE
-    key_file.unlink(missing_ok=True)
-    key_file.touch(mode=0o600)
-    key_file.write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-    (directory / CA_FILE).write_text(token.ca_certificate)
-    (directory / CERTIFICATE_FILE).write_text(response.certificate)
-    (directory / CLUSTER_FILE).write_text(response.cluster_config)  # Last: marks completion.
+    write_key(directory / KEY_FILE, key)
+    sync_path(directory / KEY_FILE)
+    write_atomically(directory / CA_FILE, token.ca_certificate.encode())
+    write_atomically(directory / CERTIFICATE_FILE, response.certificate.encode())
+    # Written last, because it marks the credentials as complete.
+    write_atomically(directory / CLUSTER_FILE, response.cluster_config.encode())
     return Credentials.load(directory).identity
 
 

@@ -1,6 +1,5 @@
 """Export of a saved version as a self-contained model directory."""
 
-import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -9,6 +8,7 @@ from typing import TYPE_CHECKING
 import msgspec
 from fsspec.core import url_to_fs
 
+from gradcode.atomic_files import sync_path
 from gradcode.errors import InputError
 from gradcode.ledger import Ledger
 from gradcode.records import Exclusion, VersionRecord
@@ -83,18 +83,10 @@ def export_model(
         task.export(weights, new_directory)
         write_json(new_directory / PROVENANCE_FILE, provenance)
         for path in [*new_directory.rglob("*"), new_directory]:
-            _sync_path(path)
+            sync_path(path)
         if output_directory.exists():
             output_directory.rename(work_directory / "old")
         new_directory.rename(output_directory)
-        _sync_path(output_directory.parent)
+        sync_path(output_directory.parent)
     finally:
         shutil.rmtree(work_directory)
-
-
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

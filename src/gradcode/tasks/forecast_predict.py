@@ -12,6 +12,7 @@ import pyarrow.csv
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gradcode.atomic_files import open_atomically
 from gradcode.config import DataConfig
 from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset
 from gradcode.data.frequency import IntegerArray
@@ -123,11 +124,7 @@ def predict_table(
             f"data.horizon = {config.horizon}, but the model forecasts "
             f"{architecture.features.horizon} time steps"
         )
-    output_path.parent.mkdir(parents=True, exist_ok=True)
-    with (
-        tempfile.TemporaryDirectory(prefix="gradcode-predict-") as dataset_directory,
-        tempfile.TemporaryDirectory(prefix=".predict-", dir=output_path.parent) as output_directory,
-    ):
+    with tempfile.TemporaryDirectory(prefix="gradcode-predict-") as dataset_directory:
         if dataset := find_dataset(table):
             names = [dataset.manifest.config.id_column, dataset.manifest.config.time_column]
         else:
@@ -139,9 +136,6 @@ def predict_table(
         csv.writer(header, lineterminator="\n").writerow(
             [*names, *_list_quantile_columns(architecture)]
         )
-        temporary_path = Path(output_directory, "forecast.csv")
-        with temporary_path.open("wb") as file:
+        with open_atomically(output_path) as file:
             file.write(header.getvalue().encode())
-            summary = _write_forecasts(model, dataset, file, escapes_formulas)
-        temporary_path.replace(output_path)
-    return summary
+            return _write_forecasts(model, dataset, file, escapes_formulas)

@@ -14,7 +14,7 @@ import tomli_w
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from gradcode.cluster import ClusterConfig, CoordinatorAddress
@@ -31,6 +31,7 @@ from gradcode.transport.credentials import (
 )
 
 PrivateKey = Ed25519PrivateKey | ec.EllipticCurvePrivateKey
+PublicKey = Ed25519PublicKey | ec.EllipticCurvePublicKey
 
 AUTHORITY_DIRECTORY = "authority"
 OPERATOR_NAME = "operator"
@@ -48,13 +49,25 @@ def _is_ip_address(host: str) -> bool:
     return True
 
 
+def check_label(key: str, value: str) -> None:
+    if not re.fullmatch(_LABEL, value):
+        raise InputError(
+            f"{key} {value!r} is not a DNS label: use 1 to 63 lowercase letters, digits "
+            "and inner hyphens"
+        )
+
+
+def get_issued_host(authority_directory: Path, name: str) -> str | None:
+    """Return the host for which name was enrolled, if it was."""
+    path = authority_directory / "issued" / name
+    if not (re.fullmatch(_LABEL, name) and path.is_file()):
+        return None
+    return path.read_text().split()[-1]
+
+
 def _check_identity(name: str, role: str, site: str, host: str) -> None:
-    for key, value in [("name", name), ("site", site)]:
-        if not re.fullmatch(_LABEL, value):
-            raise InputError(
-                f"{key} {value!r} is not a DNS label: use 1 to 63 lowercase letters, digits "
-                "and inner hyphens"
-            )
+    check_label("name", name)
+    check_label("site", site)
     if role not in get_args(Role):
         raise InputError(f"role {role!r} is not one of {', '.join(get_args(Role))}")
     is_host_name = len(host) <= 253 and re.fullmatch(rf"{_LABEL}(\.{_LABEL})*", host, re.I | re.A)
@@ -62,7 +75,7 @@ def _check_identity(name: str, role: str, site: str, host: str) -> None:
         raise InputError(f"host {host!r} is neither a DNS name nor an IP address")
 
 
-def _write_key(path: Path, key: PrivateKey) -> None:
+def write_key(path: Path, key: PrivateKey) -> None:
     path.unlink(missing_ok=True)  # An existing file would keep its mode.
     with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(
@@ -88,12 +101,12 @@ def _generate_key(prefix: str) -> PrivateKey:
 
 def _sign_certificate(
     subject: x509.Name,
-    key: PrivateKey,
+    public_key: PublicKey,
     issuer: x509.Name,
     issuer_key: PrivateKey,
     extensions: Sequence[x509.ExtensionType] = (),
 ) -> x509.Certificate:
-    is_ca, now = key is issuer_key, datetime.now(UTC)
+    is_ca, now = subject == issuer, datetime.now(UTC)
     key_usage = x509.KeyUsage(
         digital_signature=not is_ca,
         content_commitment=False,
@@ -109,7 +122,7 @@ def _sign_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
-        .public_key(key.public_key())
+        .public_key(public_key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - CLOCK_SKEW)
         .not_valid_after(now + VALIDITY)
@@ -117,7 +130,7 @@ def _sign_certificate(
         .add_extension(key_usage, critical=True)
     )
     for extension in [
-        x509.SubjectKeyIdentifier.from_public_key(key.public_key()),
+        x509.SubjectKeyIdentifier.from_public_key(public_key),
         x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()),
         *extensions,
     ]:
@@ -145,13 +158,13 @@ class _Issuer:
     def write_root(directory: Path, prefix: str, cluster_id: str) -> None:
         key = _generate_key(prefix)
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"{prefix}ca {cluster_id}")])
-        _write_key(directory / f"{prefix}ca-{KEY_FILE}", key)
-        _write_certificate(directory / (prefix + CA_FILE), _sign_certificate(name, key, name, key))
+        write_key(directory / f"{prefix}ca-{KEY_FILE}", key)
+        certificate = _sign_certificate(name, key.public_key(), name, key)
+        _write_certificate(directory / (prefix + CA_FILE), certificate)
 
-    def write_leaf(
-        self, directory: Path, subject: x509.Name, hosts: Sequence[str], is_server: bool
-    ) -> None:
-        key = _generate_key(self._prefix)
+    def sign_leaf(
+        self, public_key: PublicKey, subject: x509.Name, hosts: Sequence[str], is_server: bool
+    ) -> x509.Certificate:
         names = [
             x509.IPAddress(ip_address(host)) if _is_ip_address(host) else x509.DNSName(host)
             for host in dict.fromkeys(hosts)
@@ -160,8 +173,11 @@ class _Issuer:
         if is_server:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
         extensions = [x509.SubjectAlternativeName(names), x509.ExtendedKeyUsage(usages)]
-        leaf = _sign_certificate(subject, key, self._certificate.subject, self._key, extensions)
-        _write_key(directory / (self._prefix + KEY_FILE), key)
+        issuer = self._certificate.subject
+        return _sign_certificate(subject, public_key, issuer, self._key, extensions)
+
+    def write_leaf(self, directory: Path, key: PrivateKey, leaf: x509.Certificate) -> None:
+        write_key(directory / (self._prefix + KEY_FILE), key)
         _write_certificate(directory / (self._prefix + CERTIFICATE_FILE), leaf)
         _write_certificate(directory / (self._prefix + CA_FILE), self._certificate)
 
@@ -184,27 +200,36 @@ class Authority:
         nested_directory = Path(directory) / AUTHORITY_DIRECTORY
         return cls(nested_directory if nested_directory.is_dir() else Path(directory))
 
-    def enroll(
-        self, name: str, role: str, site: str, host: str, output_directory: Path | str
-    ) -> None:
-        """Write a new key and certificate. A name can be enrolled again only unchanged."""
+    def certify_key(
+        self, public_key: PublicKey, name: str, role: str, site: str, host: str
+    ) -> x509.Certificate:
+        """Return a certificate for public_key. A name can be certified again only unchanged."""
         _check_identity(name, role, site, host)
         self._check_coordinator_names(name, role, site, host)
         self._register_name(name, f"role {role}, site {site} and host {host}")
-        directory = Path(output_directory)
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         fields = {"name": name, "role": role, "site": site, "host": host}
         subject = x509.Name(
             x509.NameAttribute(oid, fields[field]) for field, oid in SUBJECT_ATTRIBUTES.items()
         )
         hosts = [name, host] if role == "coordinator" else [name]
-        self._node_issuer.write_leaf(directory, subject, hosts, role in _SERVER_ROLES)
+        return self._node_issuer.sign_leaf(public_key, subject, hosts, role in _SERVER_ROLES)
+
+    def enroll(
+        self, name: str, role: str, site: str, host: str, output_directory: Path | str
+    ) -> None:
+        """Write a new key, its certificate and the cluster's configuration."""
+        key = _generate_key("")
+        leaf = self.certify_key(key.public_key(), name, role, site, host)
+        directory = Path(output_directory)
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._node_issuer.write_leaf(directory, key, leaf)
         if role == "coordinator":
             # etcd's HTTP gateway refuses a common name when authentication is enabled, and it
             # connects to its own member with the server certificate as the client certificate.
             subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, name)])
-            hosts += ["localhost", "127.0.0.1"]
-            self._etcd_issuer.write_leaf(directory, subject, hosts, is_server=True)
+            key, hosts = _generate_key(ETCD_PREFIX), [name, host, "localhost", "127.0.0.1"]
+            leaf = self._etcd_issuer.sign_leaf(key.public_key(), subject, hosts, is_server=True)
+            self._etcd_issuer.write_leaf(directory, key, leaf)
         _write_cluster_config(directory, self.cluster)
 
     def _check_coordinator_names(self, name: str, role: str, site: str, host: str) -> None:
