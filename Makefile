@@ -14,7 +14,7 @@ demo: install
 test: lint
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile
 
-test-long: .venv/.dev-installed
+test-long: .venv/.examples-installed
 	$(BIN)/pytest -m long
 
 simulate: install
@@ -41,6 +41,6 @@ $(BIN)/python:
 	$(PIP_INSTALL) --editable '.[dev]' '$(TORCH)'
 	touch $@
 
-.venv/.peers-installed: .venv/.dev-installed
-	$(PIP_INSTALL) --editable '.[peers]'
+.venv/.peers-installed .venv/.examples-installed: .venv/.%-installed: .venv/.dev-installed
+	$(PIP_INSTALL) --editable '.[$*]' '$(TORCH)'
 	touch $@

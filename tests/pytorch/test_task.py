@@ -10,8 +10,10 @@ import torch
 from safetensors.torch import load_file
 from torch_jobs import MODELS_FILE, compute_gradient, load_task, prepare_job
 
+from gradcode.cli.main import main
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
+from gradcode.parallel import get_thread_count, set_thread_count
 from gradcode.torch import mask_loss, write_forecasts
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -113,10 +115,11 @@ def test_warm_start_matches_embedding_rows_by_series_id(tmp_path):
     assert new_table[:2].abs().max() < 5
 
 
-@pytest.mark.parametrize("example", ["torch_mlp", "torch_lstm", "gluonts_patch_tst"])
+@pytest.mark.parametrize(
+    "example",
+    ["torch_mlp", "torch_lstm", pytest.param("gluonts_patch_tst", marks=pytest.mark.long)],
+)
 def test_example_learns_to_beat_seasonal_naive(tmp_path, example):
-    if example.startswith("gluonts"):
-        pytest.importorskip("gluonts")
     factory = load_job_config(EXAMPLES_DIRECTORY / example / "job.toml", []).model.factory
     file, _, function = factory.rpartition(":")
     data = write_history(tmp_path / "history.csv", range(20))
@@ -145,6 +148,25 @@ def test_forecasts_of_the_export_reproduce_the_validation_error(tmp_path):
     pairs = np.array([(float(row[2]), actual[*row[:2]]) for row in rows if row[0] != "0-new"])
     assert (len(rows), len(pairs)) == (4 * 14, 3 * 14)
     assert np.abs(np.diff(pairs)).sum() / pairs[:, 1].sum() == pytest.approx(expected_wape, 1e-4)
+
+
+def test_predict_runs_the_code_of_an_export_only_on_request(tmp_path, capsys):
+    data = write_history(tmp_path / "history.csv", ["a", "b"])
+    task = load_task(prepare_job(tmp_path / "run", "create_series_model", data=data))
+    model, output, marker = tmp_path / "model", tmp_path / "forecast.csv", tmp_path / "marker"
+    export_task(task, task.create_weights(), model)
+    write_forecasts(model, data["path"], tmp_path / "expected.csv")
+    with (model / "models.py").open("a") as file:
+        file.write(f"open({str(marker)!r}, 'w').close()\n")
+    arguments = ["predict", str(model), f"--data={data['path']}", f"--output={output}"]
+    thread_count = get_thread_count()
+    assert main(arguments) == 2
+    assert "--run-model-code" in capsys.readouterr().err
+    assert not marker.exists()
+    assert main([*arguments, "--run-model-code"]) == 0
+    set_thread_count(thread_count)
+    assert marker.exists()
+    assert output.read_text() == (tmp_path / "expected.csv").read_text()
 
 
 def test_window_inputs_are_scaled_and_masked(tmp_path):

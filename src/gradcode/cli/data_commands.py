@@ -2,23 +2,13 @@
 
 import argparse
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
 
+from gradcode.cli.options import ExitStatus, Subparsers, add_command, create_integer_type
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_config
-
-
-def _add_command(
-    subparsers: Any, name: str, description: str, run: Callable[[argparse.Namespace], int]
-) -> argparse.ArgumentParser:
-    parser: argparse.ArgumentParser = subparsers.add_parser(
-        name, help=description, description=description
-    )
-    parser.set_defaults(run=run)
-    return parser
 
 
 def _add_config_options(parser: argparse.ArgumentParser) -> None:
@@ -28,17 +18,26 @@ def _add_config_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def add_commands(subparsers: Any) -> None:
-    parser = _add_command(subparsers, "generate", "Write synthetic history.", run_generate)
+def add_commands(subparsers: Subparsers) -> None:
+    parser = add_command(subparsers, "generate", run_generate, "write synthetic history")
     parser.add_argument("output", type=Path, metavar="OUTPUT", help="a .csv or .parquet file")
-    parser.add_argument("--series", type=int, default=1000, metavar="N", help="default: 1000")
-    parser.add_argument("--days", type=int, default=730, metavar="N", help="default: 730")
-    parser.add_argument("--seed", type=int, default=0, metavar="N")
+    for option, minimum, maximum, default in [
+        ("--series", 1, 10**7, 1000),
+        ("--days", 1, 36_500, 730),
+        ("--seed", 0, 2**63 - 1, 0),
+    ]:
+        parser.add_argument(
+            option,
+            type=create_integer_type(minimum, maximum),
+            default=default,
+            metavar="N",
+            help=f"default: {default}",
+        )
     parser.add_argument(
         "--covariates", action="store_true", help="add the columns promotion and region"
     )
 
-    parser = _add_command(subparsers, "prepare", "Turn a table into a dataset.", run_prepare)
+    parser = add_command(subparsers, "prepare", run_prepare, "turn a table into a dataset")
     parser.add_argument("table", metavar="TABLE", help="a CSV or Parquet file, directory or URL")
     parser.add_argument("dataset", metavar="DATASET", help="the directory or URL to write")
     parser.add_argument(
@@ -51,7 +50,7 @@ def add_commands(subparsers: Any) -> None:
     )
     _add_config_options(parser)
 
-    parser = _add_command(subparsers, "predict", "Forecast every series of a table.", run_predict)
+    parser = add_command(subparsers, "predict", run_predict, "forecast every series of a table")
     parser.add_argument("model", metavar="MODEL", help="an exported model or a run directory")
     parser.add_argument("--data", required=True, metavar="TABLE", help="a table or a dataset")
     parser.add_argument("--output", required=True, type=Path, metavar="FILE.csv")
@@ -59,6 +58,11 @@ def add_commands(subparsers: Any) -> None:
         "--raw-ids",
         action="store_true",
         help="do not put an apostrophe before ids that a spreadsheet would evaluate as formulas",
+    )
+    parser.add_argument(
+        "--run-model-code",
+        action="store_true",
+        help="allow a PyTorch export, whose Python file is executed; only for a model you trust",
     )
     _add_config_options(parser)
 
@@ -76,17 +80,13 @@ def _convert_storage_errors(destination: object) -> Iterator[None]:
 def run_generate(arguments: argparse.Namespace) -> int:
     from gradcode.data.synthetic import generate_history, write_history
 
-    limits = {"series": (1, 10**7), "days": (1, 36_500), "seed": (0, 2**63 - 1)}
-    for option, (minimum, maximum) in limits.items():
-        if not minimum <= (value := getattr(arguments, option)) <= maximum:
-            raise InputError(f"--{option} {value} is not between {minimum} and {maximum}")
     batches = generate_history(
         arguments.series, arguments.days, arguments.seed, arguments.covariates
     )
     with _convert_storage_errors(arguments.output):
         row_count = write_history(arguments.output, batches)
     print(f"Wrote {row_count:,} rows of {arguments.series:,} series to {arguments.output}")
-    return 0
+    return ExitStatus.DONE
 
 
 def run_prepare(arguments: argparse.Namespace) -> int:
@@ -117,19 +117,29 @@ def run_prepare(arguments: argparse.Namespace) -> int:
         count = len(covariate.categories)
         print(f"Static column {covariate.name!r}: {f'{count} categories' if count else 'numeric'}")
     print(f"Digest: {prepared.dataset.digest}")
-    return 0
+    return ExitStatus.DONE
 
 
 def run_predict(arguments: argparse.Namespace) -> int:
     from gradcode.parallel import get_core_count, set_thread_count
-    from gradcode.tasks.forecast_model import load_model
+    from gradcode.tasks.forecast_model import is_torch_export, load_model
     from gradcode.tasks.forecast_predict import predict_table
 
     config, output = load_job_config(arguments.job, arguments.set).data, arguments.output
     if output.resolve() == Path(arguments.data).resolve():
         raise InputError(f"--output {output} would overwrite --data")
     set_thread_count(min(get_core_count(), 8))
-    model = load_model(arguments.model)
+    if not is_torch_export(arguments.model):
+        model = load_model(arguments.model)
+    elif arguments.run_model_code:
+        from gradcode.tasks.pytorch import load_torch_model
+
+        model = load_torch_model(arguments.model)
+    else:
+        raise InputError(
+            f"{arguments.model} is a PyTorch export, and loading it executes its Python file; "
+            "pass --run-model-code if you trust that file"
+        )
     with _convert_storage_errors(output):
         summary = predict_table(model, arguments.data, output, config, not arguments.raw_ids)
     if count := summary.unknown_series_count:
@@ -138,4 +148,4 @@ def run_predict(arguments: argparse.Namespace) -> int:
         print(f"{count:,} ids start with an added apostrophe; see --raw-ids", file=sys.stderr)
     horizon = model.description.architecture.features.horizon
     print(f"Wrote {horizon} time steps for each of {summary.series_count:,} series to {output}")
-    return 0
+    return ExitStatus.DONE

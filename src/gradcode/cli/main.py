@@ -32,6 +32,14 @@ class _Parser(argparse.ArgumentParser):
         self.exit(ExitStatus.BAD_INPUT, f"{self.prog}: error: {message} (see --help)\n")
 
 
+class _PrintVersion(argparse.Action):
+    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> NoReturn:
+        from importlib.metadata import version
+
+        print(f"gradcode {version('gradcode')}")
+        parser.exit()
+
+
 def create_parser() -> argparse.ArgumentParser:
     parser = _Parser(
         prog="gradcode",
@@ -39,6 +47,7 @@ def create_parser() -> argparse.ArgumentParser:
         epilog="Exit status: 0 done, 1 failed, 2 bad input, 3 the deadline or the quality gate "
         "was missed, 130 interrupted.",
     )
+    parser.add_argument("--version", action=_PrintVersion, nargs=0, help="print the release")
     subparsers = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
     for module in COMMAND_MODULES:
         module.add_commands(subparsers)

@@ -31,7 +31,7 @@ def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> ForecastManifest:
     return decode_document(read_blob(inputs.manifest), ForecastManifest, "the job manifest")
 
 
-def _choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
+def choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
     manifest, horizon = dataset.manifest, config.data.horizon
     if manifest.max_series_length < 2 * horizon:
         raise InputError(
@@ -93,7 +93,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path) -> JobInput
     location = str(work_directory.resolve())
     model = None if config.model.warm_start is None else load_model(config.model.warm_start)
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
-    features = _choose_features(config, dataset)
+    features = choose_features(config, dataset)
     if model is None:
         shape = dataset.manifest.series_count, dataset.manifest.max_series_length
         network = Network(choose_architecture(features, *shape, config.model.parameters))

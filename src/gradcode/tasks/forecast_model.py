@@ -15,6 +15,7 @@ from gradcode.tasks.forecast_features import build_batch
 from gradcode.tasks.forecast_network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
+TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.
 WEIGHTS_FILE = "model.safetensors"
 
 
@@ -51,6 +52,12 @@ def save_model(model: ForecastModel, location: str) -> None:
     metadata = {"format_version": str(FORMAT_VERSION)}
     write_file(location, WEIGHTS_FILE, safetensors.numpy.save(matrices, metadata))
     write_file(location, DESCRIPTION_FILE, msgspec.json.encode(model.description))
+
+
+def is_torch_export(location: str) -> bool:
+    """Return whether location is the export, or the run directory, of a PyTorch model."""
+    directories = (location, f"{location}/model")
+    return any(read_file(path, TORCH_DESCRIPTION_FILE) is not None for path in directories)
 
 
 def load_model(location: str) -> ForecastModel:

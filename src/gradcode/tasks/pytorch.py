@@ -1,4 +1,4 @@
-"""Prepares the inputs of a job whose model.factory builds a PyTorch model."""
+"""The entry points of a job whose model.factory builds a PyTorch model."""
 
 import traceback
 from collections.abc import Iterator
@@ -17,17 +17,19 @@ from gradcode.errors import InputError
 from gradcode.job import JobInputs, JobSpec
 from gradcode.tasks.base import BlobReader, FloatArray, Task
 from gradcode.tasks.forecast_features import FeatureSpec
-from gradcode.tasks.forecast_inputs import _choose_features
+from gradcode.tasks.forecast_inputs import choose_features
+from gradcode.tasks.forecast_model import ForecastModel
 
 try:
     import safetensors.torch
     import torch
 except ModuleNotFoundError as error:
-    raise InputError("model.factory needs PyTorch: pip install 'gradcode[torch]'") from error
+    raise InputError("a PyTorch model needs: pip install 'gradcode[torch]'") from error
 
 from gradcode.tasks.pytorch_export import Export, load_export, read_export
 from gradcode.tasks.pytorch_model import Factory, FlatModel, Tensors, call_factory, uses_history
 from gradcode.tasks.pytorch_numerics import get_torch_version
+from gradcode.tasks.pytorch_predict import load_torch_forecaster
 from gradcode.tasks.pytorch_task import (
     Batch,
     TorchManifest,
@@ -57,19 +59,19 @@ def _read_factory(config: JobConfig) -> Factory:
 
 
 @contextmanager
-def _report_model_errors(config: JobConfig) -> Iterator[None]:
-    """Raise InputError for any failure of the user's code, with its traceback."""
+def _report_model_errors(source: str) -> Iterator[None]:
+    """Raise InputError for any failure of the user's code in source, with its traceback."""
     try:
         yield
     except InputError as error:
-        raise InputError(f"model.factory = {config.model.factory!r}: {error}") from error
+        raise InputError(f"{source}: {error}") from error
     except Exception as error:
         report = traceback.TracebackException.from_exception(error)
         frames = [frame for frame in report.stack if frame.filename.startswith("gradcode_model_")]
         if frames:
             del report.stack[: report.stack.index(frames[0])]
         text = "".join(report.format()).rstrip()
-        raise InputError(f"model.factory = {config.model.factory!r} failed:\n{text}") from error
+        raise InputError(f"{source} failed:\n{text}") from error
 
 
 def _inherit_features(features: FeatureSpec, export: Export | None) -> FeatureSpec:
@@ -111,8 +113,8 @@ def _run_trial(model: FlatModel, weights: FloatArray, buffers: Tensors) -> bool:
 
 def prepare_torch_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
     """Build and try the model, then store its source and its initial tensors as blobs."""
-    location = str(work_directory.resolve())
-    with _report_model_errors(config):
+    location, source = str(work_directory.resolve()), f"model.factory = {config.model.factory!r}"
+    with _report_model_errors(source):
         factory = _read_factory(config)
         function = factory.load_function()
         if config.data.path is not None and not uses_history(function):
@@ -124,9 +126,9 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
     dataset = dataset_location = features = history = None
     if uses_history(function):
         dataset, dataset_location = resolve_dataset(config.data, work_directory)
-        features = _inherit_features(_choose_features(config, dataset), export)
+        features = _inherit_features(choose_features(config, dataset), export)
         history = History(dataset, features, dataset.manifest.series_count)
-    with _report_model_errors(config):
+    with _report_model_errors(source):
         training = call_factory(function, factory.arguments, history, config.seed)
         if export is not None:
             load_export(training.model, export, dataset.list_series_ids() if dataset else [])
@@ -150,6 +152,12 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
     )
     digest = write_blob(location, msgspec.json.encode(manifest))
     return JobInputs(digest, model.regions, location, dataset_location)
+
+
+def load_torch_model(location: str) -> ForecastModel:
+    """Run the Python file of the export at location, and return its model as a forecaster."""
+    with _report_model_errors(f"the model in {location}"):
+        return load_torch_forecaster(location)
 
 
 def create_torch_task(spec: JobSpec, read_blob: BlobReader) -> Task:

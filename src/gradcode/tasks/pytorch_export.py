@@ -13,11 +13,9 @@ from gradcode.data.blobs import read_file, write_file
 from gradcode.data.dataset import FORMAT_VERSION, decode_document
 from gradcode.errors import InputError
 from gradcode.tasks.forecast_features import FeatureSpec
-from gradcode.tasks.forecast_model import WEIGHTS_FILE
+from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.pytorch_model import Factory, Tensors, copy_tensors
 from gradcode.torch import SeriesEmbedding
-
-DESCRIPTION_FILE = "torch_model.json"
 
 
 class HistoryDescription(Struct, frozen=True):
@@ -55,7 +53,7 @@ def write_export(
     files = {
         WEIGHTS_FILE: safetensors.torch.save(copy_tensors(module.state_dict()), metadata),
         factory.file_name: factory.source,
-        DESCRIPTION_FILE: msgspec.json.encode(description),
+        TORCH_DESCRIPTION_FILE: msgspec.json.encode(description),
     }
     for name, data in files.items():
         write_file(str(directory), name, data)
@@ -74,10 +72,12 @@ def read_export(location: str) -> Export:
         tensors = safetensors.torch.load(data)
     except safetensors.SafetensorError as error:
         raise InputError(f"the safetensors file of {location} is malformed: {error}") from error
-    document = None if is_file and name != WEIGHTS_FILE else read_file(directory, DESCRIPTION_FILE)
+    document = (
+        None if is_file and name != WEIGHTS_FILE else read_file(directory, TORCH_DESCRIPTION_FILE)
+    )
     if document is None:
         return Export(directory, tensors, None)
-    path = f"{directory}/{DESCRIPTION_FILE}"
+    path = f"{directory}/{TORCH_DESCRIPTION_FILE}"
     return Export(directory, tensors, decode_document(document, ExportDescription, path))
 
 
