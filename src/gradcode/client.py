@@ -106,7 +106,10 @@ class Client:
     def read_weights(self, version: int | None = None, job_id: str | None = None) -> "FloatArray":
         """Return the flat weights of version (default: the latest), checked against its digest."""
         ledger = self.get_ledger(job_id)
-        spec, saved_version = ledger.get_job().spec, ledger.check_exportable(version)
+        return self.restore_weights(ledger.get_job().spec, ledger.check_exportable(version))
+
+    def restore_weights(self, spec: JobSpec, saved_version: int) -> "FloatArray":
+        """Like read_weights. A run that has ended reads its inputs at the locations in spec."""
         weights = self._retry(lambda source: source.read_weights(spec, saved_version))
         (record,) = self.list_versions(saved_version, saved_version, spec.job_id)
         if compute_digest(weights.data) != record.model_digest:
@@ -125,7 +128,7 @@ class Client:
         spec, version = ledger.get_job().spec, ledger.check_exportable(version)
         (record,) = self.list_versions(version, version, spec.job_id)
         task = create_task(spec, self.open_input_reader(spec))
-        weights = self.read_weights(version, spec.job_id)
+        weights = self.restore_weights(spec, version)
         export_model(self, task, weights, ledger, record, Path(output_directory))
         return record
 

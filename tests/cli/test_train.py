@@ -19,6 +19,7 @@ from cli.cli_fixtures import (
 from gradcode import Client
 from gradcode.hashing import compute_digest
 from gradcode.run_directory import RunDirectory
+from gradcode.storage.offline import OfflineLog
 
 STEP_COUNT = 6
 SUMMARY_NUMBERS = [
@@ -62,6 +63,12 @@ def test_train_writes_summary_model_and_report(finished_run):
     assert provenance["model_digest"] == summary["model_digest"]
     assert summary["job_id"] in (finished_run / "report.html").read_text()
     assert not (finished_run / "processes.json").exists()
+
+
+def test_train_leaves_a_snapshot_of_the_last_version(finished_run):
+    log = OfflineLog(RunDirectory(finished_run).list_data_directories())
+    job_id = read_json(finished_run / "summary.json")["job_id"]
+    assert log.read_snapshot(job_id)[0] == STEP_COUNT
 
 
 def test_status_and_versions_read_a_finished_run(finished_run, call_main):

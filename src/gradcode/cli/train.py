@@ -35,6 +35,8 @@ if TYPE_CHECKING:
 LOG_TAIL_LINE_COUNT = 12
 INJECTOR_EXIT_SECONDS = 2.0
 SLOW_START_SECONDS = 15.0
+MIN_SNAPSHOT_TIMEOUT_SECONDS = 3.0
+SNAPSHOT_SECONDS_PER_PARAMETER = 2e-7
 
 
 def train_locally(config: JobConfig, args: argparse.Namespace) -> int:
@@ -123,7 +125,13 @@ def _run_job(
                 if not is_injecting():  # Otherwise a restart may be due.
                     _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES) // 2 + 1)
 
-            return wait_for_job(client, job, check_health)
+            status = wait_for_job(client, job, check_health)
+        if status and status.saved_version and status.job and status.job.state != "running":
+            # Without this snapshot, every export applies the payloads since the previous one.
+            seconds = SNAPSHOT_SECONDS_PER_PARAMETER * job.spec.inputs.parameter_count
+            timeout = MIN_SNAPSHOT_TIMEOUT_SECONDS + seconds
+            cluster.wait_for_snapshot(job.spec.job_id, status.saved_version, timeout)
+        return status
 
 
 def _submit_when_available(

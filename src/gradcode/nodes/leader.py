@@ -30,12 +30,15 @@ from gradcode.protocol.messages import (
 from gradcode.protocol.step import OpenAudit
 from gradcode.records import ControlState, JobRecord, VersionRecord
 from gradcode.status import ClusterStatus, NodeStatus
-from gradcode.storage.replica import Leadership, LeadershipLost, Replica
+from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 from gradcode.training.history import check_checkpoint, decode_entry
 from gradcode.transport.credentials import Credentials
 
 CoreMessage = Probe | WorkerStepMessage | RelayStepMessage
 MAX_TICK_DELAY_SECONDS = 0.005
+# How long a leader that cannot load the job serves status, stop and submit before it resigns.
+LOAD_FAILURE_TERM_SECONDS = 5.0
+STOP_MESSAGE = "an operator stopped the job"
 DATA_LOSS_MESSAGE = (
     "a recovery with --accept-data-loss may have lost its versions; submit a new job"
 )
@@ -65,6 +68,7 @@ class Leader:
         self._events = EventLog(time.time)
         self._core: LeaderCore | None = None
         self._final_status: ClusterStatus | None = None  # Of the job that ended last.
+        self._load_error: Exception | None = None  # Why the running job has no core.
         self._validation = FollowerReport(0, 0)
         self._job_lock = asyncio.Lock()  # Serializes the start and the end of jobs.
 
@@ -118,8 +122,12 @@ class Leader:
     async def stop_job(self) -> None:
         async with self._job_lock:
             if self._core:
-                self._core.pipeline.end_job("stopped", "an operator stopped the job")
+                self._core.pipeline.end_job("stopped", STOP_MESSAGE)
                 await self._await_job_end(self._core)
+            elif (job := self.control.latest.job) and job.state == "running":
+                await self._update_control(job=replace(job, state="stopped", message=STOP_MESSAGE))
+                self._load_error = None
+                self._offer_job()
 
     async def revoke(self, name: str) -> None:
         revoked = self.control.latest.revoked
@@ -136,7 +144,10 @@ class Leader:
             status.steps_per_hour = core.get_steps_per_hour()
             status.projected_finish = core.project_finish()
         else:
-            if state.job and state.job.state == "running":
+            if self._load_error:
+                status.activity = f"{self._name} cannot load the job: {self._load_error}"
+                status.waiting = True
+            elif state.job and state.job.state == "running":
                 status.activity = "loading the job"
             final = self._final_status or status
             status.steps_per_hour, status.nodes = final.steps_per_hour, self._list_idle_nodes(final)
@@ -226,17 +237,30 @@ class Leader:
             self.handle_join(session)
 
     async def _start_job(self, is_takeover: bool) -> None:
-        """Any failure ends the term, so that another coordinator can try."""
+        self._load_error = None
         try:
             start = await self._load_start(is_takeover)
-        except Exception as error:
+        except (LeadershipLost, Unavailable) as error:
             self._environment.fail(error)
+            raise
+        except Exception as error:
+            self._load_error = error
+            self._environment.start_task(self._resign_unless_resolved(error), lambda: None)
+            if is_takeover:
+                return
             raise
         term, self._final_status = self._leadership.term, None
         self._core = LeaderCore(self._environment, term, self.control, self._events, start)
         self._meter.take_bytes()
         self._offer_job()
         self._environment.start_task(self._run_ticks(self._core), lambda: None)
+
+    async def _resign_unless_resolved(self, load_error: Exception) -> None:
+        """End the term so that another coordinator tries, unless a stop or a submit intervenes."""
+        await asyncio.sleep(LOAD_FAILURE_TERM_SECONDS)
+        async with self._job_lock:
+            if self._load_error is load_error:
+                raise load_error
 
     async def _load_start(self, is_takeover: bool) -> JobStart:
         record = self.control.saved.job

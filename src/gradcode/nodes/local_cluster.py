@@ -14,6 +14,7 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from gradcode.atomic_files import write_atomically
 from gradcode.client import Client
 from gradcode.cluster import CoordinatorAddress
 from gradcode.errors import GradcodeError
@@ -21,9 +22,10 @@ from gradcode.nodes.factory import list_fleet_names, run_role
 from gradcode.nodes.fork_server import ForkServer
 from gradcode.nodes.ports import LOOPBACK, reserve_ports
 from gradcode.parallel import get_core_count
-from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_atomically, write_json
+from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_json
 from gradcode.storage.etcd_binary import find_etcd
 from gradcode.storage.etcd_process import ETCD_DIRECTORY
+from gradcode.storage.files import FileStore
 from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
 from gradcode.transport.authority import (
     AUTHORITY_DIRECTORY,
@@ -40,6 +42,7 @@ if TYPE_CHECKING:
 NICENESS = {"coordinator": 0, "relay": 5, "worker": 19}
 PORTS_PER_COORDINATOR = 6
 EXIT_TIMEOUT_SECONDS = 10.0
+POLL_SECONDS = 0.01
 
 
 class LocalCluster:
@@ -137,6 +140,15 @@ class LocalCluster:
     def wait_for_exit(self, name: str) -> None:
         if not _wait_for_exit([self._processes[name]]):
             raise GradcodeError(f"{name} still runs after {EXIT_TIMEOUT_SECONDS} s")
+
+    def wait_for_snapshot(self, job_id: str, version: int, timeout: float) -> None:
+        """Return once any coordinator has a snapshot of version, or after timeout seconds."""
+        stores = [FileStore(self.get_data_directory(name)) for name in COORDINATOR_NAMES]
+        deadline = time.monotonic() + timeout
+        while time.monotonic() < deadline and not any(
+            index >= version for store in stores for index, _ in store.list_snapshots(job_id)
+        ):
+            time.sleep(POLL_SECONDS)
 
     def start_node(self, name: str) -> None:
         """Start a node again under its old name, once its previous process has exited."""
@@ -266,5 +278,5 @@ def _wait_for_exit(processes: list[psutil.Process]) -> bool:
     while processes := [process for process in processes if _is_running(process)]:
         if time.monotonic() > deadline:
             return False
-        time.sleep(0.01)
+        time.sleep(POLL_SECONDS)
     return True

@@ -3,16 +3,22 @@
 from contextlib import suppress
 
 from gradcode.data.blobs import open_input_reader
+from gradcode.errors import GradcodeError
 from gradcode.hashing import Buffer
 from gradcode.job import JobInputs
 from gradcode.tasks.base import BlobReader
+
+
+class UnreadableInputs(GradcodeError, OSError):
+    """A blob of the job is neither readable at its locations nor stored on the coordinators."""
 
 
 def read_job_blob(read_cluster_blob: BlobReader, inputs: JobInputs, digest: str) -> Buffer:
     """The locations come first, because a miss on the coordinators waits for all three."""
     try:
         return open_input_reader(inputs)(digest)
-    except OSError:
+    except OSError as error:
         with suppress(KeyError):
             return read_cluster_blob(digest)
-        raise
+        location = inputs.dataset_location or inputs.location
+        raise UnreadableInputs(f"cannot read the job's inputs at {location}: {error}") from error

@@ -34,7 +34,7 @@ def collect_results(
     validation, examples = {}, []
     if version:
         read_blob = client.open_input_reader(spec)
-        task, weights = create_task(spec, read_blob), client.read_weights(version, spec.job_id)
+        task, weights = create_task(spec, read_blob), client.restore_weights(spec, version)
         if output is not None:
             export_model(client, task, weights, ledger, records[-1], output.model)
             examples = get_validation_examples(spec, read_blob, weights, EXAMPLE_COUNT)
