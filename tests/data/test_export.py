@@ -58,24 +58,24 @@ def test_scenario_13_export_gives_the_same_forecasts_in_a_new_process(tmp_path):
 
 
 def test_scenario_14_irregular_series_are_trained_and_forecast(tmp_path):
+    # No series has a trend, so the correct forecast of each is near its level.
     rows = [
-        *build_rows(["gaps"], [*range(0, 50, 3), 900, 901]),
-        *build_rows(["regular"]),
+        *[("gaps", get_date(day), 100 + day % 7) for day in [*range(0, 50, 3), 900, 901]],
+        *[("regular", get_date(day), 200 + day % 7) for day in range(60)],
         ("regular", get_date(60), ""),
         ("single", get_date(7), 5),
         *[("zeros", get_date(day), 0) for day in range(40)],
     ]
     table = write_csv(tmp_path / "table.csv", rows)
-    export_model(create_spec(tmp_path / "run", table, shard_count=8), tmp_path / "model", 10)
+    export_model(create_spec(tmp_path / "run", table, shard_count=8), tmp_path / "model", 60)
     forecasts = predict_rows(tmp_path / "model", rows)
     assert {row["unique_id"]: row["ds"] for row in forecasts[::14]} == {
         name: str(get_date(day))
         for name, day in {"gaps": 902, "regular": 60, "single": 8, "zeros": 40}.items()
     }
     values = np.array([row["forecast"] for row in forecasts], float).reshape(4, 14)
-    assert (values >= 0).all()
-    # A constant history bounds the training targets to its level, plus or minus 100%.
-    assert ((values[2] > 0) & (values[2] < 10)).all()
+    for series_values, level in zip(values[:3], [103, 203, 5], strict=True):
+        assert series_values == pytest.approx(level, rel=0.05)
     assert (values[3] == 0).all()
 
 
