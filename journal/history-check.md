@@ -68,8 +68,8 @@ checker was written without having written any of the code under test. All figur
 
 ## Results
 
-No violation in any of these runs, which precede the final form of fixes 3 and 4. Each has only
-as many versions as its faults need: four during a fault and four after it.
+No violation in any of these runs; only the last follows the final form of fixes 3 and 4. Each has
+only as many versions as its faults need: four during a fault and four after it.
 
 | Run | Faults | Versions | Reads | Worker steps | Excluded | Most bits |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -77,10 +77,11 @@ as many versions as its faults need: four during a fault and four after it.
 | Long, seed 2, static | 38 | 408 | 9,712 | 6,893 | 9 workers, 3 relays | 8.36 |
 | Long, seed 3, adaptive | 38 | 376 | 9,466 | 6,344 | 9 workers, 3 relays | 8.09 |
 | Coordinator faults only, two seeds | 37 | 273 | 6,919 | 1,435 | none | |
+| Long, seed 1, adaptive | 38 | 459 | 4,110 | 7,860 | 9 workers, 3 relays | 6.39 |
 
 The largest quantization error was 0.80 of its bound. The longest interval between versions was
 30 s, in runs whose first minutes shared their 8 cores with other clusters. The local run therefore
-checks that progress resumes (within 90 s), not how fast. The short run takes 45 s on 2 cores.
+checks that progress resumes (within 90 s), not how fast. The short run took 45 and 56 s on 2 cores.
 
 ## Not covered
 
