@@ -153,7 +153,7 @@ def test_http_urls(tmp_path, server_url, expected_digest):
     [
         ("", "is empty"),
         ("unique_id,ds,y\n", "no data rows"),
-        ("lane,ds,y\na,2024-01-01,1\n", r"'unique_id' \(data.id_column\).*'lane'"),
+        ("lane,ds,y\na,2024-01-01,1\n", "'unique_id'; set data.id_column.*'lane'"),
         ("unique_id,ds,y,y\na,2024-01-01,1,2\n", "2 columns named 'y'"),
         ("unique_id,ds,y\na,2024-01-01,1\nb,2024-01-02,ten\n", "row 2.*'b'.*'ten' is not a number"),
         ("unique_id,ds,y\na,2024-01-01,inf\n", "row 1.*largest magnitude"),
