@@ -2,7 +2,7 @@
 
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -15,6 +15,7 @@ from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobSpec
 from gradcode.ledger import Ledger
 from gradcode.operations.remote import TRANSFER_TIMEOUT_SECONDS, ClusterUnavailable, RemoteCluster
+from gradcode.operations.upload import upload_missing_blobs
 from gradcode.records import Exclusion, JobRecord, VersionRecord
 from gradcode.run_directory import RunDirectory
 from gradcode.status import ClusterStatus
@@ -163,6 +164,11 @@ class Client:
         """Store data durably on the coordinators and return its digest."""
         return msgspec.msgpack.decode(self._send_write("/v1/blobs", data), type=str)
 
+    def store_missing_blobs(self, digests: Iterable[str], read_blob: "BlobReader") -> int:
+        """Store those of digests that are not yet durable, and return how many those were."""
+        cluster = self._require_running(self._retry(lambda source: source))
+        return upload_missing_blobs(cluster, digests, read_blob, self.store_blob)
+
     def stop(self) -> None:
         """End the running job. Its saved versions stay."""
         self._send_write("/v1/stop")
@@ -180,11 +186,15 @@ class Client:
     ) -> list[VersionRecord]:
         return self._retry(lambda source: source.read_records(job.spec.job_id, first, last, wait))
 
+    def _require_running(self, source: "RemoteCluster | StoredCluster") -> RemoteCluster:
+        if not isinstance(source, RemoteCluster):
+            raise InputError(f"the cluster of {self.directory} is not running")
+        return source
+
     def _send_write(self, path: str, body: Buffer = b"") -> bytes:
         def send_request(source: "RemoteCluster | StoredCluster") -> bytes:
-            if not isinstance(source, RemoteCluster):
-                raise InputError(f"the cluster of {self.directory} is not running")
-            return source.send_request("POST", path, body, TRANSFER_TIMEOUT_SECONDS)
+            cluster = self._require_running(source)
+            return cluster.send_request("POST", path, body, TRANSFER_TIMEOUT_SECONDS)
 
         return self._retry(send_request)
 

@@ -6,6 +6,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.records import Exclusion, JobRecord, VersionRecord
 
 LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
+DIGEST_PAGE_SIZE = 500
 RECORD_PAGE_SIZE = 1000  # The most version records in one response.
 
 

@@ -11,10 +11,12 @@ from cli.cli_fixtures import WORKER_COUNT, read_json, run_command, start_command
 from gradcode import Client
 from gradcode.cli.main import main
 from gradcode.errors import GradcodeError
+from gradcode.hashing import compute_digest
 from gradcode.job_file import load_job_config
 from gradcode.ledger import LEADER_HEADER
 from gradcode.nodes.ports import LOOPBACK, reserve_ports
 from gradcode.operations.https import HttpsServer
+from gradcode.operations.remote import RemoteCluster
 from gradcode.transport.credentials import Credentials
 
 LISTEN_OPTION = f"--listen-host={LOOPBACK}"
@@ -79,6 +81,20 @@ def test_nodes_outlive_jobs(cluster, job_file, tmp_path, call_main):
     assert exported["model_digest"] == summary["model_digest"]
     leader_data = cluster.directory / client.get_status().leader.replace("coordinator", "data")
     call_main("replay", leader_data, "--job", summary["job_id"])
+
+
+def test_only_blobs_without_an_intact_majority_are_uploaded(cluster):
+    blobs = {compute_digest(data): data for data in (b"a", b"b", b"c", b"d")}
+    digests, client = list(blobs), cluster.client
+    assert client.store_missing_blobs(digests[:3], blobs.get) == 3
+    assert client.store_missing_blobs(digests, blobs.get) == 1
+    remote = RemoteCluster(cluster.directory / "operator")
+    wait_until(lambda: list(remote.list_stored_blobs(digests).values()) == [set(digests)] * 3)
+    for index in (0, 1):
+        (cluster.directory / f"data-{index}" / "blobs" / digests[0]).write_bytes(b"corrupt")
+    assert client.store_missing_blobs(digests, blobs.get) == 1
+    assert client.store_missing_blobs(digests, blobs.get) == 0
+    assert {digest: client.read_blob(digest) for digest in digests} == blobs
 
 
 def test_followers_name_the_leader(cluster):

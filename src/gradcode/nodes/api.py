@@ -2,9 +2,10 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
-from typing import TYPE_CHECKING
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 from aiohttp import web
@@ -12,9 +13,11 @@ from aiohttp.typedefs import Handler
 
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer
-from gradcode.ledger import LEADER_HEADER, RECORD_PAGE_SIZE
+from gradcode.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
 from gradcode.records import JobRecord
+from gradcode.storage.database import DatabaseReader
 from gradcode.storage.entry import DIGEST_PATTERN, LeadershipLost, Unavailable
+from gradcode.storage.files import FileStore
 from gradcode.training.history import read_input_blob, read_ledger, read_records, restore_weights
 from gradcode.transport.credentials import get_peer_identity
 
@@ -25,6 +28,7 @@ MAX_REQUEST_SIZE = 16 * 2**20
 WRITE_SIZE = 2**18
 LONG_POLL_SECONDS = 1.0
 JOB_PATH = "/v1/jobs/{job_id:[A-Za-z0-9_-]+}"
+DigestPage = Annotated[list[str], msgspec.Meta(max_length=DIGEST_PAGE_SIZE)]
 
 
 @asynccontextmanager
@@ -66,6 +70,18 @@ def _get_version(request: web.Request, key: str) -> int:
     return int(text)
 
 
+def _find_stored_blobs(data_directory: Path, digests: list[str]) -> list[str]:
+    """Return those of digests that this replica has pinned, and whose file is intact."""
+    with closing(DatabaseReader(data_directory)) as reader:
+        pinned_digests = set(digests).difference(reader.find_unpinned(digests))
+    files, stored_digests = FileStore(data_directory), []
+    for digest in pinned_digests:
+        with suppress(OSError):
+            files.read_blob(digest)
+            stored_digests.append(digest)
+    return stored_digests
+
+
 class OperatorApi:
     def __init__(self, coordinator: "Coordinator") -> None:
         self._coordinator = coordinator
@@ -87,6 +103,7 @@ class OperatorApi:
                 web.post("/v1/stop", self._stop_job),
                 web.post("/v1/revocations/{name}", self._revoke_name),
                 web.post("/v1/blobs", self._store_blob),
+                web.post("/v1/blobs/stored", self._list_stored_blobs),
                 web.get(f"/v1/blobs/{{digest:{DIGEST_PATTERN}}}", self._get_blob),
             ]
         )
@@ -163,6 +180,11 @@ class OperatorApi:
 
     async def _store_blob(self, request: web.Request) -> web.Response:
         return _encode_response(await self._replica.store_blob(await request.read()))
+
+    async def _list_stored_blobs(self, request: web.Request) -> web.Response:
+        digests = msgspec.msgpack.decode(await request.read(), type=DigestPage)
+        directory = self._coordinator.data_directory
+        return _encode_response(await asyncio.to_thread(_find_stored_blobs, directory, digests))
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]

@@ -70,7 +70,7 @@ class Coordinator:
         accept_data_loss: bool = False,
     ) -> None:
         """failure_timeout only drops silent sessions. No hedge depends on it."""
-        self.credentials = credentials
+        self.credentials, self.data_directory = credentials, data_directory
         self.listen_host, self.status_host = listen_host, status_host
         self.replica = Replica(
             credentials,

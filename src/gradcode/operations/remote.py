@@ -10,7 +10,7 @@ import msgspec
 from gradcode.errors import GradcodeError, InputError
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobSpec
-from gradcode.ledger import LEADER_HEADER, Ledger
+from gradcode.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, Ledger
 from gradcode.operations.https import HttpsServer
 from gradcode.records import VersionRecord
 from gradcode.status import ClusterStatus
@@ -66,6 +66,33 @@ class RemoteCluster:
         if compute_digest(data) != digest:
             raise GradcodeError(f"the coordinators' blob {digest} does not match its digest")
         return data
+
+    def list_stored_blobs(self, digests: list[str]) -> dict[str, set[str]]:
+        """Return, for each coordinator that answers, those of digests that it stores."""
+        stored: dict[str, set[str]] = {name: set() for name in self._servers}
+        for start in range(0, len(digests), DIGEST_PAGE_SIZE):
+            body = msgspec.msgpack.encode(digests[start : start + DIGEST_PAGE_SIZE])
+            for name in list(stored):
+                data = self._post_once(name, "/v1/blobs/stored", body)
+                if data is None:
+                    del stored[name]
+                else:
+                    stored[name] |= msgspec.msgpack.decode(data, type=set[str])
+        return stored
+
+    def try_store_blob(self, name: str, data: Buffer) -> bool:
+        """Return whether the coordinator name has made data durable on a majority."""
+        return self._post_once(name, "/v1/blobs", data) is not None
+
+    def _post_once(self, name: str, path: str, body: Buffer) -> bytes | None:
+        """Return the response's body, or None if the coordinator name did not serve the request."""
+        try:
+            response, data = self._servers[name].send_request(
+                "POST", path, body, READ_TIMEOUT_SECONDS
+            )
+        except (OSError, HTTPException):
+            return None
+        return data if response.status == HTTPStatus.OK else None
 
     def send_request(
         self,

@@ -3,7 +3,6 @@
 import secrets
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -31,7 +30,6 @@ MUTABLE_KEYS = (
     "storage.keep_versions",
     *PATH_KEYS,
 )
-UPLOAD_THREAD_COUNT = 8
 READY_STATES = ("joining", "syncing", "active", "slow", "probation")
 
 
@@ -129,8 +127,4 @@ def _upload_inputs(client: "Client", inputs: JobInputs) -> None:
     location = inputs.dataset_location or inputs.location
     if "://" not in location or location.startswith("file://"):
         digests = [*digests, *dataset_digests]
-    executor = ThreadPoolExecutor(UPLOAD_THREAD_COUNT)
-    try:
-        list(executor.map(lambda digest: client.store_blob(read_blob(digest)), set(digests)))
-    finally:
-        executor.shutdown(cancel_futures=True)
+    client.store_missing_blobs(digests, read_blob)
