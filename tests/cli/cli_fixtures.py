@@ -1,4 +1,4 @@
-"""Helpers that run the command as a user does."""
+"""Functions that run the command as a user does."""
 
 import json
 import subprocess

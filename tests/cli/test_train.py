@@ -149,6 +149,8 @@ def test_interrupted_run_leaves_no_process_and_resumes_elsewhere(
         assert [row["role"] for row in rows] == ["coordinator"] * 3 + ["worker"] * WORKER_COUNT
         train.send_signal(signal_number)
         assert train.wait() == expected_status
+        if signal_number != signal.SIGKILL:
+            assert not any(psutil.pid_exists(row["pid"]) for row in rows)
     wait_until(lambda: all(map(has_exited, descendants)))
     assert seen.model_digest == read_json(finished_run / "summary.json")["model_digest"]
 

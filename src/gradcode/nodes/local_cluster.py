@@ -259,8 +259,14 @@ class LocalCluster:
             for name in self._processes.keys() & COORDINATOR_NAMES:
                 with suppress(psutil.NoSuchProcess):
                     processes += self._processes[name].children()
-            self._fork_server.close()
-            _wait_for_exit(processes)
+            try:
+                # The fork server reaps the nodes. If it exited first, they would be left as
+                # zombies under a process 1 that reaps late or never, as in many containers.
+                for name in self._processes:
+                    self.kill(name)
+                _wait_for_exit(processes)
+            finally:
+                self._fork_server.close()
             self.run.processes_file.unlink(missing_ok=True)
 
 
