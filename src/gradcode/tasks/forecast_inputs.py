@@ -91,7 +91,10 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path) -> JobInput
     if config.model.arguments:
         raise InputError("model.arguments is set, but model.factory is not")
     location = str(work_directory.resolve())
-    model = None if config.model.warm_start is None else load_model(config.model.warm_start)
+    try:
+        model = None if config.model.warm_start is None else load_model(config.model.warm_start)
+    except InputError as error:
+        raise InputError(f"model.warm_start: {error}") from error
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
     features = choose_features(config, dataset)
     if model is None:

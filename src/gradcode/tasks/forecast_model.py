@@ -68,7 +68,9 @@ def load_model(location: str) -> ForecastModel:
         if (data := read_file(directory, DESCRIPTION_FILE)) is not None:
             break
     else:
-        raise InputError(f"{location} is not an exported forecaster: it has no {DESCRIPTION_FILE}")
+        raise InputError(
+            f"{location} is not an export of the built-in forecaster: it has no {DESCRIPTION_FILE}"
+        )
     description = decode_document(data, ModelDescription, f"{directory}/{DESCRIPTION_FILE}")
     network = Network(description.architecture)
     path = f"{directory}/{WEIGHTS_FILE}"
