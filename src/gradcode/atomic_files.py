@@ -8,22 +8,14 @@ from io import BufferedWriter
 from pathlib import Path
 
 from gradcode.hashing import Buffer
-
-
-def sync_path(path: Path) -> None:
-    """Fsync the content of a file, or the names in a directory."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+from gradcode.storage.files import sync_directory
 
 
 def _create_parents(path: Path) -> None:
     if not path.parent.is_dir():
         _create_parents(path.parent)
         path.parent.mkdir(exist_ok=True)
-        sync_path(path.parent.parent)
+        sync_directory(path.parent.parent)
 
 
 @contextmanager
@@ -40,7 +32,7 @@ def open_atomically(path: Path) -> Iterator[BufferedWriter]:
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
-    sync_path(path.parent)
+    sync_directory(path.parent)
 
 
 def write_atomically(path: Path, data: Buffer) -> None:

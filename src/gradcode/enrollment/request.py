@@ -1,5 +1,6 @@
 """Enrollment as the new machine runs it. Its private key is never sent."""
 
+import os
 import ssl
 from http import HTTPStatus
 from http.client import HTTPException
@@ -8,7 +9,7 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from gradcode.atomic_files import sync_path, write_atomically
+from gradcode.atomic_files import write_atomically
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
     SERVER_NAME,
@@ -47,7 +48,8 @@ def request_credentials(token_file: Path, directory: Path) -> Identity:
     key = Ed25519PrivateKey.generate()
     response = _send_request(token, context, key.public_key().public_bytes_raw())
     write_key(directory / KEY_FILE, key)
-    sync_path(directory / KEY_FILE)
+    with (directory / KEY_FILE).open("rb") as key_file:
+        os.fsync(key_file.fileno())
     write_atomically(directory / CA_FILE, token.ca_certificate.encode())
     write_atomically(directory / CERTIFICATE_FILE, response.certificate.encode())
     # Written last, because it marks the credentials as complete.

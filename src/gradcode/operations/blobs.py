@@ -21,4 +21,6 @@ def read_job_blob(read_cluster_blob: BlobReader, inputs: JobInputs, digest: str)
         with suppress(KeyError):
             return read_cluster_blob(digest)
         location = inputs.dataset_location or inputs.location
-        raise UnreadableInputs(f"cannot read the job's inputs at {location}: {error}") from error
+        raise UnreadableInputs(
+            f"cannot read the job's inputs at {location}: {type(error).__name__}: {error}"
+        ) from error

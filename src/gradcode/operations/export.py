@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING
 import msgspec
 from fsspec.core import url_to_fs
 
-from gradcode.atomic_files import sync_path
 from gradcode.errors import InputError
 from gradcode.ledger import Ledger
 from gradcode.records import Exclusion, VersionRecord
 from gradcode.run_directory import create_output_directory, write_json
+from gradcode.storage.files import sync_directory
 from gradcode.tasks.base import FloatArray, Task
 
 if TYPE_CHECKING:
@@ -80,13 +80,11 @@ def export_model(
     try:
         new_directory = work_directory / "new"
         new_directory.mkdir()
-        task.export(weights, new_directory)
+        task.export(weights, new_directory)  # Fsyncs each file, as write_json does.
         write_json(new_directory / PROVENANCE_FILE, provenance)
-        for path in [*new_directory.rglob("*"), new_directory]:
-            sync_path(path)
         if output_directory.exists():
             output_directory.rename(work_directory / "old")
         new_directory.rename(output_directory)
-        sync_path(output_directory.parent)
+        sync_directory(output_directory.parent)
     finally:
         shutil.rmtree(work_directory)
