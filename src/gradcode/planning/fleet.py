@@ -7,9 +7,9 @@ from msgspec import Struct
 from gradcode.planning.costs import COSTS
 
 COORDINATOR_COUNT = 3
-MIN_WORKERS_FOR_RELAYS = 24
-WORKERS_PER_RELAY = 8
-RELAYS_PER_SITE = 8  # Exceeded only to keep a relay's traffic under MAX_RELAY_BYTES_PER_STEP.
+MIN_WORKERS_FOR_RELAYS = 16
+WORKERS_PER_RELAY = 4
+RELAYS_PER_SITE = 16  # Exceeded only to keep a relay's traffic under MAX_RELAY_BYTES_PER_STEP.
 MAX_RELAY_BYTES_PER_STEP = 256e6
 MAX_RELAY_COUNT = 80
 
