@@ -1,13 +1,13 @@
 import asyncio
 
 import pytest
+from storage.replica_cluster import LISTEN_HOST, find_free_ports
 
 from gradcode.cluster import CoordinatorAddress
 from gradcode.storage import peers
 from gradcode.storage.entry import Unavailable
 from gradcode.transport.authority import create_cluster
 from gradcode.transport.credentials import Credentials
-from storage.replica_cluster import LISTEN_HOST, find_free_ports
 
 
 def test_download_fails_when_the_peer_falls_silent_within_the_body(tmp_path, monkeypatch):

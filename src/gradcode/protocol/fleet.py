@@ -53,6 +53,10 @@ class Member:
         return min(max(self._own_seconds or typical, typical / 3), typical * 4)
 
     @property
+    def latest_shard_seconds(self) -> float:
+        return self._samples[-1] if self._samples else 0.0
+
+    @property
     def shard_timeout(self) -> float:
         expected = max(self.shard_seconds, self._timings.shard.upper_quartile)
         return OVERDUE_FACTOR * expected + TIMER_SLACK_SECONDS

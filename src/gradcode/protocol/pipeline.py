@@ -133,8 +133,6 @@ class Pipeline:
 
     def handle_rejection(self, step: Step) -> None:
         if step in self.steps and not (self._is_committing and step is self.steps[0]):
-            message = f"the claimed sum of version {step.version} fails its fingerprints"
-            self._events.add_event("rejection", step.version, f"{message}: a wraparound or a lie")
             self._discard_steps(self.steps.index(step) + (0 if step.is_forgotten else 1))
         else:
             self._halt_on_late_dissent(step)
@@ -394,6 +392,12 @@ class Pipeline:
         self.saved = checkpoint
         self.recent_records.append(record)
         step = self.steps.pop(0)
+        if step.rejected_count and step.attempt.event_counts["convictions"]:
+            message = f"version {step.version} was saved after a forged sum had been refused"
+            self._events.add_event("refusal", step.version, message)
+        elif step.rejected_count and step.attempt.event_counts["repair"]:
+            message = f"version {step.version}: a sum that wrapped around was repaired exactly"
+            self._events.add_event("repair", step.version, message)
         self._fleet.timings.step.add_sample(step.milestones["upload"] - step.attempt.started_at)
         self._fleet.decay_strikes(self._environment.get_time())
         del self._histories[record.version]

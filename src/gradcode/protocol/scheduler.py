@@ -25,6 +25,7 @@ class ShardScheduler:
         self._queues: dict[Member, list[int]] = {member: [] for member in placement.members}
         self._assigned_at = dict.fromkeys(placement.members, attempt.started_at)
         self._overdue: set[Member] = set()
+        self._stragglers: set[Member] = set()  # Overdue at any time in this attempt.
         self._is_stale = False
         self.is_feasible = True
 
@@ -93,6 +94,7 @@ class ShardScheduler:
         if not (self._is_stale or overdue != self._overdue) or not self.is_feasible:
             return
         self._is_stale, self._overdue = False, overdue
+        self._stragglers |= overdue
         for member in overdue:
             self._attempt.fleet.mark_slow(member, now)
         changed: dict[Member, None] = {}
@@ -102,12 +104,17 @@ class ShardScheduler:
         for member in changed:
             self._send_queue(member)
 
+    def _get_shard_seconds(self, member: Member) -> float:
+        """A straggler that has finished one shard is expected to stay slow for this step."""
+        latest_seconds = member.latest_shard_seconds if member in self._stragglers else 0.0
+        return max(member.shard_seconds, latest_seconds)
+
     def _project(self, now: float) -> tuple[dict[int, list[float]], dict[Member, float]]:
         """Return the finish times of each shard's queued copies, and of one more per worker."""
         copy_times: dict[int, list[float]] = {shard: [] for shard in self._unfinished}
         next_times = {}
         for member, queue in self._queues.items():
-            seconds = member.shard_seconds
+            seconds = self._get_shard_seconds(member)
             if member in self._overdue:
                 time = inf
             elif queue:
@@ -147,7 +154,8 @@ class ShardScheduler:
                 queued,
                 key=lambda h: (
                     next_times[h]
-                    - (len(self._queues[h]) - self._queues[h].index(shard)) * h.shard_seconds
+                    - (len(self._queues[h]) - self._queues[h].index(shard))
+                    * self._get_shard_seconds(h)
                 ),
             )
             if self._queues[source][0] != shard:

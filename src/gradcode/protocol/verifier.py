@@ -47,6 +47,7 @@ class Verifier:
         # Requests that are answered or still within their deadline.
         self._voucher_counts: Counter[int] = Counter()
         self._auditor_counts: Counter[int] = Counter()
+        self._late_names: set[str] = set()
         self._short_of_vouchers: set[int] = set()
         self._short_of_auditors: set[int] = set()
         self._voucher_sites: defaultdict[int, set[str]] = defaultdict(set)
@@ -142,7 +143,9 @@ class Verifier:
         if shards:
             attempt, member = self._attempt, request.member
             attempt.event_counts["replaced_auditors" if request.is_audit else "late_vouchers"] += 1
-            attempt.fleet.add_strike(member.name, now, LATE_REPLY_STRIKE)
+            if member.name not in self._late_names:  # One delay expires all of its requests.
+                self._late_names.add(member.name)
+                attempt.fleet.add_strike(member.name, now, LATE_REPLY_STRIKE)
             attempt.fleet.mark_slow(member, now)
 
     def _list_candidates(self) -> list[Member]:
