@@ -72,6 +72,9 @@ class LeaderCore:
         )
         self._quiet_seconds = TAKEOVER_QUIET_SECONDS if start.is_takeover else NEW_JOB_QUIET_SECONDS
         self._last_join_at = environment.get_time()
+        # Only a name's first join and first probe delay the start; a restart loop must not.
+        self._joined_names: set[str] = set()
+        self._probed_names: set[str] = set()
         self._incompatibilities: dict[str, str] = {}
         self._has_warned_of_deadline = False
 
@@ -87,7 +90,10 @@ class LeaderCore:
             return
         member = self.fleet.add_member(identity, address)
         self._incompatibilities.pop(identity.name, None)
-        now = self._last_join_at = self._environment.get_time()
+        now = self._environment.get_time()
+        if member.name not in self._joined_names:
+            self._joined_names.add(member.name)
+            self._last_join_at = now
         self._environment.send(member.name, self._offer)
         if address is None:
             member.directory = list_addresses(self.fleet.select_relays(identity.site, now))
@@ -205,9 +211,11 @@ class LeaderCore:
             self.fleet.remove_member(member.name)
             return
         member.is_compatible = True
-        self._last_join_at = self._environment.get_time()
-        if not self.pipeline.is_started and 0 < probe.seconds < MAX_SHARD_SECONDS:
-            self.fleet.timings.shard.add_sample(probe.seconds)
+        if not self.pipeline.is_started and member.name not in self._probed_names:
+            self._probed_names.add(member.name)
+            self._last_join_at = self._environment.get_time()
+            if 0 < probe.seconds < MAX_SHARD_SECONDS:
+                self.fleet.timings.shard.add_sample(probe.seconds)
         self.pipeline.send_live_plans(member)
 
     def _check_deadline(self) -> None:

@@ -96,6 +96,7 @@ class Step:
         self._resumed: list[Verifier] = []
         self._failed_check: Check | None = None
         self._objections: defaultdict[int, list[tuple[Identity, Objection]]] = defaultdict(list)
+        self._objector_names: set[str] = set()
         self._lying_groups: set[int] = set()
         self._is_diagnosing = self._is_recomputing = False
         self._resume_open_audit()
@@ -225,7 +226,10 @@ class Step:
             and verify_signature(member.identity.public_key, message.signature, statement)
         ):
             self.attempt.dropped.add(member)
-            self._objections[message.shard].append((member.identity, message))
+            # By name: each objection blocks the save, and a reconnection creates a new Member.
+            if member.name not in self._objector_names:
+                self._objector_names.add(member.name)
+                self._objections[message.shard].append((member.identity, message))
 
     def _claim_sum(self) -> None:
         """Fix the claimed sum, and only then draw the key."""
@@ -330,11 +334,12 @@ class Step:
         shards = set(self._objections)
         for verifier in self._verifiers.values():
             shards |= verifier.check.disputed | (verifier.unauditable & verifier.check.unaudited)
-        group, parts = None, None
-        if self.collection.disputed_groups and not self.collection.is_tracing:
-            group = min(self.collection.disputed_groups)
+        group, parts, collection = None, None, self.collection
+        # A complete collection is not hedged, so its traces have no timeout.
+        if collection.disputed_groups and (collection.is_complete or not collection.is_tracing):
+            group = min(collection.disputed_groups)
             shards = set(self.attempt.spec.get_group_shards(group))
-            parts = self.collection.list_signed_parts(group)
+            parts = collection.list_signed_parts(group)
         if shards:
             self._is_recomputing = True
             self.attempt.event_counts["recomputed_shards"] += len(shards)

@@ -1,0 +1,61 @@
+"""A single worker or relay cannot keep the leader from saving versions."""
+
+from protocol.protocol_fixtures import count_recoveries, finish_simulation
+
+from gradcode.protocol.leader_core import TAKEOVER_QUIET_SECONDS
+from gradcode.protocol.messages import LEADER, Objection, encode_objection_statement
+from gradcode.protocol.relay_sums import RelayTask
+from gradcode.testing.simulation.cluster import Simulation
+from gradcode.testing.simulation.schedule import Fault, Schedule
+
+SCHEDULE = Schedule(shards_per_group=8)
+
+
+def test_a_reconnecting_worker_does_not_delay_the_first_step_of_a_term():
+    """worker-1 is gone, so the new leader starts only after a period without a new worker."""
+    faults = (Fault("leave", 2, "plan", ("worker-1",)), Fault("failover", 2, "plan", seconds=0.5))
+    simulation = Simulation(Schedule(faults=faults))
+    worker = simulation.clients["worker-0"]
+
+    def reconnect_repeatedly():
+        worker.reconnect()
+        simulation.clock.call_later(TAKEOVER_QUIET_SECONDS / 2, reconnect_repeatedly)
+
+    simulation.run_until(lambda: len(simulation.leaders) == 2)
+    reconnect_repeatedly()
+    deadline = simulation.clock.now + 5 * TAKEOVER_QUIET_SECONDS
+    simulation.run_until(lambda: simulation.clock.now > deadline)
+    assert simulation.leader.core.pipeline.is_started
+    finish_simulation(simulation)
+
+
+def test_a_reconnecting_worker_forces_one_recomputation_per_step():
+    simulation = Simulation(SCHEDULE)
+    simulation.run_until_saved(1)
+    worker, pipeline = simulation.clients["worker-0"], simulation.leader.core.pipeline
+    step_id = pipeline.steps[-1].attempt.plan.step_id
+
+    def object_and_reconnect(count):
+        fields = (step_id, count % SCHEDULE.shards_per_group, "error")
+        signature = worker.sign(encode_objection_statement(*fields))
+        worker.send(LEADER, Objection(*fields, "", signature))
+        worker.reconnect()
+        if count < 100:
+            delay_seconds = SCHEDULE.shard_seconds / 4
+            simulation.clock.call_later(delay_seconds, lambda: object_and_reconnect(count + 1))
+
+    simulation.clock.call_later(0, lambda: object_and_reconnect(0))
+    finish_simulation(simulation)
+    assert count_recoveries(simulation, "recomputed_shards") == 1
+
+
+def test_a_withheld_trace_does_not_block_a_dispute_about_a_complete_sum():
+    """The terminal message has completed a slice whose relay still owes a trace."""
+    simulation = Simulation(Schedule(relay_count=2))
+    pipeline = simulation.leader.core.pipeline
+    simulation.run_until(lambda: pipeline.steps and pipeline.steps[0].collection.is_complete)
+    collection = pipeline.steps[0].collection
+    relay = simulation.leader.core.fleet.relays["relay-0"]
+    collection._tasks[relay.name, 0] = RelayTask(relay, 0, [0], "tracing")
+    collection.disputed_groups.add(0)
+    finish_simulation(simulation)
