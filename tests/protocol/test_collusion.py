@@ -234,3 +234,13 @@ def test_one_worker_cannot_move_the_timeouts(seconds):
     deadline = simulation.clock.now + 0.03
     simulation.run_until(lambda: simulation.clock.now > deadline)
     assert timings.shard.upper_quartile == pytest.approx(ONE_GROUP.shard_seconds, rel=0.2)
+
+
+def test_the_earliest_version_that_late_dissent_proves_wrong_is_recorded():
+    simulation = Simulation(replace(ONE_GROUP, step_count=6))
+    pipeline = simulation.leader.core.pipeline
+    simulation.run_until(lambda: pipeline.saved.state.version == 3 and pipeline._is_committing)
+    for version in (3, 2, 3):
+        pipeline.end_job("failed", f"version {version} is wrong", version)
+    simulation.run_until()
+    assert simulation.record.invalid_version == 2

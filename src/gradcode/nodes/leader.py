@@ -98,8 +98,7 @@ class Leader:
             is_resumed = previous is not None and previous.spec.job_id == spec.job_id
             if previous and previous.state == "running" and not is_resumed:
                 raise InputError(f"job {previous.spec.job_id} is running; stop it first")
-            if previous and is_resumed and previous.invalid_version is not None:
-                raise InputError(f"job {spec.job_id} cannot be resumed: {previous.message}")
+            self._check_versions_are_valid(spec.job_id)
             if previous and is_resumed and self._may_have_lost_versions(previous):
                 raise InputError(f"job {spec.job_id} cannot be resumed: {DATA_LOSS_MESSAGE}")
             if not is_resumed and self._replica.get_local_head(spec.job_id):
@@ -110,6 +109,7 @@ class Leader:
             if self._core:
                 self._core.pipeline.end_job("running", "")  # It restarts with the new record.
                 await self._await_job_end(self._core)
+            self._check_versions_are_valid(spec.job_id)  # Dissent may have halted it meanwhile.
             inherited = {exclusion.name: exclusion for exclusion in record.inherited_exclusions}
             record = replace(record, data_loss_id=self._leadership.data_loss_id)
             await self._update_control(
@@ -227,6 +227,11 @@ class Leader:
                 await self._start_job(is_takeover=True)
             else:
                 self._offer_job()
+
+    def _check_versions_are_valid(self, job_id: str) -> None:
+        job = self.control.latest.job
+        if job and job.spec.job_id == job_id and job.invalid_version is not None:
+            raise InputError(f"job {job_id} cannot be resumed: {job.message}")
 
     def _may_have_lost_versions(self, job: JobRecord) -> bool:
         """Continuing such a job would give a second record to a version that readers have seen."""

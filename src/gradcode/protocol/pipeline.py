@@ -3,6 +3,7 @@
 from collections import defaultdict, deque
 from dataclasses import dataclass
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
@@ -87,7 +88,8 @@ class Pipeline:
 
     def end_job(self, state: JobState, message: str, invalid_version: int | None = None) -> None:
         """Stop stepping, and record why once a commit in progress has finished."""
-        if self._ending is None or (invalid_version and not self.is_ended):
+        known_version = (self._ending and self._ending[2]) or inf
+        if self._ending is None or ((invalid_version or inf) < known_version and not self.is_ended):
             self._ending = (state, message, invalid_version)
             self._discard_steps(1 if self._is_committing else 0)
             self.advance()

@@ -1,0 +1,31 @@
+"""A resubmission never clears the finding that a saved version is wrong."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from gradcode.errors import InputError
+from gradcode.nodes.leader import Leader
+from gradcode.records import ControlState, JobRecord
+from gradcode.testing.simulation.schedule import Schedule
+
+
+def test_a_job_that_halts_while_its_resubmission_loads_is_not_resumed():
+    record = JobRecord(Schedule().create_spec(), 10, 8, probe_digest="probe")
+    halted = replace(record, state="failed", message="version 3 is wrong", invalid_version=3)
+
+    async def resubmit_job():
+        async def load_job(spec):
+            leader.control.update(job=halted)
+            return Mock(probe_digest="probe")
+
+        leadership, standby = AsyncMock(data_loss_id=0), Mock(get_job=load_job)
+        state = ControlState(b"secret", record)
+        leader = Leader(Mock(), Mock(), leadership, state, Mock(), standby, Mock())
+        with pytest.raises(InputError, match="cannot be resumed: version 3 is wrong"):
+            await leader.submit_job(record)
+        assert leader.control.latest.job == halted
+
+    asyncio.run(resubmit_job())
