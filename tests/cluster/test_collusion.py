@@ -50,9 +50,11 @@ def test_ten_colluders_are_excluded_and_nothing_wrong_is_saved(start_job, attack
     assert count_events(job.finish(possible_liars=colluders))["convictions"] >= 3
 
 
-def is_forgery_saved(job):
+def is_forgery_saved(job, colluders, min_excluded_count=0):
     job.wait_for_version(START_VERSION + 4)
-    records, _ = job.stop()
+    records, excluded = job.stop()
+    assert excluded <= colluders
+    assert len(excluded) >= min_excluded_count
     digests = [record.model_digest for record in records]
     clean_digests = compute_clean_digests(job.spec, len(records))
     assert digests[:START_VERSION] == clean_digests[:START_VERSION]
@@ -64,8 +66,11 @@ def is_forgery_saved(job):
 @pytest.mark.parametrize("audit_count", [0, 1])
 def test_only_the_audit_stops_a_group_of_ten_colluders(start_job, audit_count):
     settings = {"coding.group_size": 10, "coding.audits": audit_count}
-    job, _ = start_attack(start_job, {"placement": "one_group"}, workers=20, settings=settings)
-    assert is_forgery_saved(job) == (audit_count == 0)
+    job, colluders = start_attack(
+        start_job, {"placement": "one_group"}, workers=20, settings=settings
+    )
+    # The exclusion of a shard's three vouchers shows that the attack took place.
+    assert is_forgery_saved(job, colluders, 3 * audit_count) == (audit_count == 0)
 
 
 @long
@@ -77,7 +82,7 @@ def test_ten_colluders_among_sixteen_get_through_without_audits(start_job, attac
     """
     settings = {"coding.audits": 0, "training.batch_size": 8192}
     jobs = (start_attack(start_job, attack, name=f"run-{n}", settings=settings) for n in range(8))
-    assert any(is_forgery_saved(job) for job, _ in jobs)
+    assert any(is_forgery_saved(job, colluders) for job, colluders in jobs)
 
 
 @pytest.mark.parametrize("attack", [{}, pytest.param(COVERED, marks=long)], ids=["all", "covered"])

@@ -2,6 +2,7 @@
 
 import signal
 
+import psutil
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals, list_workers
 
@@ -74,6 +75,10 @@ def test_job_continues_without_any_relay_and_uses_them_again(start_job, number):
         job.cluster.kill(name, signal.SIGCONT)
     job.wait_for_state("relay-0", "active")
     job.wait_for_more_versions()
+    # A probation also ends by itself. Only sums and updates add up to this many bytes.
+    relay = psutil.Process(job.cluster.get_pid("relay-0"))
+    expected_bytes = relay.io_counters().write_chars + 4 * job.spec.inputs.parameter_count
+    job.wait_until(lambda _: relay.io_counters().write_chars > expected_bytes)
     job.finish()
 
 
@@ -98,6 +103,7 @@ def test_scenario_4_download_continues_elsewhere_when_its_source_dies(start_job)
     settings = SMALL_CODE | {"model.parameters": 1_000_000}
     job = start_job(create_fault("crash_in_download"), workers=4, relays=1, settings=settings)
     job.wait_for_version(RETAINED_UPDATE_COUNT + 2)  # From here on, a join needs a snapshot.
+    assert job.cluster.is_running("relay-0")
     name = job.cluster.add_worker()
     job.wait_for_state("relay-0", "gone")
     job.wait_for_state(name, "active")

@@ -86,6 +86,21 @@ def test_gradient_matches_finite_differences_of_an_independent_loss(
             assert gradient @ direction == pytest.approx((upper - lower) / 2e-9, abs=tolerance)
 
 
+def test_int16_gradient_has_no_systematic_error_in_any_layer(table, tmp_path):
+    """The finite differences would accept a layer whose gradient is scaled by a few percent."""
+    gradients = []
+    for precision in ("float32", "int16"):
+        model = {"parameters": 120_000, "precision": precision}
+        task = open_task(create_spec(tmp_path / precision, table, model=model, **COVARIATES))
+        weights = task.create_weights()
+        gradient = np.full_like(weights, np.nan)
+        task.compute_gradient(weights, task.load_batch(1, 0), gradient)
+        gradients.append(task.network.split_weights(gradient.astype(float)))
+    expected, actual = gradients
+    for name, layer in expected.items():
+        assert np.vdot(actual[name], layer) == pytest.approx(np.vdot(layer, layer), rel=3e-3)
+
+
 GRADIENT_SCRIPT = """
 import sys, msgspec
 from gradcode.data.blobs import open_input_reader
