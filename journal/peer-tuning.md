@@ -3,7 +3,7 @@
 A speedup means nothing against a slow peer, so each peer was tuned before it was compared.
 
 Figures are steps per hour from `benchmarks/compare_peers.py --workers 32`, 4.0M parameters, on an
-otherwise idle 32-vCPU AMD EPYC virtual machine. The second session reported family 25, model 1
+otherwise idle 32-vCPU AMD EPYC virtual machine. The second series reported family 25, model 1
 (AVX2 only); the first did not record the model and gave similar gradient times. Runs are short
 (3 to 8 s after three warm-up steps, as few as 3 intervals at 1,024 samples), so differences under
 about 10% are noise. "Stragglers" is one rank per step at 5x in compute.
@@ -35,7 +35,7 @@ network, where the answer may differ; `--bucket-mb` selects it.
 | ddp-kernel | 8,205 / 8,720 / 8,978 | 12,851 / 13,088 / 13,208 |
 | ddp-kernel-fp16 | 7,437 / 8,207 / 8,924 | 12,693 / 13,028 / 14,123 |
 
-| Stragglers, 1,024 samples | 3 MiB, three runs | One bucket, one run | One bucket, second session |
+| Stragglers, 1,024 samples | 3 MiB, three runs | One bucket, one run | One bucket, second series |
 | --- | --- | --- | --- |
 | ddp | 1,792 / 1,857 / 1,899 | 1,992 | 1,750 / 1,767 / 1,815 |
 | ddp-fp16 | 1,794 / 1,826 / 1,837 | | |
@@ -69,7 +69,7 @@ factor of two needs a faster kernel or fewer copies.
 | 64 samples, clean | 10,580 | 15,224 |
 | 64 samples, stragglers | 10,027 | 10,631 |
 | 1,024 samples, clean | 2,096 | 5,058 |
-| 1,024 samples, stragglers | 1,588 and 2,214; a third run was cut off by the session's time limit | 1,750 and 1,815 |
+| 1,024 samples, stragglers | 1,588 and 2,214; a third run was cut off by a time limit | 1,750 and 1,815 |
 
 The runs at 1,024 samples had 6 steps, and two of them came out below the roofline. The last save
 overlaps with no further step, which inflates so short a run; gradcode now runs at least 20 steps.
