@@ -3,6 +3,7 @@ import pytest
 
 from gradcode.cli.progress import format_progress
 from gradcode.cli.verdict import judge_results
+from gradcode.errors import GradcodeError
 from gradcode.job import JobInputs, Region, create_job_spec
 from gradcode.job_file import load_job_config
 from gradcode.ledger import Ledger
@@ -67,3 +68,12 @@ def test_progress_shows_figures_or_the_reason_for_waiting():
     assert format_progress(status) == expected
     status.waiting = True
     assert format_progress(status) == "version 7/200 | Group 0 lacks 1 worker."
+
+
+def test_versions_that_late_dissent_proved_wrong_are_not_exportable():
+    job = msgspec.structs.replace(create_job(state="failed"), invalid_version=3)
+    ledger = Ledger(job, create_record(4, 100))
+    assert ledger.check_exportable(2) == 2
+    for version in (3, 4, None):
+        with pytest.raises(GradcodeError, match="versions from 3 on are invalid"):
+            ledger.check_exportable(version)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from math import isfinite
-from typing import Protocol, TypeVar
+from typing import Literal, Protocol, TypeVar
 
 import msgspec
 
@@ -51,7 +51,7 @@ class OpenAudit(msgspec.Struct, frozen=True):
     parent_id: str
     scales: bytes
     vouches: list[SignedVouch]
-    format: int = 1
+    format: Literal[1] = 1
 
 
 class StepOwner(Protocol):

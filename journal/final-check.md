@@ -1,0 +1,130 @@
+# The final check of every promise
+
+## Problem
+
+Each part had been tested by its author. This check was made by someone who wrote none of the code.
+It lists the promises, reads the leader for safety faults, reviews the tests that were changed after
+a failure, and repeats the fault runs.
+
+## The promises and their tests
+
+Paths are relative to `tests/`, without the `test_` prefix. "History" is `history/random_faults`,
+and "simulation" is `protocol/random_schedules`; the first checks P1 to P9, the second P2 to P9. Every file
+that `docs/guarantees.md` names exists.
+
+| | Promise | Tests beyond those two |
+| --- | --- | --- |
+| P1 | Durable on a majority before it is saved | `storage/{process_faults,recovery,local_data}`, `cluster/coordinators`, `history/planted_bugs` |
+| P2 | Versions only increase, and are never replaced | `storage/partitions`, `history/{checks,data_loss}` |
+| P3 | The gradient is within the bound; replay checks it | `numerics/{coding,compression}`, `cli/replay`, `cluster/arithmetic` |
+| P4 | `s` stragglers never stall a step; more delay it | `cluster/{stragglers,relays}`, `protocol/{recovery,stalls}`. No test bounds the time. |
+| P5 | `b` liars are excluded; an unproven step is refused | `cluster/liars`, `verification/check`, `protocol/hostile_input` |
+| P6 | The bit budget | `protocol/rounds`, `transport/connection`, every `cluster/` test |
+| P7 | Faults do not change the digest | every `cluster/` test, `numerics/reproducibility` |
+| P8 | No honest node is excluded | every `cluster/` test |
+| P9 | A secret audit, with a computed risk | `{cluster,protocol,planning}/collusion`, `verification/auditors` |
+
+| Rule of the design | Test |
+| --- | --- |
+| Connections are mutually authenticated; only the operator issues identities | `transport/{connection,credentials}`, `cli/enrollment` |
+| One identity is one vote | `verification/check` |
+| Lengths are checked before allocation | `transport/frames`, `cluster/membership` |
+| Nothing from the network is unpickled | None; no module imports `pickle` |
+| A signature covers its whole context; a wrong context is no evidence | `cluster/liars` (replay), `protocol/hostile_input`. None per field; checked by reading. |
+| The group draw is secret and sticks to the host | `protocol/grouping` |
+| `d >= max(m, b + 1) + s + b`; holders on distinct hosts | `numerics/code_parameters` (new), `numerics/placement` |
+| A group below its minimum waits; re-placement restores `d` | `cluster/stragglers` |
+| A quantized shard is a pure function of job, version and shard | `numerics/reproducibility`, `data/windows`, `pytorch/numerics` |
+| The budget reserves the terminal message | `protocol/rounds`, `numerics/code_parameters` |
+| Sender and receiver enforce the budget | `protocol/{recovery,hostile_input}` |
+| Saved state derives only from verified values | `protocol/recovery` (energies), the digests of `cluster/liars` |
+| Wraparound is never saved; overflow rescales; scales have a floor | `cluster/arithmetic`, `numerics/training` |
+| Fingerprints add up to the sum, and cannot overflow | `verification/check`, `numerics/fingerprint` |
+| The key is drawn after the sum, and anew for a changed sum | None directly; checked by reading |
+| Auditors are assigned; an audit survives a refusal and a failover | `verification/check`, `protocol/collusion` |
+| Dissent blocks the save; late dissent halts the job | `protocol/collusion` |
+| A relay's sum is traced before any repair | `protocol/recovery` |
+| Only a recomputation excludes, with evidence; silence gets probation | `cluster/{liars,stragglers}` |
+| A failing model stops the job and blames nobody | `cluster/arithmetic` |
+| An incompatible worker is not called a liar | `cluster/membership` |
+| An incompatible coordinator does not lead | None |
+| A patch is half a message; other holders vouch for a late one | `protocol/{rounds,recovery}` |
+| A refusal discards later candidates; readers see none | Simulation, history |
+| A replica resumes its member only on a current disk; bootstrap is explicit | `storage/{decisions,recovery}` |
+
+| Page | Promise | Test |
+| --- | --- | --- |
+| README | `make demo`, and installation from a wheel | None; `cli/train` runs the same command |
+| README | etcd is installed if it is missing | None |
+| README | The 3.4% risk | `planning/collusion` |
+| guarantees | `export` refuses a version that is proven wrong; the job is not resumed | `cli/verdict`, `protocol/resume` (both new) |
+| guarantees | The checker reports each planted bug | `history/{planted_bugs,command_line}` |
+| commands | Exit statuses; bad input is named | `cli/{verdict,bad_input,train}` |
+| commands | No node outlives `train`; a moved run resumes; one `train` per directory | `cli/{train,moved_dataset}` |
+| commands | `export` replaces only an export; `replay` finds damage; uploads skip stored blobs | `cli/{train,replay,upload,deployment}` |
+| configuration | Every key and default; paths; deadline; quality gate | `cli/{job_file,train,verdict}` |
+| configuration | `keep_versions` | `cli/replay`, `storage/replica` |
+| compression | Any sufficient subset decodes; the bound; DIANA | `numerics/{coding,compression,training}` |
+| compression | Bits of each preset; equal bits on each instruction set | `cluster/arithmetic`, `planning/plan`, `numerics/reproducibility`. None for Clang or Arm. |
+| data | File spellings, irregular history, appends, atomic writes | `data/{table_formats,prepare,atomic_files}` |
+| data | Lazy reads; S3 | `data/windows`; `data/object_storage`, which needs SeaweedFS |
+| data | Memory of `prepare` | None; a benchmark |
+| deployment | Tokens, barred hosts, revocation, a job that cannot be loaded | `cli/{enrollment,deployment,moved_dataset}` |
+| deployment | The systemd units | None |
+| deployment | Exclusions carry over to a warm start | `cli/train` |
+| fault-files | Each kind and behavior; victims agree across machines | `cluster/{fault_files,liars,relays,slowdowns,stragglers}` |
+| forecaster | Gradient, size, accuracy, export, warm start | `data/{forecaster,export}` |
+| formats | An unknown format is refused | `storage/local_data`, `data/{prepare,export}`, `numerics/training`, `transport/credentials`, `cli/replay`, `protocol/resume` (audit notes; new, and the check was missing). None for provenance. |
+| formats | The API's roles and redirects | `cli/deployment` |
+| monitoring | Endpoints, cache, read-only, report, logs, browser | `monitoring/` |
+| planning | Risk, bits and resources | `planning/`. None compares the predicted time with a run. |
+| protocol | Schedules and hedges; join time | `protocol/{scheduler,rounds}`, `cluster/membership` |
+| protocol | Validation does not slow steps | None |
+| python-api | Linearizable reads, failover, checked weights | History, `cli/train` |
+| python-api | `Client` is thread-safe | None |
+| pytorch | Equal bits, dropout, buffers, export, warm start, errors | `pytorch/` |
+| security | Roles, key modes, limits on frames, queues and handshakes | `transport/`, `storage/replica`. None for keepalive or the 4,096 pending handshakes. |
+| storage | The recovery table, full disk, corruption, partitions | `storage/` |
+
+Statements that were corrected: coordinators never connect to a relay's port; `b` parity messages
+detect `b` errors but locate only half as many; a resumed audit draws a new auditor; P6 binds only
+honest workers; the loss is not verified. `docs/guarantees.md` now has the limits from
+`simulation.md` and `fault-tests.md`.
+
+## Bugs found by reading
+
+No way was found to save a wrong sum, to exclude an honest node, to lose a saved version, to exceed
+an honest worker's budget, or to make the leader raise. Each bug below has a test that failed first.
+
+| | Bug | Fix |
+| --- | --- | --- |
+| P4 | With fewer workers than expected, a term starts after a period without a join. Every reconnection restarted that period, so one worker could stop the job for good. An incompatible worker under `RestartSec=5` would do so to a new job, whose period is 10 s. | Only a name's first join and first probe count. |
+| P4 | One objection was allowed per connection. Each blocks the save until the leader has recomputed a shard, so a reconnecting worker could repeat it until its budget ended (all 8 shards in the test). | One per name and step. |
+| P4 | A dispute waited for open traces, but a trace has no timeout once the terminal message has completed the sum. The job was stuck. The test sets up this state directly. | A complete sum waits for no trace. |
+| P9 | `submit --resume` checked `invalid_version` before it loaded the job, then overwrote the record. A halt in between was erased. | Check again before the write. |
+| P9 | Of two versions proven wrong during one commit, the later finding won, even for a higher version. | The lowest version wins. |
+
+Read but neither reproduced nor fixed:
+
+- An audit note grows with each failover at one version. At 1,000 workers, a few in a row could
+  exceed the 4 MiB limit of a note, which would end each following term.
+- An honest dissent against a step is dropped if an earlier unsaved step is retried. The audit
+  resumes with a new auditor, as after a failover.
+- A relay's receipt with unknown round ids costs the leader time per id and group.
+
+The four fixes of `history-check.md` are correct as read. `status` takes the job, version and
+exclusions from a linearizable read. Two recoveries can share a data-loss id only if the survivor
+holds no entry from between them, and so no job with that id. In `storage/peers.py`, each timeout is
+removed before it is rescheduled, so it cannot fire twice, and an abort surfaces as `Unavailable`. A
+body that stalls while status polls succeed still waits 900 s, but a write needs only the other peer.
+
+## Tests that were changed after a failure
+
+| Test | Verdict | Change |
+| --- | --- | --- |
+| The attack with `audits = 0` | An existence claim, so one success in eight is enough, and the group of ten is deterministic. Its `audits = 1` case would have passed without any attack, and neither case checked P8. | It needs three exclusions, and only of colluders. |
+| Scenario 4's later join | Stricter than before, since the relay now dies in a snapshot. It could have died before the join. | It must be alive at the join. |
+| The relay pause | A longer pause is a harder fault. "Uses them again" was shown only by the end of a probation, which needs no traffic. | The relay must send a model's worth of bytes again. |
+| A wait per liar | Strict enough. P5 names no time, every liar must be excluded, and the history checker bounds a liar to 10 versions. | None |
+| Scenario 14 | Stricter than the original: 5% on three series in place of one. Removing the trend is sound, since one observation implies none. | None |
+| The int16 gradient, 5% | Needed: switched ReLU slopes give a layer up to 3.3% of error (three batches). But it would accept a layer that is scaled by 3%. | Each layer's projection on the float32 gradient must be within 0.3% (measured: at most 0.18%). |
