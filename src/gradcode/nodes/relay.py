@@ -36,7 +36,8 @@ from gradcode.transport.credentials import Credentials
 WORKER_LIMITS = FrameLimits(32 << 10, max_payload_size=16 << 20, max_frames_per_second=2000)
 MAX_WORKER_QUEUE_BYTES = 256 << 20
 CACHE_BYTES = 256 << 20
-RECEIPT_DELAY_SECONDS = 0.005
+# Receipts only time hedges, and each costs the leader a frame, so large sites batch them longer.
+RECEIPT_DELAY_SECONDS, RECEIPT_DELAY_PER_WORKER, MAX_RECEIPT_DELAY_SECONDS = 0.005, 0.00025, 0.05
 REQUEST_RETRY_SECONDS = 1.0
 DOWNLOAD_EXPIRY_SECONDS = 30.0
 MAX_PENDING_DOWNLOADS = 4 * MAX_REQUEST_DIGESTS  # For each worker.
@@ -139,8 +140,10 @@ class Relay:
 
         if not self._is_receipt_scheduled:
             self._is_receipt_scheduled = True
+            delay = max(RECEIPT_DELAY_SECONDS, RECEIPT_DELAY_PER_WORKER * len(self._workers))
+            delay = min(delay, MAX_RECEIPT_DELAY_SECONDS)
             run_event = partial(self._environment.run_event, send_receipts)
-            asyncio.get_running_loop().call_later(RECEIPT_DELAY_SECONDS, run_event)
+            asyncio.get_running_loop().call_later(delay, run_event)
 
     def _handle_leader_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:

@@ -11,7 +11,9 @@ from gradcode.protocol.messages import (
     Dismissal,
     JobOffer,
     Probe,
+    Progress,
     Ready,
+    Receipt,
     RelayAddress,
     RelayDirectory,
     RelayStepMessage,
@@ -124,7 +126,8 @@ class LeaderCore:
                 is_current = newest is step or member in newest.attempt.ready_at
                 member.unacknowledged_since = None if is_current else newest.attempt.started_at
             step.handle_message(member, message, payload, wire_size)
-            self.pipeline.advance()
+            if not isinstance(message, Ready | Progress | Receipt):  # These complete no phase.
+                self.pipeline.advance()
 
     def handle_tick(self) -> None:
         now, pipeline = self._environment.get_time(), self.pipeline

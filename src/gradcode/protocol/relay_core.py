@@ -160,7 +160,8 @@ class RelayCore:
         inputs = state.decoders[group].take_inputs(step.rounds[group])
         if inputs is None:
             return
-        self.send_receipts()
+        if all(decoder.is_busy for decoder in state.decoders.values()):
+            self.send_receipts()  # The leader times the relay from its last input.
         decode = partial(decode_group_sum, inputs, state.length, self.spec.config.coding.max_liars)
         self.environment.submit("coding", decode, partial(self._add_group, step, index, inputs))
 

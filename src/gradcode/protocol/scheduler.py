@@ -8,6 +8,8 @@ from gradcode.protocol.messages import Assign
 
 # A copy moves only if it then finishes earlier by this fraction of a shard's duration.
 MIN_GAIN = 0.25
+# In shard durations. A worker that becomes idle or overdue causes a rebalance at once.
+REBALANCE_INTERVAL = 0.7
 
 
 class ShardScheduler:
@@ -27,6 +29,7 @@ class ShardScheduler:
         self._overdue: set[Member] = set()
         self._stragglers: set[Member] = set()  # Overdue at any time in this attempt.
         self._is_stale = False
+        self._next_rebalance_at = 0.0
         self.is_feasible = True
 
     @property
@@ -60,6 +63,8 @@ class ShardScheduler:
         self._is_stale = True
         if shard in self._queues[member]:
             self._queues[member].remove(shard)
+        if not self._queues[member]:
+            self._next_rebalance_at = 0.0
         if len(self.copies[shard]) == self.copy_count:
             self._unfinished.discard(shard)
             for holder in self._holders[shard]:
@@ -79,6 +84,7 @@ class ShardScheduler:
         """Forget the copies of workers that can no longer send a message."""
         lost = [member for member in self._queues if not self._attempt.is_available(member)]
         for member in lost:
+            self._next_rebalance_at = 0.0
             del self._queues[member]
             self._is_stale = True
             for shard, holders in self._holders.items():
@@ -91,8 +97,10 @@ class ShardScheduler:
 
     def rebalance(self, now: float) -> None:
         overdue = set(self.list_overdue_workers(now))
-        if not (self._is_stale or overdue != self._overdue) or not self.is_feasible:
+        is_due = self._is_stale and now >= self._next_rebalance_at
+        if not (is_due or overdue != self._overdue) or not self.is_feasible:
             return
+        self._next_rebalance_at = now + REBALANCE_INTERVAL * self._attempt.timings.shard.median
         self._is_stale, self._overdue = False, overdue
         self._stragglers |= overdue
         for member in overdue:

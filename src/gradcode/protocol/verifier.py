@@ -244,14 +244,10 @@ class Verifier:
     ) -> None:
         step_id = self._attempt.plan.step_id
         for member, ordered_shards in orders.items():
-            all_shards = tuple(ordered_shards)
-            (self._auditor_counts if is_audit else self._voucher_counts).update(all_shards)
-            for shard in all_shards:
+            shards = tuple(ordered_shards)
+            (self._auditor_counts if is_audit else self._voucher_counts).update(shards)
+            for shard in shards:
                 self._asked[shard].add(member)
-            # Each computed shard is answered by itself, so that a timeout wastes no finished work.
-            for shards in [all_shards] if is_cached else [(shard,) for shard in all_shards]:
-                self._requests[member.name, shards] = Request(
-                    member, shards, now, is_audit, is_cached
-                )
-                request = FingerprintRequest(step_id, self.check.key, shards, is_audit)
-                self._attempt.environment.send(member.name, request)
+            self._requests[member.name, shards] = Request(member, shards, now, is_audit, is_cached)
+            request = FingerprintRequest(step_id, self.check.key, shards, is_audit)
+            self._attempt.environment.send(member.name, request)
