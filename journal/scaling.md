@@ -1,0 +1,72 @@
+# Scaling to 480 machines
+
+The machines are one-core virtual machines that differ by 2 to 3x in speed, with 8-core
+coordinators, 2-core relays and tunnelled links of 0.4 to 1 Gbit/s a stream. The model has 4.0M
+parameters, and 2% of the workers are 5x slow in each step. Each figure is one run of 25 to 60
+steps unless it says otherwise, so differences under 10% are noise.
+
+## Where the direct design stops
+
+The leader moves every message and every update through one TLS event loop, at about 0.5 GB/s.
+
+| One 32-core machine, 2,048 samples | Steps per hour | Upload phase |
+| --- | --- | --- |
+| 32 workers, no relays (AVX2, float32 product) | 6,986 | 134 ms |
+| The same with 4 relays | 9,736 | 49 ms |
+| 32 workers, 4 relays (AVX2, int16 product) | 11,572 | 48 ms |
+| The same with 8 relays | 13,013 | 41 ms |
+| 16 workers, 2M parameters, no relays (AVX-512, shared) | 18,268 | 49 ms |
+| The same with 4 relays | 23,577 | 27 ms |
+
+So the direct design is the bottleneck at 16 workers already. The first guess, one relay per 8
+workers from 24 workers on, was too few; the default is one per 4, from 16 on. Relays split by
+coordinate, not by group. A split by group was not built: each relay would send the leader a whole
+vector, so 48 relays would cost 16 times the measured ingress.
+
+## Congestion looked like failure
+
+480 worker processes on 32 machines with 4 relays: in step 1 the leader abandoned all 4 relays and
+ordered 80 resends and 30 terminal messages, which went to the leader itself. The first groups to
+finish had set the timeouts, and the first samples of a burst are its fastest. Three changes went in
+together and were not timed apart: a tracker keeps its initial value until it has enough samples; a
+part is not late before 1.6 times the time that half of its round needed; and a destination that is
+still receiving is congested, not dead. Step 1 on 480 machines then had no hedge at all.
+
+## The leader's event loop
+
+On 480 machines in three sites, the leader's main thread was at 100% and the other seven cores
+mostly idle. Of its samples:
+
+| Work | Share |
+| --- | --- |
+| TLS reads of small frames | 23% |
+| Signature checks | 19% |
+| `Pipeline.advance`, run after every frame | 15% |
+| The scheduler's rebalance, on every tick | 7% |
+
+Four changes, deployed together because a redeployment of 532 machines takes minutes:
+
+- One audit request and one signature per worker, not per shard (1,260 became 480 at the large
+  batch). Answering each shard by itself had been meant to save finished work at a timeout, but a
+  straggler's audits all expire together.
+- No pipeline pass after a progress report, an acknowledgement or a receipt.
+- A group rebalances at most every 0.7 shard times, unless a worker is idle or overdue.
+- A relay with many workers batches its receipts for up to 50 ms.
+
+| Global batch | Before | After |
+| --- | --- | --- |
+| 32,768 | 3,459 | 4,416 |
+| 491,520 | 1,983 and 1,970 | 2,766 |
+
+The "after" runs also carried the history recorder. The loop is still the limit: the fingerprint
+phase takes 180 to 200 ms at 480 workers against 15 to 45 ms at 32. Not tried: scheduling each group
+at its site's coordinator, which would divide the remaining frames by three; checking signatures
+only when they become evidence, which was rejected because a liar could then leave none.
+
+## A recovering replica hung after a partition
+
+In the 30-minute fault run, a coordinator with an empty disk stayed in recovery for over 200 s, so
+each partition of another site stalled the job for its whole length. The wrong guess was a slow copy
+over the 20 ms link; measured, it copied 75 payloads a second. The cause: closing an aiohttp session
+does not wake a request that awaits the rest of a body, so the download waited for its 15-minute
+timeout. Requests to a silent peer are now aborted explicitly. No promise was broken.
