@@ -1,23 +1,27 @@
-"""Every constant of the time and memory models. docs/planning.md says how to measure them."""
+"""Every constant of the time and memory models. docs/planning.md says how to measure them.
+
+The defaults describe a dedicated x86 core with AVX-512 VNNI and the int16 gradient.
+journal/planning.md gives the source of each.
+"""
 
 from msgspec import Struct
 
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # Nanoseconds of one core per parameter.
-    gradient_ns_per_sample: float = 0.09  # With all cores busy (journal/peer-tuning.md).
-    gradient_ns_per_shard: float = 2.5  # Reading the weights and writing the gradient.
-    quantize_ns: float = 1.0  # Per shard.
+    gradient_ns_per_sample: float = 0.028  # With all cores busy.
+    gradient_ns_per_shard: float = 1.0  # Reading the weights and writing the gradient.
+    quantize_ns: float = 0.85  # Per shard.
     fingerprint_ns: float = 0.2  # Per shard.
-    encode_ns: float = 0.15  # Per shard.
-    apply_update_ns: float = 0.6
-    decode_ns: float = 0.1  # Per message.
-    sum_ns: float = 0.6  # Per site: pack a sum at its relays, or unpack and add it at the leader.
+    encode_ns: float = 0.2  # Per shard.
+    apply_update_ns: float = 0.4
+    decode_ns: float = 0.12  # Per message.
+    sum_ns: float = 0.5  # Per site: pack a sum at its relays, or unpack and add it at the leader.
     optimizer_ns: float = 5.0  # Includes the inverse rotation and the quantized update.
     save_ns: float = 2.5  # Packing and hashing.
 
     # Nanoseconds of a node's event loop, which uses one core whatever the machine has.
-    transfer_ns_per_byte: float = 1.0
+    transfer_ns_per_byte: float = 2.0
     frame_ns: float = 45_000
     signature_ns: float = 130_000
 
@@ -35,7 +39,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # Bytes per parameter.
     update_bytes: float = 0.516  # 4 bits, and a float32 scale per 256 values.
     site_sum_bytes: float = 1.2
-    state_bytes: float = 16  # Weights, two optimizer moments and error feedback.
+    state_bytes: float = 12  # Weights, two optimizer moments and error feedback.
     # Bits per value by which a packed sum exceeds log2(prime * sqrt(group_count)).
     payload_extra_bits: float = -0.5
 
@@ -44,11 +48,16 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     vouch_bytes_per_parameter: float = 12 / 65536  # Per shard: a fingerprint and an energy.
     framing_overhead: float = 1.003  # TLS records and padding, as a factor.
 
+    # Peak resident memory in multiples of the state: versions in flight, snapshots and buffers.
+    follower_state_count: float = 4.0
+    leader_state_count: float = 8.5
+
     # Resident bytes that do not depend on the model.
     worker_base_bytes: float = 25e6
     torch_base_bytes: float = 250e6
     relay_base_bytes: float = 25e6
     coordinator_base_bytes: float = 200e6  # Includes etcd.
+    leader_bytes_per_worker: float = 0.3e6
     etcd_disk_bytes: float = 200e6
 
 

@@ -77,8 +77,10 @@ def estimate_resources(spec: JobSpec, fleet: Fleet, steps: int, costs: Costs = C
         slice_bytes = (received_bytes + 3 * vector_bytes * fleet.site_count) / fleet.relay_count
         relay_bytes = costs.relay_base_bytes + slice_bytes
         received_bytes = STEPS_IN_FLIGHT * fleet.site_count * costs.site_sum_bytes * parameter_count
-    follower_bytes = costs.coordinator_base_bytes + framework_bytes + 2 * state_bytes
-    leader_bytes = follower_bytes + state_bytes + 3 * vector_bytes + received_bytes
+    base_bytes = costs.coordinator_base_bytes + framework_bytes
+    follower_bytes = base_bytes + costs.follower_state_count * state_bytes
+    leader_bytes = base_bytes + costs.leader_state_count * state_bytes + received_bytes
+    leader_bytes += costs.leader_bytes_per_worker * fleet.worker_count
 
     storage = config.storage
     kept_version_count = steps

@@ -1,0 +1,30 @@
+"""Compares the step times that `gradcode plan` predicts with those in calibration/runs.toml."""
+
+import json
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+CALIBRATION_DIRECTORY = Path(__file__).parent / "calibration"
+SHARED_OPTIONS = "--coordinator-cores 8 --relay-cores 2 --json"
+
+
+def predict_step_seconds(options: str, costs_file: Path) -> float:
+    command = [sys.executable, "-m", "gradcode", "plan", f"--costs={costs_file}"]
+    output = subprocess.check_output([*command, *SHARED_OPTIONS.split(), *options.split()])
+    return json.loads(output)["step_time"]["seconds"]
+
+
+def main() -> None:
+    print(f"{'run':44} {'use':8} measured s predicted s  error")
+    for run in tomllib.loads((CALIBRATION_DIRECTORY / "runs.toml").read_text())["runs"]:
+        predicted = predict_step_seconds(run["options"], CALIBRATION_DIRECTORY / run["costs"])
+        print(
+            f"{run['name']:44} {'fitted' if run['is_fitted'] else 'held out':8} "
+            f"{run['seconds']:10.3f} {predicted:11.3f} {predicted / run['seconds'] - 1:+6.0%}"
+        )
+
+
+if __name__ == "__main__":
+    main()
