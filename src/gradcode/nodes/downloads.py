@@ -13,6 +13,11 @@ from gradcode.transport.frames import get_wire_size
 ATTEMPT_COUNT = 5
 MAX_REQUEST_DIGESTS = 256
 MAX_AVOIDANCE_SECONDS = 60.0
+Waiter = Callable[[str, Buffer | None], None]
+
+
+class BlobNotFound(Exception):
+    """A coordinator has answered that it does not hold a requested blob."""
 
 
 class BlobCache:
@@ -46,25 +51,33 @@ class Downloader:
         self._avoided_until: dict[str, float] = {}
         self.requested_at = 0.0  # Of the latest attempt.
         self._charge = charge
-        self._waiters: defaultdict[str, list[Callable[[str, Buffer], None]]] = defaultdict(list)
+        self._waiters: defaultdict[str, list[Waiter]] = defaultdict(list)
 
-    def handle_blob(self, digest: str, data: Buffer) -> None:
-        if digest in self._waiters and compute_digest(data) == digest:
+    def handle_blob(self, digest: str, data: Buffer | None) -> None:
+        """data is None if a coordinator does not hold the blob."""
+        if digest in self._waiters and (data is None or compute_digest(data) == digest):
             for deliver in self._waiters.pop(digest):
                 deliver(digest, data)
 
     async def download(
         self, digests: Sequence[str], timeout: float, first_index: int = 0, is_pushed: bool = False
     ) -> list[Buffer]:
-        """Return the blobs, or raise TimeoutError. timeout bounds the gap between two arrivals."""
+        """Return the blobs, or raise TimeoutError or BlobNotFound.
+
+        timeout bounds the gap between two arrivals.
+        """
         missing = {digest: index for index, digest in enumerate(digests, first_index)}
         blobs: dict[str, Buffer] = {}
+        absent_digests: list[str] = []
         is_complete = asyncio.Event()
 
-        def deliver(digest: str, data: Buffer) -> None:
-            blobs[digest] = data
+        def deliver(digest: str, data: Buffer | None) -> None:
+            if data is None:
+                absent_digests.append(digest)
+            else:
+                blobs[digest] = data
             del missing[digest]
-            if not missing:
+            if absent_digests or not missing:
                 is_complete.set()
 
         for digest in missing:
@@ -81,6 +94,8 @@ class Downloader:
                             await is_complete.wait()
                     except TimeoutError:
                         await asyncio.sleep(0.001)  # Read what arrived during a local stall.
+                if absent_digests:
+                    raise BlobNotFound(absent_digests[0])
                 stalled = {sources[digest] for digest in missing if digest in sources}
                 for name in set(sources.values()):
                     self._record_outcome(name, name in stalled, timeout)

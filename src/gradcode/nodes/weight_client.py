@@ -9,7 +9,7 @@ from concurrent.futures import Executor
 import numpy as np
 
 from gradcode._native.arrays import allocate_array
-from gradcode.nodes.downloads import Downloader
+from gradcode.nodes.downloads import BlobNotFound, Downloader
 from gradcode.protocol.messages import Message, Plan, SyncReply, SyncRequest, UpdateManifest
 from gradcode.protocol.timing import LatencyTracker
 from gradcode.protocol.worker_core import WorkerCore
@@ -56,7 +56,13 @@ class WeightClient:
                 logger.warning("retrying the download of weights: %s", error)
 
     async def _load_parent(self, plan: Plan) -> bool:
-        """Return False if the leader has dropped the plan."""
+        """Return False if the leader has dropped the plan, or a blob on the path to it."""
+        try:
+            return await self._download_parent(plan)
+        except BlobNotFound:
+            return False
+
+    async def _download_parent(self, plan: Plan) -> bool:
         known = self._core.weights
         if plan.update and plan.update.parent_id in known:
             await self._apply_update(known[plan.update.parent_id], plan.update, is_pushed=True)

@@ -5,7 +5,6 @@ import logging
 import platform
 import time
 import traceback
-from contextlib import suppress
 
 import numpy as np
 
@@ -14,7 +13,7 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError
 from gradcode.hashing import Buffer, compute_digest
 from gradcode.job import JobSpec
-from gradcode.nodes.downloads import BlobCache, Downloader
+from gradcode.nodes.downloads import BlobCache, BlobNotFound, Downloader
 from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.nodes.weight_client import WeightClient
@@ -97,6 +96,8 @@ class Worker:
                     self._weight_client.has_new_plan.set()
             case Blob(found=True):
                 self._downloader.handle_blob(message.digest, payload)
+            case Blob() if name in self._coordinators.links:  # A relay's denial is not trusted.
+                self._downloader.handle_blob(message.digest, None)
             case SyncReply() if self._weight_client:
                 self._weight_client.handle_reply(message)
             case RelayDirectory():
@@ -212,11 +213,13 @@ class Worker:
             while self._spec == spec:
                 if (data := self._input_cache.get_blob(digest)) is not None:
                     return data
-                with suppress(TimeoutError):
+                try:
                     blobs = await self._downloader.download(
                         [digest], INPUT_TIMEOUT_SECONDS, int(digest[:8], 16)
                     )
                     self._input_cache.add_blob(digest, blobs[0])
+                except (TimeoutError, BlobNotFound):
+                    await asyncio.sleep(INPUT_TIMEOUT_SECONDS)
             raise FileNotFoundError(f"job {spec.job_id} ended before blob {digest} arrived")
 
         def read_blob(digest: str) -> Buffer:
