@@ -1,9 +1,17 @@
 """A single worker or relay cannot keep the leader from saving versions."""
 
+from msgspec.structs import replace
 from protocol.protocol_fixtures import count_recoveries, finish_simulation
 
+from gradcode.config import CodingConfig
 from gradcode.protocol.leader_core import TAKEOVER_QUIET_SECONDS
-from gradcode.protocol.messages import LEADER, Objection, encode_objection_statement
+from gradcode.protocol.messages import (
+    LEADER,
+    Objection,
+    Probe,
+    Progress,
+    encode_objection_statement,
+)
 from gradcode.protocol.relay_sums import RelayTask
 from gradcode.testing.simulation.cluster import Simulation
 from gradcode.testing.simulation.schedule import Fault, Schedule
@@ -58,4 +66,21 @@ def test_a_withheld_trace_does_not_block_a_dispute_about_a_complete_sum():
     relay = simulation.leader.core.fleet.relays["relay-0"]
     collection._tasks[relay.name, 0] = RelayTask(relay, 0, [0], "tracing")
     collection.disputed_groups.add(0)
+    finish_simulation(simulation)
+
+
+def test_false_durations_do_not_delay_the_hedge_for_a_silent_worker():
+    """One worker of four is the upper quartile, from which the timeouts derive."""
+    schedule = Schedule(coding=CodingConfig(1, 1), group_size=4, segment_count=1, step_count=44)
+    simulation = Simulation(schedule)
+    liar, plans = simulation.clients["worker-1"], simulation.history.plans.values()
+
+    def send_false_duration(destination, message, payload=b"", send=liar.send):
+        is_false = isinstance(message, Progress)
+        send(destination, replace(message, seconds=80_000.0) if is_false else message, payload)
+
+    liar.send = send_false_duration
+    simulation.run_until_saved(40)
+    assert simulation.leader.core.fleet.timings.shard.upper_quartile < 1
+    simulation.clients["worker-0"].pause()
     finish_simulation(simulation)

@@ -20,7 +20,7 @@ from gradcode.protocol.messages import (
     WorkerStepMessage,
 )
 from gradcode.protocol.pipeline import Pipeline
-from gradcode.protocol.step import MAX_SHARD_SECONDS, OpenAudit
+from gradcode.protocol.step import OpenAudit
 from gradcode.protocol.timing import Timings
 from gradcode.status import NodeStatus
 from gradcode.tasks.base import FloatArray
@@ -34,6 +34,7 @@ TAKEOVER_QUIET_SECONDS = 0.3
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.05
 MIN_VERSIONS_FOR_PROJECTION = 5
 MAX_DETAIL_LENGTH = 2000
+MAX_SHARD_SECONDS = 86_400.0
 
 
 @dataclass(frozen=True)

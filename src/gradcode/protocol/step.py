@@ -40,7 +40,6 @@ from gradcode.verification.recompute import Conviction, Recomputation, recompute
 
 Result = TypeVar("Result")
 AUDIT_NOTE_COUNT = 4  # Exceeds the number of unsaved steps.
-MAX_SHARD_SECONDS = 86_400.0
 
 
 class OpenAudit(msgspec.Struct, frozen=True):
@@ -206,9 +205,9 @@ class Step:
         if not 0 <= shard < attempt.spec.shard_count:
             return
         member.last_progress_at = now
-        if 0 < message.seconds < MAX_SHARD_SECONDS:
-            member.add_shard_sample(message.seconds)
-            attempt.add_sample(attempt.timings.shard, member, message.seconds)
+        if (seconds := min(message.seconds, now - attempt.started_at)) > 0:
+            member.add_shard_sample(seconds)
+            attempt.add_sample(attempt.timings.shard, member, seconds)
         group, index = divmod(shard, attempt.spec.shards_per_group)
         is_holder = member in attempt.placements[group].holders[index]
         if is_holder and member not in attempt.finished[shard]:
