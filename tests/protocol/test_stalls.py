@@ -8,7 +8,6 @@ from gradcode.protocol.leader_core import TAKEOVER_QUIET_SECONDS
 from gradcode.protocol.messages import (
     LEADER,
     Objection,
-    Probe,
     Progress,
     encode_objection_statement,
 )
@@ -73,7 +72,7 @@ def test_false_durations_do_not_delay_the_hedge_for_a_silent_worker():
     """One worker of four is the upper quartile, from which the timeouts derive."""
     schedule = Schedule(coding=CodingConfig(1, 1), group_size=4, segment_count=1, step_count=44)
     simulation = Simulation(schedule)
-    liar, plans = simulation.clients["worker-1"], simulation.history.plans.values()
+    liar = simulation.clients["worker-1"]
 
     def send_false_duration(destination, message, payload=b"", send=liar.send):
         is_false = isinstance(message, Progress)
