@@ -26,6 +26,7 @@ With compute stragglers; ratios of median steps per hour, at 64 / 1,024 samples 
 | Within 1.3x of the roofline at 1,024 | 1.58 to 1.70 (clean: 1.42) | 1.42 | missed |
 | p99 at most 1.5x the median | 1.75 to 2.31 / 1.45 to 1.87 | 2.53 / 1.75; main job 1.35 to 1.38 | missed in most runs |
 | 1,000 workers: version 1 within 120 s, 80 MB a worker | 45 s; mean 76.6 MB, maximum 97.7 MB | | met by the mean, missed by the maximum |
+| Stopped workers: 2x the median; leader: 5 s + a step; 40% lost: 15 s | | at most 1.44x; 2.4 s; 0.57 s | met |
 | Fresh `make demo` within 180 s | | 67 s | met |
 
 The lead over stock PyTorch on Zen 5 comes from the kernel: `ddp-kernel` is 2.9x `ddp` in the clean
@@ -171,7 +172,7 @@ validation WAPE 0.2715 against seasonal naive's 0.3453.
 ## Zen 3: fault latency
 
 `python benchmarks/fault_latency.py` (2M parameters, 1,024 samples a worker). A 330 s timeout ended
-the first attempt after three of nine cases.
+the first attempt after three of nine cases; the single-process reference takes most of that time.
 
 ```
 case       median s    max s  max/median  limit s  refusals  result
@@ -179,3 +180,29 @@ clean         0.810    0.917        1.13    1.621         0  ok
 plan          0.814    0.891        1.09    1.629         0  ok
 compute       0.832    0.956        1.15    1.664         0  ok
 ```
+
+Commit 93832b1, `python benchmarks/fault_latency.py --samples-per-worker 256 --repeats 2 --cases leader mass_loss cut part vouch audit plan compute clean`.
+The reference took 81 s, and a 340 s timeout ended the second round after five cases. Every run
+saved the reference's digests.
+
+```
+case       median s    max s  max/median  limit s  refusals  result
+leader        0.586    2.396        4.09    5.586         0  ok
+mass_loss     0.338    0.470        1.39   15.000         0  ok
+cut           0.316    0.403        1.28    0.631         0  ok
+part          0.319    0.460        1.44    0.639         0  ok
+vouch         0.339    0.461        1.36    0.679         0  ok
+audit         0.356    0.467        1.31    0.712         0  ok
+plan          0.350    0.441        1.26    0.699         0  ok
+compute       0.301    0.401        1.33    0.602         0  ok
+clean         0.324    0.390        1.20    0.649         0  ok
+leader        0.315    2.242        7.11    5.315         0  ok
+mass_loss     0.359    0.568        1.58   15.000         0  ok
+cut           0.345    0.446        1.29    0.691         0  ok
+part          0.345    0.447        1.30    0.689         0  ok
+vouch         0.307    0.365        1.19    0.615         0  ok
+```
+
+One more run, on the Zen 5 machine at a load of 50 to 110 from other jobs (commit ff9a948,
+`--cases cut part vouch audit --parameters 100000 --samples-per-worker 64`), had medians of 75 to
+106 ms and ratios of 1.37, 1.35, **2.15 (missed, by 12 ms)** and 1.65. The miss was not investigated.

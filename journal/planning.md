@@ -18,7 +18,95 @@ The whole command took 0.14 s for ten colluders among 480 workers in three sites
 The model draws auditors independently. The verifier deals them from a shuffled deck, which has the
 same distribution for one forged shard; the agreement has not been simulated with the verifier itself.
 
-## Step time
+## Step time: the default costs
 
-The gradient's two constants are fitted to 35 ms at 64 samples and 410 ms at 1,024, at 4M parameters
-with all 32 vCPUs busy (peer-tuning.md). The other constants began as estimates.
+The defaults describe a dedicated Zen 5 core. No fleet of such machines was measured, so they come
+from single-machine measurements, and only the model's structure is tested against real fleets.
+
+| Constant | Before | Now | Source |
+| --- | --- | --- | --- |
+| Gradient per sample, per shard | 0.09, 2.5 ns | 0.028, 1.0 ns | 11 ms at 64 samples and 117 to 125 ms at 1,024, all cores busy (one-machine-results.md) |
+| Quantize, encode, apply, decode, sum | estimates | 0.85, 0.2, 0.4, 0.12, 0.5 ns | kernels.md |
+| Optimizer | 5 ns | 5 ns | 0.11 to 0.15 s at 200M parameters on 8 cores, once its buffers are reused |
+| Transfer | 1 ns a byte | 2 ns | Framed TLS ran at 0.34 to 0.59 GB/s on a loaded machine (transport.md) |
+
+## Step time: against real machines
+
+One-core virtual machines whose speeds differ by 2 to 3x, connected by tunnels. The transfer cost,
+5 ns a byte, comes from the upload phase at 32 workers. The gradient's two constants were fitted to
+two float32 runs. For int16 the cost per sample was divided by 1.9 (integer-matrix-product.md).
+Everything else was predicted before any further fit. The target is 25%.
+
+```
+run                                          use      measured s predicted s  error
+4M, batch 2048                               fitted        0.297       0.291    -2%
+4M, batch 32768                              fitted        1.198       1.200    +0%
+4M, batch 2048, 4 shards a group             held out      0.325       0.273   -16%
+4M, batch 2048, 6 shards a group             held out      0.304       0.323    +6%
+4M, batch 2048, 8 shards a group             held out      0.297       0.303    +2%
+4M, batch 2048, 16 shards a group            held out      0.297       0.320    +8%
+4M, batch 2048, one group                    held out      0.295       0.291    -1%
+4M, batch 32768, again                       held out      1.128       1.200    +6%
+4M, batch 32768, 16 shards a group           held out      1.215       1.017   -16%
+4M, batch 32768, 26 shards a group           held out      1.128       1.087    -4%
+4M, batch 32768, one group                   held out      1.141       1.200    +5%
+200M, versions 5 to 10                       held out      3.411       4.244   +24%
+200M, versions 1 to 10                       held out      4.306       4.244    -1%
+4M, batch 32768, 480 workers, 3 sites        held out      0.815       0.485   -41%
+4M, batch 491520, 480 workers, 3 sites       held out      1.302       1.023   -21%
+```
+
+- Eleven of the twelve held-out runs are within 25%. Nine of them are close relatives of the fitted
+  runs; the real tests are the 200M run and the two with 480 workers.
+- The 200M run appears twice. Its first five steps paid page faults in the optimizer (1.6 to 2.2 s,
+  then 0.15 s), which the model lacks. The -1% is therefore a coincidence, and +24% is the error.
+- **The miss: -41% at 480 workers and the small batch.** Both 480-worker runs are about 0.3 s slower
+  than predicted, at batches 15x apart, so the missing cost is per step and not per sample.
+  Raising `frame_ns` from 45 to 160 µs fits the small batch and leaves +4% on the large one.
+  `virtual_machines.toml` has that value, so `python benchmarks/plan_accuracy.py` now prints those
+  errors. No profile confirms that frames are the cause; waiting for the slowest of 480 unequal
+  machines and 48 relays would look the same.
+- The optimizer is predicted at 3 ms and takes 15 to 42 ms at 4M parameters: threads help less than
+  modelled on a small model.
+- The model misses the cost of few large shards on unequal machines (-16% twice).
+
+## Memory
+
+Wrong guess: that a leader holds three copies of the state and a follower two. At 200M parameters
+that gave 12.7 and 6.6 GB. The two multiples are now fitted to that run; the worker and relay
+formulas were not changed. The 1,000-worker run was looked at when adding 0.3 MB per worker to the
+leader.
+
+| Role | 200M, 8 workers: predicted | Peak RSS | 2M, 1,000 workers: predicted | PSS |
+| --- | --- | --- | --- | --- |
+| Worker | 4.6 GB | 4.8 GB | 71 MB | 77 MB, at most 98 |
+| Relay | 1.0 GB | 0.8 GB | 152 MB | 156 MB, at most 183 |
+| Follower | 9.8 GB (fitted) | 9.7 GB | 296 MB with etcd | 149 MB without |
+| Leader | 21.1 GB (fitted) | 21 GB | 709 MB with etcd | 609 MB without |
+
+## Koravel's night: a projection
+
+```sh
+gradcode plan --workers 480 --sites 3 --worker-cores 4 --relay-cores 4 --coordinator-cores 32 \
+    --disk-mb 2000 --steps 5000 --set model.parameters=2e8 --set training.batch_size=32768
+```
+
+The goal is 5,000 steps in six hours, 4.32 s each. `plan` chooses 78 relays.
+
+| Costs | Step | 5,000 steps |
+| --- | --- | --- |
+| **Defaults** | **3.66 s** | **5 h 5 min** |
+| `frame_ns` of the test machines | 3.99 s | 5 h 33 min |
+| Transfer at 1 ns a byte | 2.31 s | 3 h 12 min |
+| Transfer at 2.5 ns a byte | 4.34 s | 6 h 2 min |
+| Transfer at 2.9 ns a byte, the slowest in transport.md | 4.88 s | 6 h 47 min |
+| Gradient at 0.075 ns, as on Zen 3 | 4.33 s | 6 h 1 min |
+| The test machines (`virtual_machines.toml`) | 8.68 s | 12 h 3 min |
+
+The limiting resource is the leader's event loop in every row: one core moves 1.5 GB of TLS a step,
+and is busy for 3.35 of the 3.66 s, while the workers are busy for 0.81 s. The margin of 15% is
+smaller than the model's error, so the goal is plausible and not shown. Spreading TLS over the
+leader's cores is the change with the most to gain; it is untried.
+
+Memory: 4.6 GB a worker, 1.3 GB a relay, 22 GB a coordinator. Disk: 1.2 TB a coordinator, or 57 GB
+with `storage.keep_versions = 200`.
