@@ -172,7 +172,7 @@ validation WAPE 0.2715 against seasonal naive's 0.3453.
 ## Zen 3: fault latency
 
 `python benchmarks/fault_latency.py` (2M parameters, 1,024 samples a worker). A 330 s timeout ended
-the first attempt after three of nine cases; the single-process reference takes most of that time.
+the first attempt after three of nine cases; the single-process reference probably took most of that time.
 
 ```
 case       median s    max s  max/median  limit s  refusals  result

@@ -62,7 +62,7 @@ run                                          use      measured s predicted s  er
   then 0.15 s), which the model lacks. The -1% is therefore a coincidence, and +24% is the error.
 - **The miss: -41% at 480 workers and the small batch.** Both 480-worker runs are about 0.3 s slower
   than predicted, at batches 15x apart, so the missing cost is per step and not per sample.
-  Raising `frame_ns` from 45 to 160 µs fits the small batch and leaves +4% on the large one.
+  Raising `frame_ns` from 45 to 160 µs gives +8% on the small batch and +4% on the large one.
   `virtual_machines.toml` has that value, so `python benchmarks/plan_accuracy.py` now prints those
   errors. No profile confirms that frames are the cause; waiting for the slowest of 480 unequal
   machines and 48 relays would look the same.
@@ -96,7 +96,7 @@ The goal is 5,000 steps in six hours, 4.32 s each. `plan` chooses 78 relays.
 | Costs | Step | 5,000 steps |
 | --- | --- | --- |
 | **Defaults** | **3.66 s** | **5 h 5 min** |
-| `frame_ns` of the test machines | 3.99 s | 5 h 33 min |
+| `frame_ns` of the test machines | 4.00 s | 5 h 33 min |
 | Transfer at 1 ns a byte | 2.31 s | 3 h 12 min |
 | Transfer at 2.5 ns a byte | 4.34 s | 6 h 2 min |
 | Transfer at 2.9 ns a byte, the slowest in transport.md | 4.88 s | 6 h 47 min |
