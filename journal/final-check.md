@@ -88,7 +88,8 @@ that `docs/guarantees.md` names exists.
 
 Statements that were corrected: coordinators never connect to a relay's port; `b` parity messages
 detect `b` errors but locate only half as many; a resumed audit draws a new auditor; P6 binds only
-honest workers; the loss is not verified. `docs/guarantees.md` now has the limits from
+honest workers; the loss is not verified; the WAPE table of `docs/compression.md` was out of date,
+and was measured again. `docs/guarantees.md` now has the limits from
 `simulation.md` and `fault-tests.md`.
 
 ## Bugs found by reading
@@ -128,3 +129,44 @@ body that stalls while status polls succeed still waits 900 s, but a write needs
 | A wait per liar | Strict enough. P5 names no time, every liar must be excluded, and the history checker bounds a liar to 10 versions. | None |
 | Scenario 14 | Stricter than the original: 5% on three series in place of one. Removing the trend is sound, since one observation implies none. | None |
 | The int16 gradient, 5% | Needed: switched ReLU slopes give a layer up to 3.3% of error (three batches). But it would accept a layer that is scaled by 3%. | Each layer's projection on the float32 gradient must be within 0.3% (measured: at most 0.18%). |
+
+## The runs
+
+All ran from a copy of one commit, on 24 cores of one shared machine, at load averages of up to 157.
+They include no real machines, and no network partition of a whole cluster.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| ff9a948 | The 213 long tests | 209 passed. Scenario 7 failed (below). One lacked GluonTS, and two were skipped without SeaweedFS. |
+| 47e194f | Simulation, 11,000 new seeds | One stuck job (below) |
+| ffa4cd3 | The 213 long tests, with GluonTS and SeaweedFS | All passed |
+| ffa4cd3 | The default tests | 1,211 passed, 1 skipped |
+| ffa4cd3 | Simulation, seeds 100,000 to 104,999 | No violation |
+
+| | Failure | Cause | Fix |
+| --- | --- | --- | --- |
+| Join time | Scenario 7's replacement was still `syncing` after 90 s and 800 versions. | While a relay withheld a download, the leader evicted the update, since it keeps 32. The worker ignored the leader's denial and went through five timeouts, 93 s in all. | A coordinator's denial ends the download, and the worker synchronizes again. |
+| P4 | Seed 100472 was stuck after its only worker reported 80,000 s for a shard. | Timeouts derive from the upper quartile. That fleet was beyond its tolerance, but 1 liar of 4 and 2 of 7 did the same after 40 versions, and the next silent worker stopped the job. | A duration is at most the age of its plan. |
+
+Wrong guesses: the reading had accepted one sample per worker as protection for the timeouts. A cap
+on the quartile against false probe durations was written and dropped, because its test passed
+without it: honest reports dilute the probes within one step.
+
+The history check had 24 workers, 9 relays and 3 sites, with 38 process and disk faults a run beside
+the liars. No run had a violation or an unchecked promise. The largest quantization error was 0.79
+of its bound, and the budget is 8.5 bits.
+
+| Commit | Seed | Versions | Reads | Worker steps | Excluded | Longest interval, s | Most bits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ff9a948 | 101 | 341 | 5,165 | 6,033 | 12 | 17 | 8.09 |
+| ff9a948 | 102, static | 387 | 5,588 | 6,613 | 12 | 21 | 8.42 |
+| 47e194f | 103 | 434 | 4,532 | 7,369 | 12 | 12 | 8.09 |
+| 47e194f | 104 | 470 | 4,382 | 8,047 | 12 | 11 | 8.07 |
+| 47e194f | 105, static | 413 | 4,710 | 6,945 | 12 | 18 | 8.43 |
+| ffa4cd3 | 106 | 321 | 7,330 | 5,691 | 12 | 13 | 8.11 |
+| ffa4cd3 | 107 | 320 | 7,346 | 5,654 | 11 | 15 | 8.08 |
+| ffa4cd3 | 1 | 343 | 7,407 | 5,930 | 12 | 16 | 8.10 |
+| ffa4cd3 | 2, static | 342 | 8,089 | 5,950 | 12 | 20 | 8.42 |
+| ffa4cd3 | 3 | 341 | 6,925 | 6,006 | 12 | 12 | 8.10 |
+
+ffa4cd3 has every fix of this check.
