@@ -133,7 +133,8 @@ body that stalls while status polls succeed still waits 900 s, but a write needs
 ## The runs
 
 All ran from a copy of one commit, on 24 cores of one shared machine, at load averages of up to 157.
-They include no real machines, and no network partition of a whole cluster.
+They include no real machines, and no network partition of a whole cluster; `real-machine-faults.md`
+has those.
 
 | Commit | Run | Result |
 | --- | --- | --- |

@@ -206,3 +206,28 @@ vouch         0.307    0.365        1.19    0.615         0  ok
 One more run, on the Zen 5 machine at a load of 50 to 110 from other jobs (commit ff9a948,
 `--cases cut part vouch audit --parameters 100000 --samples-per-worker 64`), had medians of 75 to
 106 ms and ratios of 1.37, 1.35, **2.15 (missed, by 12 ms)** and 1.65. The miss was not investigated.
+
+## Zen 5: the final source
+
+Source as of ffa4cd3, with a test run on two of the cores.
+`python benchmarks/compare_peers.py --workers 32 --cases slow_compute --systems gradcode ddp --repeats 3 --duration 8`
+
+```
+samples case         system               steps/h  p50 s p99/p50  max s x roofline
+     64 gradient with all workers busy: 12.2 ms
+     64 slow_compute gradcode               20532  0.168    2.11   0.37       3.51
+     64 slow_compute ddp                    15143  0.237    1.12   0.27      19.03
+     64 slow_compute gradcode               21071  0.165    2.37   0.43       3.42
+     64 slow_compute ddp                    16596  0.219    1.14   0.25      17.37
+     64 slow_compute gradcode               22664  0.150    2.05   0.31       3.18
+     64 slow_compute ddp                    15782  0.229    1.13   0.26      18.26
+   1024 gradient with all workers busy: 108.6 ms
+   1024 slow_compute gradcode                5387  0.619    2.09   1.32       1.50
+   1024 slow_compute ddp                     1865  1.896    1.16   2.21      17.33
+   1024 slow_compute gradcode                5424  0.732    1.54   1.15       1.49
+   1024 slow_compute ddp                     1806  1.997    1.06   2.11      17.89
+   1024 slow_compute gradcode                4308  0.874    1.58   1.41       1.88
+   1024 slow_compute ddp                     1813  1.989    1.07   2.13      17.82
+```
+
+`speedup_over_best_peer` is 1.335.

@@ -70,3 +70,26 @@ each partition of another site stalled the job for its whole length. The wrong g
 over the 20 ms link; measured, it copied 75 payloads a second. The cause: closing an aiohttp session
 does not wake a request that awaits the rest of a body, so the download waited for its 15-minute
 timeout. Requests to a silent peer are now aborted explicitly. No promise was broken.
+
+## DDP on 480 machines
+
+Two attempts with timeouts of 110 s and 90 s produced no step: rank 0, which also serves the
+rendezvous store on its one core, had a load of 60 while gloo connected all pairs. With a longer
+timeout the first step came after 171 s, and the next four took 21.3, 21.1, 22.3 and 22.5 s (fp16
+hook, 1,024 samples a worker). The small batch and plain DDP were not measured at this size. On 48
+machines torchft reached no quorum within 55 s; the cause was not found.
+
+## 480 against 48
+
+The target was 80% of the per-worker throughput of 48 machines. In three sites at 1,024 samples a
+worker it is 56% (2,766 against 4,945 steps per hour, on separately started machines of one kind).
+
+| Mean phase, ms | 48 | 480 |
+| --- | --- | --- |
+| Compute, until the last group's cut | 596 | 968 |
+| Upload | 106 | 309 |
+| Optimizer | 24 | 29 |
+| Fingerprints (overlapped) | 67 | 206 |
+
+The relays carry 10 messages each in place of 4, and the cut waits for the slowest of 30 groups and
+for a leader whose loop is busy with the previous step's fingerprints and audits.
