@@ -34,6 +34,8 @@ class TrainingConfig(Section, frozen=True):
     # The learning rate never depends on `steps`, so a longer run extends a shorter one.
     warmup_steps: Count = 20
     decay_steps: PositiveCount = 180
+    # Repeats each shard's first batch in every step, which the DIANA reference needs. It is off
+    # because the model then sees only one batch of the data (journal/diana-reference.md).
     fixed_batches: bool = False
     # An ISO 8601 time, a local time of day ("06:00") or a duration ("6h").
     deadline: str | None = None
@@ -46,6 +48,8 @@ class CodingConfig(Section, frozen=True):
     max_stragglers: Count = 2
     max_liars: Count = 2
     audits: Count = 1
+    # "static" locates liars from the parity and needs no cut, but computes every holder's copy and
+    # is over twice as slow at large batches; select it to compare (journal/adaptive-schedule.md).
     schedule: Literal["static", "adaptive"] = "adaptive"
     placement: Literal["declustered", "repetition"] = "declustered"
     # None: chosen from the shape of the job; `gradcode plan` prints the choice.
@@ -58,6 +62,9 @@ class CodingConfig(Section, frozen=True):
 class CompressionConfig(Section, frozen=True):
     bit_budget: PositiveFloat = 8.5
     prime: Annotated[int, Meta(ge=61, le=4093)] | None = None
+    # "diana" cuts the quantization error 22 to 54 times with fixed batches. It is off because it
+    # gains nothing with sampled batches and bypasses the relays; turn it on together with
+    # training.fixed_batches (journal/diana-reference.md).
     reference: Literal["none", "diana"] = "none"
 
 

@@ -24,11 +24,6 @@ class CodedRound:
     members: dict[str, Member]
     combinations: dict[str, Combination]
 
-    @property
-    def encoded_stripe_count(self) -> int:
-        """The stripes that workers combine. For a patch, this is the product of two codes."""
-        return int(next(iter(self.combinations.values())).coefficients.shape[1])
-
 
 def create_round(
     step_id: bytes,
