@@ -86,10 +86,6 @@ class Process:
         self._deferred: deque[Handler] = deque()
         self._busy_until: defaultdict[Executor, float] = defaultdict(float)
 
-    @property
-    def is_paused(self) -> bool:
-        return self._pause_count > 0
-
     def get_time(self) -> float:
         return self.clock.now
 
