@@ -18,12 +18,13 @@ test-long: .venv/.examples-installed
 	$(BIN)/pytest -m long
 
 simulate: install
-	$(BIN)/python -m gradcode.testing.simulation 0 3000
+	PYTHONPATH=tests $(BIN)/python -m simulation 0 3000
 
 lint: .venv/.dev-installed
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
+	$(BIN)/lint-imports --no-logo
 
 compare-peers: .venv/.peers-installed
 	$(BIN)/python benchmarks/compare_peers.py

@@ -20,8 +20,8 @@ from peers.launch import Run, run_gradcode, run_peer
 from peers.roofline import compute_roofline_seconds, measure_gradient_seconds
 from peers.workload import DEFAULT_PARAMETER_COUNT, prepare_job
 
+from gradcode.common.parallel import get_core_count
 from gradcode.job_file import load_job_config
-from gradcode.parallel import get_core_count
 
 GRADCODE_SETTINGS = {
     "gradcode": [],

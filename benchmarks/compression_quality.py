@@ -12,10 +12,10 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gradcode.config import JobConfig
+from gradcode.common.parallel import set_thread_count
 from gradcode.data.blobs import open_input_reader
-from gradcode.job import create_job_spec
-from gradcode.parallel import set_thread_count
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training import chain, optimizer
 from gradcode.training.numerics import Numerics

@@ -16,10 +16,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from gradcode.config import DataConfig, JobConfig
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.dataset import find_dataset
-from gradcode.job import create_job_spec
+from gradcode.schema.config import DataConfig, JobConfig
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.registry import create_task, prepare_inputs
 
 # VmHWM, unlike ru_maxrss, excludes the memory that the parent had when it forked.

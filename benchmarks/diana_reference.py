@@ -10,8 +10,8 @@ import itertools
 import msgspec
 import numpy as np
 
-from gradcode.config import JobConfig
-from gradcode.job import JobInputs, Region, create_job_spec
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 

@@ -20,13 +20,13 @@ from pathlib import Path
 from statistics import median
 from typing import Any, get_args
 
+from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.data.blobs import open_input_reader
-from gradcode.job import JobSpec, create_job_spec
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.parallel import get_core_count, set_thread_count
 from gradcode.planning import choose_relay_count
-from gradcode.records import VersionRecord
+from gradcode.schema.job import JobSpec, create_job_spec
+from gradcode.schema.records import VersionRecord
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.testing.faults import Phase, parse_faults
 from gradcode.testing.local_job import iterate_clean_digests, start_job

@@ -14,11 +14,11 @@ import numpy as np
 
 from gradcode._native import get_instruction_set
 from gradcode._native.arrays import allocate_array
-from gradcode.config import JobConfig, ModelConfig
+from gradcode.common.parallel import set_thread_count
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.windows import WindowReader
-from gradcode.job import create_job_spec
-from gradcode.parallel import set_thread_count
+from gradcode.schema.config import JobConfig, ModelConfig
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.forecast_features import build_batch
 from gradcode.tasks.forecaster import ForecastTask
 from gradcode.tasks.registry import prepare_inputs

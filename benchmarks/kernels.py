@@ -18,8 +18,8 @@ from gradcode import coding
 from gradcode._native import get_instruction_set, multiply_matrices
 from gradcode._native.arrays import allocate_array
 from gradcode.compression.packing import pack_integers, unpack_integers
-from gradcode.config import JobConfig
-from gradcode.job import JobInputs, Region, create_job_spec
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.training.numerics import Numerics
 from gradcode.verification.fingerprint import compute_fingerprints
 

@@ -18,7 +18,7 @@ import psutil
 from main_job import run_gradcode
 
 from gradcode.client import Client
-from gradcode.run_directory import RunDirectory
+from gradcode.storage.run_directory import RunDirectory
 
 SAMPLE_INTERVAL_SECONDS = 3
 

@@ -25,8 +25,8 @@ from pathlib import Path
 import numpy as np
 
 from gradcode.data.blobs import open_input_reader
-from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.forecast_predict import predict_table
 from gradcode.tasks.registry import create_task, prepare_inputs

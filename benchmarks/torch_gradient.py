@@ -8,10 +8,10 @@ from pathlib import Path
 
 import numpy as np
 
+from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import open_input_reader
-from gradcode.hashing import compute_digest
-from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.registry import create_task, prepare_inputs
 
 SHARD_COUNT = 8

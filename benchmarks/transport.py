@@ -12,10 +12,10 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from gradcode.cluster import CoordinatorAddress
-from gradcode.transport.authority import create_cluster
+from gradcode.pki.authority import create_cluster
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.transport.connection import FrameLimits, connect, listen
-from gradcode.transport.credentials import Credentials
 
 HOST, NAME = "127.0.0.1", "server"
 LIMITS = FrameLimits(max_frames_per_second=1e9)

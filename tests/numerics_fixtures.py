@@ -3,8 +3,8 @@
 import msgspec
 import numpy as np
 
-from gradcode.config import JobConfig
-from gradcode.job import JobInputs, JobSpec, Region, choose_code
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec, Region, choose_code
 
 REGIONS = (Region("embedding", 24 * 300, 24), Region("dense", 65536 + 16384 + 777))
 

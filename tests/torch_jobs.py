@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gradcode.config import JobConfig
+from gradcode.common.hashing import compute_digest
+from gradcode.common.parallel import set_thread_count
 from gradcode.data.blobs import open_input_reader
-from gradcode.hashing import compute_digest
-from gradcode.job import JobSpec, create_job_spec
-from gradcode.parallel import set_thread_count
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.tasks.registry import create_task, list_blobs, prepare_inputs
 
 MODELS_FILE = Path(__file__).parent / "pytorch" / "models.py"

@@ -9,8 +9,8 @@ import torch
 import torch.distributed as dist
 
 from gradcode._native import compute_layer
+from gradcode.schema.task import FloatArray
 from gradcode.tasks import forecast_network
-from gradcode.tasks.base import FloatArray
 
 from .model import Forecaster
 from .stragglers import Straggler

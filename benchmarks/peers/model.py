@@ -2,7 +2,7 @@
 
 import torch
 
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_features import ForecastBatch
 from gradcode.tasks.forecast_network import EMBEDDING_MULTIPLIER, Network
 

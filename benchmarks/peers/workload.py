@@ -6,9 +6,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gradcode.config import JobConfig, ModelConfig, TrainingConfig
 from gradcode.data.blobs import open_input_reader
-from gradcode.job import JobSpec, create_job_spec
+from gradcode.schema.config import JobConfig, ModelConfig, TrainingConfig
+from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.tasks.forecast_features import ForecastBatch
 from gradcode.tasks.forecaster import ForecastTask
 from gradcode.tasks.registry import prepare_inputs

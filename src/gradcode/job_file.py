@@ -11,9 +11,9 @@ from typing import Any
 import msgspec
 from msgspec.structs import FieldInfo
 
-from gradcode.config import JobConfig, Section
-from gradcode.deadline import parse_time
+from gradcode.common.deadline import parse_time
 from gradcode.errors import InputError
+from gradcode.schema.config import JobConfig, Section
 
 PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
 ARGUMENTS_KEY = "model.arguments"  # A table whose keys are the user's own.

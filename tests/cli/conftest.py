@@ -2,7 +2,7 @@ import pytest
 from cli.cli_fixtures import SMALL_JOB
 
 from gradcode.cli.main import main
-from gradcode.parallel import get_thread_count, set_thread_count
+from gradcode.common.parallel import get_thread_count, set_thread_count
 
 
 @pytest.fixture(scope="session")

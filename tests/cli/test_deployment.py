@@ -10,14 +10,14 @@ from cli.cli_fixtures import WORKER_COUNT, read_json, run_command, start_command
 
 from gradcode import Client
 from gradcode.cli.main import main
+from gradcode.client.https import HttpsServer
+from gradcode.client.remote import RemoteCluster
+from gradcode.common.hashing import compute_digest
 from gradcode.errors import GradcodeError
-from gradcode.hashing import compute_digest
 from gradcode.job_file import load_job_config
-from gradcode.ledger import LEADER_HEADER
 from gradcode.nodes.ports import LOOPBACK, reserve_ports
-from gradcode.operations.https import HttpsServer
-from gradcode.operations.remote import RemoteCluster
-from gradcode.transport.credentials import Credentials
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.ledger import LEADER_HEADER
 
 LISTEN_OPTION = f"--listen-host={LOOPBACK}"
 

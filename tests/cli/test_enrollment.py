@@ -9,8 +9,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from gradcode.enrollment.issuer import create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
 from gradcode.errors import InputError
-from gradcode.transport.authority import Authority
-from gradcode.transport.credentials import Identity, parse_identity
+from gradcode.pki.authority import Authority
+from gradcode.pki.credentials import Identity, parse_identity
 
 PUBLIC_KEY = Ed25519PrivateKey.generate().public_key().public_bytes_raw()
 

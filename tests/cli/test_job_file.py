@@ -4,10 +4,10 @@ from pathlib import Path
 
 import pytest
 
-from gradcode.config import JobConfig
-from gradcode.deadline import compute_stop_time, parse_time
+from gradcode.common.deadline import compute_stop_time, parse_time
 from gradcode.errors import InputError
 from gradcode.job_file import flatten_config, load_job_config
+from gradcode.schema.config import JobConfig
 
 
 def test_defaults_need_no_file():

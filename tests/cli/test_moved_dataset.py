@@ -6,7 +6,7 @@ from cli.cli_fixtures import WORKER_COUNT, read_json, run_command, start_command
 from gradcode import Client
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.run_directory import RunDirectory
+from gradcode.storage.run_directory import RunDirectory
 
 pytestmark = pytest.mark.long
 FLEET_OPTION = f"--workers={WORKER_COUNT}"

@@ -9,11 +9,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import open_input_reader
-from gradcode.hashing import compute_digest
-from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
-from gradcode.records import CONTROL_STREAM, ControlState, JobRecord, StepMetrics, VersionRecord
+from gradcode.schema.job import create_job_spec
+from gradcode.schema.records import (
+    CONTROL_STREAM,
+    ControlState,
+    JobRecord,
+    StepMetrics,
+    VersionRecord,
+)
 from gradcode.storage.database import Database
 from gradcode.storage.entry import Entry, get_digest
 from gradcode.storage.files import FileStore

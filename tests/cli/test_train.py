@@ -17,9 +17,9 @@ from cli.cli_fixtures import (
 )
 
 from gradcode import Client
-from gradcode.hashing import compute_digest
-from gradcode.run_directory import RunDirectory
+from gradcode.common.hashing import compute_digest
 from gradcode.storage.offline import OfflineLog
+from gradcode.storage.run_directory import RunDirectory
 
 STEP_COUNT = 6
 SUMMARY_NUMBERS = [

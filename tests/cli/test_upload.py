@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from gradcode.operations.upload import upload_missing_blobs
+from gradcode.client.upload import upload_missing_blobs
 
 
 def test_blobs_that_a_coordinator_fails_to_store_go_through_failover():

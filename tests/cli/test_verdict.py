@@ -3,13 +3,13 @@ import pytest
 
 from gradcode.cli.progress import format_progress
 from gradcode.cli.verdict import judge_results
+from gradcode.client.summary import compute_summary
 from gradcode.errors import GradcodeError
-from gradcode.job import JobInputs, Region, create_job_spec
 from gradcode.job_file import load_job_config
-from gradcode.ledger import Ledger
-from gradcode.operations.summary import compute_summary
-from gradcode.records import JobRecord, StepMetrics, VersionRecord
-from gradcode.status import ClusterStatus, NodeStatus
+from gradcode.schema.job import JobInputs, Region, create_job_spec
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import JobRecord, StepMetrics, VersionRecord
+from gradcode.schema.status import ClusterStatus, NodeStatus
 
 
 def create_job(overrides=(), state="finished"):

@@ -8,9 +8,9 @@ from cluster.cluster_fixtures import RunningJob
 from msgspec.structs import replace
 
 from gradcode.data.synthetic import generate_history, write_history
-from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.testing import local_job
 from gradcode.testing.faults import parse_faults

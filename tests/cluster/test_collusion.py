@@ -3,7 +3,7 @@
 import pytest
 from cluster.cluster_fixtures import compute_clean_digests, count_events
 
-from gradcode.operations.verification import verify_directory
+from gradcode.client.verification import verify_directory
 from gradcode.testing.faults import parse_faults
 from gradcode.testing.victims import VictimDraw
 

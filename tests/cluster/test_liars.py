@@ -5,7 +5,7 @@ from typing import get_args
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE, STATIC, count_events, list_workers
 
-from gradcode.operations.verification import verify_directory
+from gradcode.client.verification import verify_directory
 from gradcode.testing.faults import GradientBehavior
 
 PROVABLE_LIES = [

@@ -7,8 +7,8 @@ import psutil
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE
 
-from gradcode.nodes.weight_server import MAX_PATH_LENGTH
-from gradcode.transport.credentials import Credentials
+from gradcode.nodes.coordinator.weight_server import MAX_PATH_LENGTH
+from gradcode.pki.credentials import Credentials
 from gradcode.transport.frames import PREFIX, FrameLimits
 
 long = pytest.mark.long

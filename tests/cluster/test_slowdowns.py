@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from gradcode.data.blobs import open_input_reader
-from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
 from gradcode.protocol.messages import LEADER, Assign, Encode, Part, Plan, Progress, Ready
+from gradcode.schema.job import create_job_spec
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.testing.faults import parse_faults
 from gradcode.testing.faulty_worker import FaultyWorkerCore

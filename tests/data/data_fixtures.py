@@ -7,10 +7,10 @@ from datetime import date, timedelta
 import numpy as np
 
 from gradcode.cli.data_commands import add_commands
-from gradcode.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.prepare import prepare_dataset
-from gradcode.job import JobSpec, choose_code
+from gradcode.schema.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
+from gradcode.schema.job import JobSpec, choose_code
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
 from gradcode.training.numerics import Numerics

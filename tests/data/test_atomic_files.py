@@ -3,7 +3,7 @@ import os
 import pytest
 from data.data_fixtures import build_rows, prepare_table, write_csv
 
-from gradcode.atomic_files import open_atomically
+from gradcode.common.atomic_files import open_atomically
 
 
 def test_failed_write_keeps_the_previous_content(tmp_path):

@@ -104,9 +104,9 @@ def test_int16_gradient_has_no_systematic_error_in_any_layer(table, tmp_path):
 GRADIENT_SCRIPT = """
 import sys, msgspec
 from gradcode.data.blobs import open_input_reader
-from gradcode.hashing import compute_digest
-from gradcode.job import JobSpec
-from gradcode.parallel import set_thread_count
+from gradcode.common.hashing import compute_digest
+from gradcode.schema.job import JobSpec
+from gradcode.common.parallel import set_thread_count
 from gradcode.tasks.registry import create_task
 set_thread_count(int(sys.argv[1]))
 spec = msgspec.json.decode(sys.stdin.read(), type=JobSpec)

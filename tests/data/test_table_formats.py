@@ -14,9 +14,9 @@ import pyarrow.parquet as pq
 import pytest
 from data.data_fixtures import HEADER, get_date, prepare_table, read_series, write_csv
 
-from gradcode.config import DataConfig
 from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
+from gradcode.schema.config import DataConfig
 
 ROWS = [
     (name, get_date(day), 1000.5 + 7 * day + index)

@@ -2,10 +2,10 @@
 
 import os
 
-from gradcode.nodes import api
+from gradcode.nodes.coordinator import api
+from gradcode.protocol.leader.pipeline import Pipeline
 from gradcode.protocol.messages import Part
-from gradcode.protocol.pipeline import Pipeline
-from gradcode.protocol.worker_core import WorkerCore
+from gradcode.protocol.worker.core import WorkerCore
 from gradcode.storage.database import Database
 from gradcode.storage.service import StorageService
 from gradcode.testing.history.nodes import wrap_function

@@ -10,10 +10,10 @@ from random import Random
 
 from history.recorded_run import Stall
 
-from gradcode.run_directory import COORDINATOR_NAMES
 from gradcode.storage.database import DATABASE_FILE
 from gradcode.storage.files import FileStore
 from gradcode.storage.offline import OfflineLog
+from gradcode.storage.run_directory import COORDINATOR_NAMES
 from gradcode.testing.history.rows import Injected
 
 BURST_ACTION_COUNT = 10

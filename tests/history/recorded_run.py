@@ -13,11 +13,12 @@ from history.power_loss import PowerLoss
 from gradcode.client import ClusterUnavailable
 from gradcode.data.synthetic import generate_history, write_history
 from gradcode.errors import InputError
-from gradcode.job import create_job_spec
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.run_directory import COORDINATOR_NAMES
+from gradcode.pki.credentials import read_cluster_config
+from gradcode.schema.job import create_job_spec
 from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
+from gradcode.storage.run_directory import COORDINATOR_NAMES
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.testing.faults import parse_faults
 from gradcode.testing.history.checks import CheckOptions, check_history
@@ -26,7 +27,6 @@ from gradcode.testing.history.history import load_history
 from gradcode.testing.history.readers import PinnedClient, record_readers
 from gradcode.testing.history.rows import Failure, HistoryWriter
 from gradcode.testing.local_job import start_job
-from gradcode.transport.credentials import read_cluster_config
 
 STALL_TIMEOUT_SECONDS = 90
 READ_INTERVAL_SECONDS = 0.1

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from gradcode.config import JobConfig
-from gradcode.job import JobInputs, Region, create_job_spec
 from gradcode.protocol.messages import Part, Plan
-from gradcode.records import JobRecord
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
+from gradcode.schema.records import JobRecord
 from gradcode.testing.history.checks import CheckOptions, check_history
 from gradcode.testing.history.history import History, HistoryFile, load_history
 from gradcode.testing.history.nodes import FrameRecorder

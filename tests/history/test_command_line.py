@@ -7,11 +7,11 @@ import pytest
 from history.recorded_run import create_spec
 
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.records import JobRecord
+from gradcode.pki.authority import AUTHORITY_DIRECTORY, Authority
+from gradcode.schema.records import JobRecord
 from gradcode.testing.history.__main__ import main
 from gradcode.testing.history.history import load_history
 from gradcode.testing.history.rows import Lying, Read, Truncated
-from gradcode.transport.authority import AUTHORITY_DIRECTORY, Authority
 
 WORKER_COUNT = 6
 FAULT_FILE = '[[faults]]\nkind = "lie"\nstep = 3\ncount = 1\n'

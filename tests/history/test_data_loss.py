@@ -10,8 +10,8 @@ from history.recorded_run import RecordedRun
 from msgspec.structs import replace
 
 from gradcode.errors import InputError
-from gradcode.run_directory import COORDINATOR_NAMES
 from gradcode.storage.database import DatabaseReader, ReplicaState, decode_row
+from gradcode.storage.run_directory import COORDINATOR_NAMES
 
 
 def read_term(run, name):

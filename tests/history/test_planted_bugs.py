@@ -7,8 +7,8 @@ import pytest
 from history import planted_bugs as bugs
 from history.recorded_run import RecordedRun
 
-from gradcode.operations.https import CONNECT_TIMEOUT_SECONDS
-from gradcode.run_directory import COORDINATOR_NAMES
+from gradcode.client.https import CONNECT_TIMEOUT_SECONDS
+from gradcode.storage.run_directory import COORDINATOR_NAMES
 from gradcode.testing.history.checks import MAX_UNPUNISHED_FORGERIES
 
 LIAR = {"kind": "lie", "step": 2, "count": 1}

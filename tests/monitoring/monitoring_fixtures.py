@@ -9,12 +9,12 @@ from types import SimpleNamespace
 
 import msgspec
 
-from gradcode.cluster import ClusterConfig, CoordinatorAddress
-from gradcode.config import JobConfig, TrainingConfig
 from gradcode.errors import GradcodeError
-from gradcode.job import JobInputs, Region, create_job_spec
-from gradcode.records import Exclusion, JobRecord, StepMetrics, VersionRecord
-from gradcode.status import ClusterStatus, Event, NodeStatus
+from gradcode.schema.cluster import ClusterConfig, CoordinatorAddress
+from gradcode.schema.config import JobConfig, TrainingConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
+from gradcode.schema.records import Exclusion, JobRecord, StepMetrics, VersionRecord
+from gradcode.schema.status import ClusterStatus, Event, NodeStatus
 
 MARKUP = "\"'><script>window.injected=1</script><img src=x onerror=window.injected=1>"
 

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from monitoring.monitoring_fixtures import MARKUP, create_example, create_records, create_status
 
+from gradcode.common.formatting import format_bytes, format_duration
 from gradcode.monitoring import charts
-from gradcode.monitoring.formatting import format_bytes, format_duration
 from gradcode.monitoring.history import History
 from gradcode.monitoring.report import render_page, write_report
-from gradcode.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus
 
 
 def replace_metrics(record, **changes):

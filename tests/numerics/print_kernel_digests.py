@@ -7,9 +7,9 @@ from numerics_fixtures import REGIONS, QuadraticTask, create_spec
 
 from gradcode import coding
 from gradcode._native import compute_layer, multiply_matrices
-from gradcode.hashing import compute_digest
-from gradcode.job import Region
-from gradcode.parallel import set_thread_count
+from gradcode.common.hashing import compute_digest
+from gradcode.common.parallel import set_thread_count
+from gradcode.schema.job import Region
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 from gradcode.verification.fingerprint import compute_fingerprints

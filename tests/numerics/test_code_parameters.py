@@ -2,9 +2,9 @@
 
 from itertools import product
 
-from gradcode.config import CodingConfig, CompressionConfig, JobConfig
 from gradcode.errors import InputError
-from gradcode.job import choose_code
+from gradcode.schema.config import CodingConfig, CompressionConfig, JobConfig
+from gradcode.schema.job import choose_code
 
 
 def test_every_code_has_enough_holders_and_reserves_the_terminal_message():

@@ -6,7 +6,7 @@ from gradcode.compression.layout import Layout
 from gradcode.compression.packing import pack_integers, unpack_integers
 from gradcode.compression.quantizer import NonFiniteGradient, QuantizationOverflow, Quantizer
 from gradcode.errors import InputError
-from gradcode.job import Region
+from gradcode.schema.job import Region
 
 
 def transform_hadamard(values):

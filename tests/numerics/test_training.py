@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from numerics_fixtures import QuadraticTask, create_spec
 
-from gradcode.config import TrainingConfig
-from gradcode.job import Region
+from gradcode.schema.config import TrainingConfig
+from gradcode.schema.job import Region
 from gradcode.training import chain, optimizer
 from gradcode.training.numerics import Numerics
 

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 
 from gradcode.cli.plan_commands import add_commands
-from gradcode.config import JobConfig
 from gradcode.errors import InputError
-from gradcode.job import JobInputs, Region, create_job_spec
 from gradcode.planning import check_resources, choose_relay_count
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
 
 LARGE_JOB = "--workers 480 --sites 3 --set model.parameters=2e8 --set training.batch_size=32768"
 

@@ -2,17 +2,18 @@
 
 from random import Random
 
-from gradcode.config import CodingConfig, CompressionConfig
-from gradcode.protocol.attempt import Attempt, GroupPlacement
-from gradcode.protocol.fleet import Fleet
+from simulation.cluster import Simulation
+from simulation.promises import list_violations
+from simulation.schedule import Schedule
+from simulation.task import ScriptedTask, SharedJobResources
+
+from gradcode.pki.credentials import Identity
+from gradcode.protocol.leader.attempt import Attempt, GroupPlacement
+from gradcode.protocol.leader.fleet import Fleet
 from gradcode.protocol.messages import Plan
 from gradcode.protocol.timing import Timings
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.promises import list_violations
-from gradcode.testing.simulation.schedule import Schedule
-from gradcode.testing.simulation.task import ScriptedTask, SharedJobResources
+from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.training.chain import create_checkpoint
-from gradcode.transport.credentials import Identity
 
 
 def finish_simulation(simulation):

@@ -6,20 +6,20 @@ from math import sqrt
 
 import pytest
 from protocol.protocol_fixtures import finish_simulation, get_excluded_names, list_events
-
-from gradcode.config import CodingConfig
-from gradcode.planning.collusion import compute_collusion_risk
-from gradcode.protocol.messages import LEADER, Progress, Ready
-from gradcode.testing.faults import Collude
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.forgery import (
+from simulation.cluster import Simulation
+from simulation.forgery import (
     SingleShardColluder,
     create_coalition_simulation,
     measure_forgery_rate,
     run_attack,
 )
-from gradcode.testing.simulation.promises import find_forged_version
-from gradcode.testing.simulation.schedule import Fault, Schedule
+from simulation.promises import find_forged_version
+from simulation.schedule import Fault, Schedule
+
+from gradcode.planning.collusion import compute_collusion_risk
+from gradcode.protocol.messages import LEADER, Progress, Ready
+from gradcode.schema.config import CodingConfig
+from gradcode.testing.faults import Collude
 
 SMALL_GROUPS = Schedule(
     coding=CodingConfig(max_stragglers=1, max_liars=1),

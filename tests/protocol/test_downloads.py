@@ -4,7 +4,7 @@ import asyncio
 from unittest.mock import Mock
 
 from gradcode.nodes.downloads import Downloader
-from gradcode.nodes.weight_client import WeightClient
+from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.protocol.messages import Plan, SyncRequest, UpdateManifest
 
 

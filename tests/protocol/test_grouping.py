@@ -4,8 +4,8 @@ from collections import Counter
 
 from protocol.protocol_fixtures import create_identity
 
-from gradcode.protocol.fleet import Member
-from gradcode.protocol.grouping import assign_groups
+from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.leader.grouping import assign_groups
 from gradcode.protocol.timing import Timings
 
 GROUP_COUNT, HOLDER_COUNT = 4, 8

@@ -9,8 +9,11 @@ from typing import get_args
 import msgspec
 import pytest
 from protocol.protocol_fixtures import finish_simulation
+from simulation.cluster import Simulation
+from simulation.mutation import mutate_frame
+from simulation.processes import use_hash_signatures
+from simulation.schedule import Fault, Schedule
 
-from gradcode.config import CodingConfig, CompressionConfig
 from gradcode.protocol.messages import (
     CoordinatorInput,
     Part,
@@ -18,11 +21,8 @@ from gradcode.protocol.messages import (
     RelayStepMessage,
     WorkerStepMessage,
 )
+from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.testing.faults import RelayFault
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.mutation import mutate_frame
-from gradcode.testing.simulation.processes import use_hash_signatures
-from gradcode.testing.simulation.schedule import Fault, Schedule
 from gradcode.transport.frames import get_wire_size
 
 # The large budget lets frames reach their handlers; the wraparound causes traces and repairs.

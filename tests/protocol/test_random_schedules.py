@@ -3,19 +3,20 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from protocol.protocol_fixtures import finish_simulation, run_schedule
+from simulation.cluster import Simulation
+from simulation.promises import list_violations
+from simulation.schedule import Schedule, draw_schedule
 
-from gradcode.protocol.step import Step
+from gradcode.protocol.leader.step import Step
 from gradcode.testing.faults import Lie
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.promises import list_violations
-from gradcode.testing.simulation.schedule import Schedule, draw_schedule
 
 PRINT_DIGESTS = """
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.schedule import draw_schedule
+from simulation.cluster import Simulation
+from simulation.schedule import draw_schedule
 for seed in range(12):
     simulation = Simulation(draw_schedule(seed))
     simulation.run_until()
@@ -31,7 +32,9 @@ def test_a_random_schedule_keeps_every_promise(seed):
 def test_a_seed_gives_the_same_trace_in_another_process():
     digests = [
         subprocess.check_output(
-            [sys.executable, "-c", PRINT_DIGESTS], env=os.environ | {"PYTHONHASHSEED": hash_seed}
+            [sys.executable, "-c", PRINT_DIGESTS],
+            cwd=Path(__file__).parents[1],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
         ).split()
         for hash_seed in ("1", "2")
     ]

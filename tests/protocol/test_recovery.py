@@ -13,12 +13,12 @@ from protocol.protocol_fixtures import (
     list_events,
     run_schedule,
 )
+from simulation.cluster import Simulation
+from simulation.schedule import Fault, Schedule, draw_job
 
-from gradcode.config import CodingConfig
+from gradcode.schema.config import CodingConfig
 from gradcode.testing import faults
 from gradcode.testing.faults import Collude, Lie, RelayFault, Stop
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.schedule import Fault, Schedule, draw_job
 
 BASE = Schedule(shards_per_group=8)
 WITH_RELAYS = replace(BASE, group_count=2, relay_count=3)

@@ -6,12 +6,12 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 from msgspec.structs import replace
+from simulation.schedule import Schedule
 
 from gradcode.errors import InputError
-from gradcode.nodes.leader import Leader
-from gradcode.protocol.step import OpenAudit
-from gradcode.records import ControlState, JobRecord
-from gradcode.testing.simulation.schedule import Schedule
+from gradcode.nodes.coordinator.leader import Leader
+from gradcode.protocol.leader.step import OpenAudit
+from gradcode.schema.records import ControlState, JobRecord
 
 
 def test_a_job_that_halts_while_its_resubmission_loads_is_not_resumed():

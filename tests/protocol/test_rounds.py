@@ -8,7 +8,7 @@ from protocol.protocol_fixtures import create_attempt
 
 from gradcode.protocol.decoder import SignedPart, SliceDecoder, decode_group_sum
 from gradcode.protocol.encoding import encode_part
-from gradcode.protocol.group_rounds import GroupRounds
+from gradcode.protocol.group.rounds import GroupRounds
 from gradcode.protocol.messages import LEADER, Encode, Part
 from gradcode.training.numerics import QuantizedShard
 

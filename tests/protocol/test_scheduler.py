@@ -4,7 +4,7 @@ from collections import Counter
 
 from protocol.protocol_fixtures import create_attempt
 
-from gradcode.protocol.scheduler import ShardScheduler
+from gradcode.protocol.group.scheduler import ShardScheduler
 
 
 class Group:

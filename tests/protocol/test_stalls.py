@@ -2,18 +2,18 @@
 
 from msgspec.structs import replace
 from protocol.protocol_fixtures import count_recoveries, finish_simulation
+from simulation.cluster import Simulation
+from simulation.schedule import Fault, Schedule
 
-from gradcode.config import CodingConfig
-from gradcode.protocol.leader_core import TAKEOVER_QUIET_SECONDS
+from gradcode.protocol.leader.core import TAKEOVER_QUIET_SECONDS
+from gradcode.protocol.leader.relay_sums import RelayTask
 from gradcode.protocol.messages import (
     LEADER,
     Objection,
     Progress,
     encode_objection_statement,
 )
-from gradcode.protocol.relay_sums import RelayTask
-from gradcode.testing.simulation.cluster import Simulation
-from gradcode.testing.simulation.schedule import Fault, Schedule
+from gradcode.schema.config import CodingConfig
 
 SCHEDULE = Schedule(shards_per_group=8)
 

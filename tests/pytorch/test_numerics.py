@@ -12,8 +12,8 @@ import torch_jobs
 from torch_jobs import compute_gradient, compute_gradient_digest, load_task, prepare_job
 
 from gradcode._native import multiply_matrices
+from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.errors import GradcodeError
-from gradcode.parallel import ComputationCancelled, cancel_on
 from gradcode.tasks import pytorch_numerics
 from gradcode.tasks.pytorch_numerics import compute_reproducibly
 

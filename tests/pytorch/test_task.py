@@ -11,9 +11,9 @@ from safetensors.torch import load_file
 from torch_jobs import MODELS_FILE, compute_gradient, load_task, prepare_job
 
 from gradcode.cli.main import main
+from gradcode.common.parallel import get_thread_count, set_thread_count
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
-from gradcode.parallel import get_thread_count, set_thread_count
 from gradcode.torch import mask_loss, write_forecasts
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"

@@ -5,10 +5,10 @@ import random
 import shutil
 import socket
 
-from gradcode.cluster import CoordinatorAddress
+from gradcode.pki.authority import create_cluster
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.replica import Replica
-from gradcode.transport.authority import create_cluster
-from gradcode.transport.credentials import Credentials
 
 ALL = (0, 1, 2)
 STREAM = "job"

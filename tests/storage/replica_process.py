@@ -12,8 +12,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from gradcode.pki.credentials import Credentials
 from gradcode.storage.replica import LeadershipLost, Replica, Unavailable
-from gradcode.transport.credentials import Credentials
 
 STREAM = "job"
 

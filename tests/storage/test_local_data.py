@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 from storage.replica_cluster import ALL, STREAM, create_payload, flip_byte
 
+from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
 from gradcode.storage.database import Database, encode_row
 from gradcode.storage.entry import DivergedLog, Entry, LeadershipLost, Note, Unavailable, get_digest
 from gradcode.storage.etcd_binary import find_etcd

@@ -3,11 +3,11 @@ import asyncio
 import pytest
 from storage.replica_cluster import LISTEN_HOST, find_free_ports
 
-from gradcode.cluster import CoordinatorAddress
+from gradcode.pki.authority import create_cluster
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage import peers
 from gradcode.storage.entry import Unavailable
-from gradcode.transport.authority import create_cluster
-from gradcode.transport.credentials import Credentials
 
 
 def test_download_fails_when_the_peer_falls_silent_within_the_body(tmp_path, monkeypatch):

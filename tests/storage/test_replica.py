@@ -8,11 +8,11 @@ import aiohttp
 import pytest
 from storage.replica_cluster import ALL, STREAM, create_payload, flip_byte, wait_until
 
+from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
+from gradcode.pki.credentials import Credentials
 from gradcode.storage import scrubber
 from gradcode.storage.replica import LeadershipLost, Unavailable
-from gradcode.transport.credentials import Credentials
 
 
 def fill_disk(monkeypatch, replica):

@@ -3,9 +3,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from gradcode.cluster import CoordinatorAddress
-from gradcode.transport.authority import create_cluster
-from gradcode.transport.credentials import Credentials
+from gradcode.pki.authority import create_cluster
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.cluster import CoordinatorAddress
 
 
 def create_credentials(directory):

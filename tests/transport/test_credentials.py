@@ -6,9 +6,9 @@ import subprocess
 import pytest
 
 from gradcode.errors import InputError
+from gradcode.pki.authority import Authority, create_cluster
+from gradcode.pki.credentials import Credentials, verify_signature
 from gradcode.storage.etcd_binary import find_etcd
-from gradcode.transport.authority import Authority, create_cluster
-from gradcode.transport.credentials import Credentials, verify_signature
 
 
 @pytest.fixture

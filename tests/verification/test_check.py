@@ -2,13 +2,13 @@
 
 import numpy as np
 import pytest
+from simulation.schedule import Schedule
 
+from gradcode.common.hashing import compute_short_digest
 from gradcode.compression.layout import Layout
-from gradcode.config import CodingConfig
-from gradcode.protocol.messages import compute_short_digest
-from gradcode.testing.simulation.schedule import Schedule
+from gradcode.pki.credentials import Identity
+from gradcode.schema.config import CodingConfig
 from gradcode.training.numerics import QuantizedShard
-from gradcode.transport.credentials import Identity
 from gradcode.verification.check import Check, SignedVouch, summarize_shard
 
 KEY = bytes(range(32))

@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array
 from gradcode._native.kernels import get_instruction_set
-from gradcode.config import Precision
-from gradcode.parallel import get_thread_count, raise_if_cancelled, run_in_ranges
+from gradcode.common.parallel import get_thread_count, raise_if_cancelled, run_in_ranges
+from gradcode.schema.config import Precision
 
 __all__ = ["compute_layer", "get_instruction_set", "kernels", "multiply_matrices"]
 

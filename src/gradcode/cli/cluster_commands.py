@@ -113,9 +113,9 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_init(args: argparse.Namespace) -> int:
-    from gradcode.cluster import CoordinatorAddress
-    from gradcode.run_directory import COORDINATOR_NAMES
-    from gradcode.transport.authority import create_cluster
+    from gradcode.pki.authority import create_cluster
+    from gradcode.schema.cluster import CoordinatorAddress
+    from gradcode.storage.run_directory import COORDINATOR_NAMES
 
     if len(args.coordinator) != len(COORDINATOR_NAMES):
         raise InputError(f"--coordinator is given {len(args.coordinator)} times; expected 3")
@@ -137,7 +137,7 @@ def run_init(args: argparse.Namespace) -> int:
 def run_enroll(args: argparse.Namespace) -> int:
     if args.token is not None:
         return _enroll_with_token(args)
-    from gradcode.transport.authority import Authority
+    from gradcode.pki.authority import Authority
 
     role = args.role or "worker"
     if not args.names:
@@ -170,8 +170,8 @@ def _enroll_with_token(args: argparse.Namespace) -> int:
 
 def run_revoke(args: argparse.Namespace) -> int:
     from gradcode.client import Client
-    from gradcode.run_directory import COORDINATOR_NAMES
-    from gradcode.transport.authority import AUTHORITY_DIRECTORY, get_issued_host
+    from gradcode.pki.authority import AUTHORITY_DIRECTORY, get_issued_host
+    from gradcode.storage.run_directory import COORDINATOR_NAMES
 
     client, authority_directory = Client(args.cluster), args.cluster / AUTHORITY_DIRECTORY
     for name in args.names:
@@ -186,9 +186,9 @@ def run_revoke(args: argparse.Namespace) -> int:
 
 
 def run_token(args: argparse.Namespace) -> int:
-    from gradcode.deadline import parse_future_time
+    from gradcode.common.deadline import parse_future_time
     from gradcode.enrollment.issuer import create_token
-    from gradcode.transport.authority import Authority
+    from gradcode.pki.authority import Authority
 
     host, port = args.server
     expires_at = parse_future_time(args.expires, "--expires")
@@ -204,7 +204,7 @@ def run_enroll_server(args: argparse.Namespace) -> int:
     from gradcode.client import Client
     from gradcode.enrollment.server import EnrollmentServer
     from gradcode.monitoring.logs import configure_logging
-    from gradcode.transport.authority import Authority
+    from gradcode.pki.authority import Authority
 
     server = EnrollmentServer(Authority.load(args.cluster), Client(args.cluster, timeout=10))
     configure_logging("enroll-server")

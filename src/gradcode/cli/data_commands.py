@@ -121,7 +121,7 @@ def run_prepare(arguments: argparse.Namespace) -> int:
 
 
 def run_predict(arguments: argparse.Namespace) -> int:
-    from gradcode.parallel import get_core_count, set_thread_count
+    from gradcode.common.parallel import get_core_count, set_thread_count
     from gradcode.tasks.forecast_model import is_torch_export, load_model
     from gradcode.tasks.forecast_predict import predict_table
 

@@ -92,9 +92,9 @@ def run_submit(args: argparse.Namespace) -> int:
     from gradcode.cli.progress import wait_for_job
     from gradcode.cli.verdict import conclude_job
     from gradcode.client import Client
-    from gradcode.operations.export import check_export_directory
-    from gradcode.operations.submission import prepare_remote_job
-    from gradcode.run_directory import RunDirectory, create_output_directory
+    from gradcode.client.export import check_export_directory
+    from gradcode.client.submission import prepare_remote_job
+    from gradcode.storage.run_directory import RunDirectory, create_output_directory
 
     use_all_cores()
     client = Client(args.cluster)

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 if TYPE_CHECKING:
-    from gradcode.config import JobConfig
+    from gradcode.schema.config import JobConfig
 
 Subparsers: TypeAlias = "argparse._SubParsersAction"
 CLUSTER_VARIABLE = "GRADCODE_CLUSTER"
@@ -103,7 +103,7 @@ def load_config(args: argparse.Namespace) -> "JobConfig":
 
 
 def use_all_cores() -> None:
-    from gradcode.parallel import get_core_count, set_thread_count
+    from gradcode.common.parallel import get_core_count, set_thread_count
 
     set_thread_count(get_core_count())
 

@@ -7,12 +7,12 @@ from pathlib import Path
 import msgspec
 
 from gradcode.cli.options import Subparsers, add_command, add_job_options, load_config, print_json
-from gradcode.config import JobConfig
 from gradcode.errors import InputError
-from gradcode.job import JobInputs, Region, create_job_spec
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, choose_relay_count
 from gradcode.planning.plan import create_plan, format_plan
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
 
 DEFAULT_WORKER_COUNT = 16
 DEFAULT_COLLUDER_COUNT = 10

@@ -7,9 +7,9 @@ from collections import Counter
 from collections.abc import Callable
 
 from gradcode.client import Client, ClusterUnavailable
-from gradcode.monitoring.formatting import format_duration, format_number
-from gradcode.records import JobRecord
-from gradcode.status import ClusterStatus
+from gradcode.common.formatting import format_duration, format_number
+from gradcode.schema.records import JobRecord
+from gradcode.schema.status import ClusterStatus
 
 POLL_SECONDS = 0.25
 LOG_LINE_SECONDS = 2.0  # Between progress lines when standard error is not a terminal.

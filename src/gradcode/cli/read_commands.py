@@ -102,7 +102,7 @@ def run_export(args: argparse.Namespace) -> int:
 
 def run_replay(args: argparse.Namespace) -> int:
     from gradcode.cli.progress import ProgressPrinter
-    from gradcode.operations.verification import verify_directory
+    from gradcode.client.verification import verify_directory
 
     printer = ProgressPrinter()
     first, last = args.versions

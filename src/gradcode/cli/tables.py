@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from gradcode.monitoring.formatting import format_number, format_time
-from gradcode.records import VersionRecord
-from gradcode.status import ClusterStatus
+from gradcode.common.formatting import format_number, format_time
+from gradcode.schema.records import VersionRecord
+from gradcode.schema.status import ClusterStatus
 
 RECENT_EVENT_COUNT = 10
 

@@ -15,18 +15,18 @@ from msgspec.structs import replace
 from gradcode.cli.job_commands import DEFAULT_WORKER_COUNT
 from gradcode.cli.progress import ProgressPrinter, wait_for_job
 from gradcode.cli.verdict import conclude_job
-from gradcode.client import RETRY_SECONDS, Client, ClusterUnavailable
-from gradcode.config import JobConfig
+from gradcode.client import submission
+from gradcode.client.client import RETRY_SECONDS, Client, ClusterUnavailable
+from gradcode.client.export import Provenance, check_export_directory
 from gradcode.errors import GradcodeError, InputError
-from gradcode.job import JobInputs, JobSpec, choose_code, create_job_spec
-from gradcode.ledger import Ledger
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.operations import submission
-from gradcode.operations.export import Provenance, check_export_directory
 from gradcode.planning import check_resources, choose_relay_count
-from gradcode.records import JobRecord
-from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory
-from gradcode.status import ClusterStatus
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import JobRecord
+from gradcode.schema.status import ClusterStatus
+from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
 from gradcode.tasks.registry import prepare_inputs
 
 if TYPE_CHECKING:

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from gradcode.cli.options import ExitStatus
 from gradcode.cli.progress import is_past_deadline
 from gradcode.client import Client
+from gradcode.client.results import collect_results
+from gradcode.common.formatting import format_duration, format_number
 from gradcode.errors import GradcodeError
-from gradcode.ledger import Ledger
-from gradcode.monitoring.formatting import format_duration, format_number
-from gradcode.operations.results import collect_results
-from gradcode.records import JobRecord
-from gradcode.run_directory import RunDirectory
-from gradcode.status import ClusterStatus
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import JobRecord
+from gradcode.schema.status import ClusterStatus
+from gradcode.storage.run_directory import RunDirectory
 
 # The version from which the quality gate applies when training.quality_gate is unset.
 QUALITY_GATE_VERSION = 200

@@ -17,8 +17,8 @@ from gradcode.coding.field import (
     compute_lagrange_matrix,
     get_stripe_points,
 )
-from gradcode.hashing import Buffer
-from gradcode.parallel import run_in_ranges
+from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import run_in_ranges
 
 
 class Decoded(NamedTuple):

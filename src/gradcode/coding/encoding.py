@@ -13,7 +13,7 @@ from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
 from gradcode._native.kernels import BLOCK_LENGTH
 from gradcode.coding.field import center_coefficients
-from gradcode.parallel import run_in_ranges
+from gradcode.common.parallel import run_in_ranges
 
 
 def get_symbol_count(length: int, stripe_count: int) -> int:

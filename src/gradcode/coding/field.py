@@ -5,7 +5,7 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode.job import is_prime
+from gradcode.schema.job import is_prime
 
 IntegerArray = NDArray[np.int64]
 

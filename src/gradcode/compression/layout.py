@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.kernels import MAX_SEGMENT_LENGTH, MIN_SEGMENT_LENGTH
-from gradcode.job import Region
+from gradcode.schema.job import Region
 
 
 def _list_segment_lengths(size: int) -> Iterator[int]:

@@ -6,8 +6,8 @@ from numpy.typing import NDArray
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
 from gradcode._native.kernels import BLOCK_LENGTH, MAX_PACKED_BLOCK_SIZE
-from gradcode.hashing import Buffer
-from gradcode.parallel import run_in_ranges
+from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import run_in_ranges
 
 
 def pack_integer_parts(values: NDArray[np.int32]) -> list[memoryview]:

@@ -8,12 +8,12 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
+from gradcode.common.hashing import derive_seed
+from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.layout import Layout
 from gradcode.errors import InputError
-from gradcode.hashing import derive_seed
-from gradcode.job import JobSpec
-from gradcode.parallel import run_in_ranges
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray
 
 # The stated bound, in units of the expected L2 error. See docs/compression.md.
 ERROR_BOUND_FACTOR = 1.3

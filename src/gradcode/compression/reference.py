@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.compression.quantizer import Quantizer
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 
 # References are off by default. On fixed non-IID batches they cut the quantization error 22 to 54
 # times at prime 251; on sampled batches they gain nothing, and cost one stored vector per group and

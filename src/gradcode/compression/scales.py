@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.compression.quantizer import NonFiniteGradient, Quantizer, measure_energies
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 
 Variances = NDArray[np.float64]
 

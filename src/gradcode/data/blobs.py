@@ -6,11 +6,11 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from gradcode.atomic_files import write_atomically
+from gradcode.common.atomic_files import write_atomically
+from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.errors import InputError
-from gradcode.hashing import Buffer, compute_digest
-from gradcode.job import JobInputs
-from gradcode.tasks.base import BlobReader
+from gradcode.schema.job import JobInputs
+from gradcode.schema.task import BlobReader
 
 MAX_BLOB_SIZE = 8 << 20
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from gradcode.data.dataset import Covariate
 from gradcode.errors import InputError
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 
 MAX_CATEGORY_COUNT = 32
 ABSENT_MARKERS = ["", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n"]

@@ -13,13 +13,13 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from gradcode.config import DataConfig
+from gradcode.common.hashing import Buffer
 from gradcode.data.blobs import is_http_url, open_blob_reader, read_file
 from gradcode.data.cache import BoundedCache
 from gradcode.data.frequency import Frequency, IntegerArray
 from gradcode.errors import InputError
-from gradcode.hashing import Buffer
-from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.schema.config import DataConfig
+from gradcode.schema.task import BlobReader, FloatArray
 
 FORMAT_VERSION = 1
 POINTER_FILE = "dataset.json"

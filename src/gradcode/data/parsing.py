@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 from gradcode.data.covariates import ABSENT_MARKERS
 from gradcode.data.frequency import IntegerArray
 from gradcode.errors import InputError
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 
 MIN_YEAR, MAX_YEAR = 1700, 2300
 # Squares and sums of larger values could overflow float32.

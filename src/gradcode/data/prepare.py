@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gradcode.config import DataConfig
+from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import MAX_BLOB_SIZE, open_blob_reader, write_blob, write_file
 from gradcode.data.covariates import compute_moments, fit_numeric_covariate, fit_static_covariate
 from gradcode.data.dataset import (
@@ -33,8 +33,8 @@ from gradcode.data.dataset import (
 from gradcode.data.frequency import NAMED_FREQUENCIES, Frequency, IntegerArray, infer_frequency
 from gradcode.data.table_scan import RecordArray, TableScan
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.config import DataConfig
+from gradcode.schema.task import FloatArray
 
 PARTITION_SIZE = 8 << 20  # Bytes of records that are in memory at once.
 MAX_SERIES_COUNT = MAX_BLOB_SIZE // (2 * DIGEST_SIZE) * PANEL_SIZE

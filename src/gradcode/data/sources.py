@@ -5,9 +5,9 @@ from pathlib import Path
 
 import msgspec
 
-from gradcode.config import DataConfig
 from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset
 from gradcode.errors import InputError
+from gradcode.schema.config import DataConfig
 
 
 def merge_dataset_config(dataset: Dataset, config: DataConfig) -> DataConfig:

@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
+from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
-from gradcode.hashing import derive_seed
 
 DEFAULT_SERIES_COUNT = 1000
 DEFAULT_DAY_COUNT = 730

@@ -18,9 +18,9 @@ from fsspec.compression import compr
 from fsspec.utils import infer_compression
 from msgspec import Struct
 
-from gradcode.config import DataConfig
 from gradcode.data.blobs import convert_to_os_error, is_http_url, open_location
 from gradcode.errors import InputError
+from gradcode.schema.config import DataConfig
 
 BATCH_ROW_COUNT = 1 << 18
 MAX_TITLE_LINES = 50

@@ -11,12 +11,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from gradcode.config import DataConfig
 from gradcode.data.frequency import IntegerArray
 from gradcode.data.parsing import NumberParser, ValueAtIndexError, parse_times
 from gradcode.data.table_files import TableBatch, convert_to_text, read_table
 from gradcode.errors import InputError
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.config import DataConfig
+from gradcode.schema.task import FloatArray
 
 RecordArray = NDArray[Any]
 SPILL_BATCH_SIZE = 8 << 20  # Bytes.

@@ -10,11 +10,11 @@ from itertools import chain, islice, pairwise
 import numpy as np
 from msgspec import Struct
 
+from gradcode.common.hashing import derive_seed
 from gradcode.data.dataset import BLOCK_LENGTH, PANEL_SIZE, Dataset, Panel
 from gradcode.data.frequency import IntegerArray
-from gradcode.hashing import derive_seed
-from gradcode.job import JobSpec
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray
 
 # A batch is drawn from at most MAX_DRAW_COUNT blocks, which bounds what an auditor must read.
 MAX_DRAW_COUNT = 4

@@ -12,12 +12,12 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from gradcode.common.hashing import compute_digest
 from gradcode.enrollment.messages import TOKEN_FORMAT, EnrollmentRequest, EnrollmentResponse, Token
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
-from gradcode.run_directory import write_json
-from gradcode.transport.authority import Authority, check_label, get_issued_host
-from gradcode.transport.credentials import CA_FILE, CLUSTER_FILE
+from gradcode.pki.authority import Authority, check_label, get_issued_host
+from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE
+from gradcode.storage.run_directory import write_json
 
 
 class Grant(msgspec.Struct):

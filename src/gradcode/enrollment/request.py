@@ -9,7 +9,8 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from gradcode.atomic_files import write_atomically
+from gradcode.client.https import HttpsServer
+from gradcode.common.atomic_files import write_atomically
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
     SERVER_NAME,
@@ -18,10 +19,8 @@ from gradcode.enrollment.messages import (
     Token,
 )
 from gradcode.errors import GradcodeError, InputError
-from gradcode.operations.https import HttpsServer
-from gradcode.run_directory import create_output_directory
-from gradcode.transport.authority import write_key
-from gradcode.transport.credentials import (
+from gradcode.pki.authority import write_key
+from gradcode.pki.credentials import (
     CA_FILE,
     CERTIFICATE_FILE,
     CLUSTER_FILE,
@@ -29,6 +28,7 @@ from gradcode.transport.credentials import (
     Credentials,
     Identity,
 )
+from gradcode.storage.run_directory import create_output_directory
 
 TIMEOUT_SECONDS = 60.0
 

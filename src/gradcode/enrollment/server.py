@@ -11,8 +11,8 @@ from gradcode.client import Client
 from gradcode.enrollment.issuer import read_grant, redeem_token
 from gradcode.enrollment.messages import ENROLL_PATH, SERVER_NAME, EnrollmentRequest
 from gradcode.errors import GradcodeError, InputError
-from gradcode.transport.authority import Authority
-from gradcode.transport.credentials import Credentials
+from gradcode.pki.authority import Authority
+from gradcode.pki.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 MAX_REQUEST_SIZE = 1024

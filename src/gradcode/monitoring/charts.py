@@ -7,7 +7,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode.monitoring.formatting import format_number
+from gradcode.common.formatting import format_number
 from gradcode.monitoring.history import History
 
 WIDTH, HEIGHT = 520, 220

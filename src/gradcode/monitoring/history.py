@@ -8,7 +8,7 @@ from math import nan
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode.records import VersionRecord
+from gradcode.schema.records import VersionRecord
 
 
 class History:

@@ -9,7 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from gradcode.monitoring.history import History
-from gradcode.status import ClusterStatus, NodeState
+from gradcode.schema.status import ClusterStatus, NodeState
 
 
 def _create_gauge(name: str, documentation: str, value: float | None) -> Metric:

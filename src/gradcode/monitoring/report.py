@@ -11,10 +11,11 @@ from typing import Any, get_args
 import jinja2
 from msgspec.structs import replace
 
-from gradcode.monitoring import charts, formatting
+from gradcode.common import formatting
+from gradcode.monitoring import charts
 from gradcode.monitoring.history import History
-from gradcode.records import VersionRecord
-from gradcode.status import ClusterStatus, NodeState, NodeStatus
+from gradcode.schema.records import VersionRecord
+from gradcode.schema.status import ClusterStatus, NodeState, NodeStatus
 
 
 @cache

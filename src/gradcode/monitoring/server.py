@@ -15,11 +15,11 @@ from gradcode.errors import GradcodeError
 from gradcode.monitoring.history import History
 from gradcode.monitoring.metrics import render_metrics
 from gradcode.monitoring.report import render_page
-from gradcode.records import VersionRecord
-from gradcode.status import ClusterStatus
+from gradcode.schema.records import VersionRecord
+from gradcode.schema.status import ClusterStatus
 
 if TYPE_CHECKING:
-    from gradcode.nodes.coordinator import Coordinator
+    from gradcode.nodes.coordinator.node import Coordinator
 
 # Bounds the load that any number of readers can put on the leader.
 CACHE_SECONDS = 1.0

@@ -5,7 +5,7 @@ import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Sequence
 
-from gradcode.hashing import Buffer, compute_digest
+from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.nodes.links import Link
 from gradcode.protocol.messages import BlobRequest
 from gradcode.transport.frames import get_wire_size

@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING, Any
 
 from gradcode.errors import InputError
 from gradcode.monitoring.logs import configure_logging
-from gradcode.nodes.relay import Relay
+from gradcode.nodes.relay.node import Relay
 from gradcode.nodes.runtime import run_node
-from gradcode.nodes.worker import Worker
-from gradcode.transport.credentials import Credentials
+from gradcode.nodes.worker.node import Worker
+from gradcode.pki.credentials import Credentials
 
 if TYPE_CHECKING:
     from gradcode.testing.faults import FaultFile
@@ -49,7 +49,7 @@ def _create_node(
 ) -> Any:
     role = credentials.identity.role
     if role == "coordinator":
-        from gradcode.nodes.coordinator import Coordinator  # Workers must not import aiohttp.
+        from gradcode.nodes.coordinator.node import Coordinator  # Workers must not import aiohttp.
 
         return Coordinator(credentials, **options)
     if faults is None:

@@ -7,10 +7,10 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
+from gradcode.pki.credentials import Credentials
 from gradcode.protocol.messages import CoordinatorOutput, Heartbeat, Hello, JobOffer, Message
 from gradcode.transport.connection import Connection, FrameLimits, connect
-from gradcode.transport.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 HEARTBEAT_SECONDS = 1.0

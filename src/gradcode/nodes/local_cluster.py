@@ -14,26 +14,26 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from gradcode.atomic_files import write_atomically
 from gradcode.client import Client
-from gradcode.cluster import CoordinatorAddress
+from gradcode.common.atomic_files import write_atomically
+from gradcode.common.parallel import get_core_count
 from gradcode.errors import GradcodeError
 from gradcode.nodes.factory import list_fleet_names, run_role
 from gradcode.nodes.fork_server import ForkServer
 from gradcode.nodes.ports import LOOPBACK, reserve_ports
-from gradcode.parallel import get_core_count
-from gradcode.run_directory import COORDINATOR_NAMES, RunDirectory, write_json
-from gradcode.storage.etcd_binary import find_etcd
-from gradcode.storage.etcd_process import ETCD_DIRECTORY
-from gradcode.storage.files import FileStore
-from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
-from gradcode.transport.authority import (
+from gradcode.pki.authority import (
     AUTHORITY_DIRECTORY,
     OPERATOR_NAME,
     Authority,
     create_cluster,
 )
-from gradcode.transport.credentials import CLUSTER_FILE, read_cluster_config
+from gradcode.pki.credentials import CLUSTER_FILE, read_cluster_config
+from gradcode.schema.cluster import CoordinatorAddress
+from gradcode.storage.etcd_binary import find_etcd
+from gradcode.storage.etcd_process import ETCD_DIRECTORY
+from gradcode.storage.files import FileStore
+from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
+from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory, write_json
 
 if TYPE_CHECKING:
     from gradcode.testing.faults import FaultFile

@@ -13,10 +13,10 @@ from typing import Protocol, TypeVar
 
 import uvloop
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
+from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Executor
 from gradcode.protocol.messages import Message
-from gradcode.transport.credentials import Credentials
 
 Result = TypeVar("Result")
 M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8

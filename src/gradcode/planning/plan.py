@@ -2,8 +2,7 @@
 
 from msgspec import Struct
 
-from gradcode.job import CodeParameters, JobSpec, compute_required_bits
-from gradcode.monitoring.formatting import format_bytes, format_duration, format_number
+from gradcode.common.formatting import format_bytes, format_duration, format_number
 from gradcode.planning.collusion import CollusionRisk, compute_collusion_risk
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, list_group_sizes
@@ -15,6 +14,7 @@ from gradcode.planning.resources import (
     get_copy_count,
 )
 from gradcode.planning.step_time import StepTime, predict_step_time
+from gradcode.schema.job import CodeParameters, JobSpec, compute_required_bits
 
 
 class Bits(Struct, frozen=True):

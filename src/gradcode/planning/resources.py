@@ -7,11 +7,11 @@ from pathlib import Path
 import psutil
 from msgspec import Struct
 
+from gradcode.common.formatting import format_bytes
 from gradcode.errors import InputError
-from gradcode.job import JobSpec
-from gradcode.monitoring.formatting import format_bytes
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
+from gradcode.schema.job import JobSpec
 
 # A step starts while the previous one is audited and saved.
 STEPS_IN_FLIGHT = 2

@@ -9,7 +9,6 @@ from math import ceil
 
 from msgspec import Struct
 
-from gradcode.job import JobSpec
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
 from gradcode.planning.resources import (
@@ -17,6 +16,7 @@ from gradcode.planning.resources import (
     compute_shards_per_worker,
     estimate_payload_bytes,
 )
+from gradcode.schema.job import JobSpec
 
 
 class Duration(Struct, frozen=True):

@@ -10,17 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.coding import decode_messages, get_message_size, lift_residues, pack_residues
+from gradcode.common.hashing import Buffer, compute_identifier, compute_short_digest
 from gradcode.compression.layout import Layout
-from gradcode.hashing import Buffer
-from gradcode.job import JobSpec
-from gradcode.protocol.messages import (
-    Part,
-    Round,
-    compute_identifier,
-    compute_short_digest,
-    encode_part_statement,
-)
-from gradcode.transport.credentials import Identity, verify_signature
+from gradcode.pki.credentials import Identity, verify_signature
+from gradcode.protocol.messages import Part, Round, encode_part_statement
+from gradcode.schema.job import JobSpec
 
 STRIPE_BLOCK_LENGTH = 256
 IntegerArray = NDArray[np.int32]

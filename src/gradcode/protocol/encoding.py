@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.coding import encode_message
+from gradcode.common.hashing import Buffer
 from gradcode.compression.layout import Layout
-from gradcode.hashing import Buffer
 from gradcode.training.numerics import QuantizedShard
 
 

@@ -4,9 +4,9 @@ from collections.abc import Callable
 from random import Random
 from typing import Literal, Protocol, TypeVar
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
 from gradcode.protocol.messages import Message, UpdateManifest
-from gradcode.records import ControlState, VersionRecord
+from gradcode.schema.records import ControlState, VersionRecord
 from gradcode.training.chain import Checkpoint
 
 Result = TypeVar("Result")

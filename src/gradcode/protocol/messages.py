@@ -5,19 +5,10 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from gradcode.hashing import Buffer, compute_digest, compute_object_digest
-from gradcode.job import JobSpec
+from gradcode.schema.job import JobSpec
 
 PROTOCOL_VERSION = 1
 LEADER = ""  # The destination of a part that bypasses the relays.
-
-
-def compute_short_digest(data: Buffer) -> bytes:
-    return bytes.fromhex(compute_digest(data)[:32])
-
-
-def compute_identifier(*fields: object) -> bytes:
-    return bytes.fromhex(compute_object_digest(fields)[:32])
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True, gc=False):

@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.coding import compute_coefficients
-from gradcode.protocol.fleet import Member
-from gradcode.protocol.messages import Round, compute_identifier
+from gradcode.common.hashing import compute_identifier
+from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.messages import Round
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Iterable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-from gradcode.hashing import compute_digest
+from gradcode.common.hashing import compute_digest
 from gradcode.storage.entry import BlobUnavailable, Entry, Unavailable, get_index
 from gradcode.storage.files import CorruptFile, SnapshotId
 from gradcode.storage.messages import EntryRange, Fence, SnapshotList

@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
 from gradcode.storage.entry import DivergedLog, Entry, Note, get_digest, get_index
 
 logger = logging.getLogger(__name__)

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
-from gradcode.hashing import compute_object_digest
+from gradcode.common.hashing import compute_object_digest
 from gradcode.storage.mark import Mark
 from gradcode.storage.messages import Status
 

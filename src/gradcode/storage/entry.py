@@ -4,8 +4,8 @@ import re
 
 import msgspec
 
+from gradcode.common.hashing import compute_object_digest
 from gradcode.errors import GradcodeError, InputError
-from gradcode.hashing import compute_object_digest
 
 MAX_BODY_SIZE = 1 << 20
 MAX_NOTE_SIZE = 4 << 20

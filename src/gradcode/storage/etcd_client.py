@@ -8,9 +8,9 @@ from typing import Any
 import aiohttp
 import msgspec
 
+from gradcode.pki.credentials import Credentials
 from gradcode.storage.entry import Unavailable
 from gradcode.storage.etcd_process import format_url
-from gradcode.transport.credentials import Credentials
 
 HEDGE_INTERVAL_S = 0.3
 HEDGE_COUNT = 14

@@ -8,9 +8,9 @@ import sys
 from pathlib import Path
 from typing import Literal
 
-from gradcode.cluster import CoordinatorAddress
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.files import FileStore, create_directory
-from gradcode.transport.credentials import Credentials
 
 ETCD_DIRECTORY = "etcd"
 MAX_LOG_SIZE = 16 << 20

@@ -9,7 +9,8 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from gradcode.hashing import Buffer, compute_digest
+from gradcode.common.atomic_files import sync_directory
+from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.storage.entry import DIGEST_PATTERN, check_stream_name
 
 RETAINED_SNAPSHOT_COUNT = 2
@@ -18,14 +19,6 @@ SnapshotId = tuple[int, str]  # Index and digest.
 
 class CorruptFile(OSError):
     """The content of a file does not match its digest."""
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(directory: Path) -> None:

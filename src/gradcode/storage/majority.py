@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from gradcode.hashing import Buffer, compute_digest
+from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import MAX_BLOB_SIZE, Entry, Note, check_size
 from gradcode.storage.ledger import Holder

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from gradcode.hashing import compute_object_digest
+from gradcode.common.hashing import compute_object_digest
 
 DEFAULT_MARK_DIRECTORY = Path("/dev/shm")
 _MARK_SIZE = 256

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from contextlib import aclosing, suppress
 from pathlib import Path
 
+from gradcode.pki.credentials import Credentials
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.decisions import Action, compute_generation, decide_recovery, list_histories
 from gradcode.storage.entry import DATA_LOSS_NOTE_KEY, Entry, Note, Unavailable
@@ -17,7 +18,6 @@ from gradcode.storage.ledger import Ledger
 from gradcode.storage.messages import Fence, Inventory, Status
 from gradcode.storage.peers import Peer
 from gradcode.storage.store import LocalStore
-from gradcode.transport.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 

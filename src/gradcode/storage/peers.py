@@ -12,12 +12,12 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from gradcode.cluster import CoordinatorAddress
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.entry import LeadershipLost, Unavailable
 from gradcode.storage.etcd_process import format_url
 from gradcode.storage.messages import PATH_PREFIX, Status
-from gradcode.transport.credentials import Credentials
 
 T = TypeVar("T")
 

@@ -16,8 +16,9 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
-from gradcode.hashing import Buffer
+from gradcode.pki.credentials import Credentials
 from gradcode.storage.entry import (
     MAX_BODY_SIZE,
     MAX_NOTE_SIZE,
@@ -33,7 +34,6 @@ from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY
 from gradcode.storage.peers import Traffic
 from gradcode.storage.service import ServiceOptions, StorageService
 from gradcode.storage.term import Term
-from gradcode.transport.credentials import Credentials
 
 __all__ = ["BlobUnavailable", "Entry", "Leadership", "LeadershipLost", "Replica", "Unavailable"]
 

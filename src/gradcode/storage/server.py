@@ -16,6 +16,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gradcode.errors import GradcodeError
+from gradcode.pki.credentials import Credentials, get_peer_identity
 from gradcode.storage.copier import BATCH_SIZE, STALLED_UPLOAD_TIMEOUT_S, Copier, run_all
 from gradcode.storage.entry import (
     DIGEST_PATTERN,
@@ -39,7 +40,6 @@ from gradcode.storage.messages import (
 )
 from gradcode.storage.peers import READ_BUFFER_SIZE, Traffic
 from gradcode.storage.store import LocalStore
-from gradcode.transport.credentials import Credentials, get_peer_identity
 
 logger = logging.getLogger(__name__)
 

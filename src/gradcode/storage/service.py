@@ -8,8 +8,9 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
-from gradcode.hashing import Buffer
+from gradcode.pki.credentials import Credentials
 from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
 from gradcode.storage.entry import DivergedLog, Entry, Unavailable, get_index
@@ -19,7 +20,6 @@ from gradcode.storage.peers import Peer, Traffic
 from gradcode.storage.scrubber import ORPHAN_AGE_S, SCRUB_INTERVAL_S, Scrubber
 from gradcode.storage.server import StorageServer
 from gradcode.storage.store import LocalStore
-from gradcode.transport.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 

@@ -12,8 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from gradcode.common.hashing import Buffer
 from gradcode.errors import InputError
-from gradcode.hashing import Buffer
 from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
 from gradcode.storage.decisions import DiskState, assess_disk
 from gradcode.storage.entry import Entry, LeadershipLost, Note, Unavailable, get_index

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import (
     DATA_LOSS_NOTE_KEY,

@@ -7,7 +7,7 @@ from gradcode.data.covariates import encode_static_covariate, standardize_covari
 from gradcode.data.dataset import Covariate
 from gradcode.data.frequency import DAY, HOUR, WEEK, Frequency, IntegerArray
 from gradcode.data.windows import Windows
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 
 MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
 MAX_TARGET = 100.0

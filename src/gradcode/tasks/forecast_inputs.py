@@ -6,13 +6,13 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.config import JobConfig
 from gradcode.data.blobs import write_blob, write_chunks
 from gradcode.data.dataset import FORMAT_VERSION, Dataset, decode_document
 from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
-from gradcode.job import JobInputs
-from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs
+from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec, choose_context_length
 from gradcode.tasks.forecast_model import ForecastModel, load_model
 from gradcode.tasks.forecast_network import Architecture, Network, choose_architecture

@@ -4,13 +4,13 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from gradcode.config import DataConfig
+from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import read_file, write_file
 from gradcode.data.dataset import FORMAT_VERSION, decode_document
 from gradcode.data.windows import Windows
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.config import DataConfig
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_features import build_batch
 from gradcode.tasks.forecast_network import Architecture, Network
 

@@ -13,10 +13,10 @@ import numpy as np
 from msgspec import Struct
 
 from gradcode._native import compute_layer
-from gradcode.config import Precision
-from gradcode.hashing import derive_seed
-from gradcode.job import Region
-from gradcode.tasks.base import FloatArray
+from gradcode.common.hashing import derive_seed
+from gradcode.schema.config import Precision
+from gradcode.schema.job import Region
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
 QUANTILES = (0.1, 0.5, 0.9)

@@ -6,8 +6,8 @@ from typing import Any
 
 import numpy as np
 
-from gradcode.job import JobSpec
-from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecaster import ForecastTask
 
 

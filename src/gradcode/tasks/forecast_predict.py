@@ -12,14 +12,14 @@ import pyarrow.csv
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.atomic_files import open_atomically
-from gradcode.config import DataConfig
+from gradcode.common.atomic_files import open_atomically
 from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset
 from gradcode.data.frequency import IntegerArray
 from gradcode.data.prepare import prepare_dataset
 from gradcode.data.windows import WindowReader, Windows, merge_windows
 from gradcode.errors import GradcodeError, InputError
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.config import DataConfig
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
 from gradcode.tasks.forecast_network import Architecture

@@ -6,13 +6,13 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import read_chunks
 from gradcode.data.dataset import FORMAT_VERSION, Dataset
 from gradcode.data.sources import merge_dataset_config
 from gradcode.data.windows import WindowReader, Windows, merge_windows
-from gradcode.hashing import compute_digest
-from gradcode.job import JobSpec
-from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecast_features import ForecastBatch, build_batch
 from gradcode.tasks.forecast_inputs import read_manifest
 from gradcode.tasks.forecast_model import (

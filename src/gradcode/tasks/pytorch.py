@@ -9,13 +9,13 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from gradcode.config import JobConfig
 from gradcode.data.blobs import MAX_BLOB_SIZE, write_blob, write_chunks
 from gradcode.data.dataset import FORMAT_VERSION, Dataset
 from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
-from gradcode.job import JobInputs, JobSpec
-from gradcode.tasks.base import BlobReader, FloatArray, Task
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.task import BlobReader, FloatArray, Task
 from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_inputs import choose_features
 from gradcode.tasks.forecast_model import ForecastModel

@@ -8,10 +8,10 @@ import safetensors.torch
 import torch
 from msgspec import Struct
 
-from gradcode.config import DataConfig
 from gradcode.data.blobs import read_file, write_file
 from gradcode.data.dataset import FORMAT_VERSION, decode_document
 from gradcode.errors import InputError
+from gradcode.schema.config import DataConfig
 from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.pytorch_model import Factory, Tensors, copy_tensors

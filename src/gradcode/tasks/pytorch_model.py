@@ -13,10 +13,10 @@ import numpy as np
 import torch
 from msgspec import Struct
 
+from gradcode.common.hashing import compute_digest, derive_seed
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest, derive_seed
-from gradcode.job import Region
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.job import Region
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch_numerics import compute_reproducibly
 from gradcode.torch import History, Training, WindowDataset
 

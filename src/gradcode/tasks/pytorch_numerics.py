@@ -19,7 +19,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from gradcode._native import multiply_matrices
 from gradcode.errors import GradcodeError
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 
 CPU_CAPABILITY = "avx2" if platform.machine() == "x86_64" else "default"
 os.environ.update(ATEN_CPU_CAPABILITY=CPU_CAPABILITY, MKL_CBWR="COMPATIBLE")

@@ -6,7 +6,7 @@ import torch
 from gradcode.data.blobs import read_file
 from gradcode.data.dataset import FORMAT_VERSION
 from gradcode.errors import InputError
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_features import ForecastBatch
 from gradcode.tasks.forecast_model import ForecastModel, ModelDescription
 from gradcode.tasks.forecast_network import Architecture, Network

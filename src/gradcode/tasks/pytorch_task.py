@@ -11,13 +11,13 @@ import torch
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gradcode.common.hashing import derive_seed
 from gradcode.data.blobs import read_chunks
 from gradcode.data.dataset import Dataset, decode_document
 from gradcode.data.sources import merge_dataset_config
 from gradcode.errors import GradcodeError, InputError
-from gradcode.hashing import derive_seed
-from gradcode.job import JobInputs, JobSpec
-from gradcode.tasks.base import BlobReader, FloatArray
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch, build_batch
 from gradcode.tasks.forecaster import forecast_seasonal_naive
 from gradcode.tasks.pytorch_export import HistoryDescription, write_export

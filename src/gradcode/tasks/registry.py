@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from gradcode.config import JobConfig
-from gradcode.job import JobInputs, JobSpec
-from gradcode.tasks.base import BlobReader, Task
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.task import BlobReader, Task
 from gradcode.tasks.forecast_inputs import (
     MANIFEST_PREFIX,
     list_forecast_blobs,

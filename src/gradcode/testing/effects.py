@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from typing import Protocol
 
-from gradcode.job import JobSpec
-from gradcode.tasks.base import Task
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import Task
 
 GROUPS_KEY = "groups"  # A JSON object with the group of each worker.
 

@@ -8,8 +8,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from gradcode.config import Count, PositiveCount
 from gradcode.errors import InputError
+from gradcode.schema.config import Count, PositiveCount
 
 Role = Literal["worker", "relay", "coordinator"]
 Fraction = Annotated[float, Meta(gt=0, le=1)]

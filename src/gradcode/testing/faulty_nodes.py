@@ -9,15 +9,16 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gradcode.hashing import Buffer, compute_digest
-from gradcode.job import JobSpec
-from gradcode.nodes.relay import Relay
-from gradcode.nodes.weight_server import SNAPSHOT_CHUNK_SIZE
-from gradcode.nodes.worker import Worker
-from gradcode.parallel import raise_if_cancelled
+from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.common.parallel import raise_if_cancelled
+from gradcode.nodes.coordinator.weight_server import SNAPSHOT_CHUNK_SIZE
+from gradcode.nodes.relay.node import Relay
+from gradcode.nodes.worker.node import Worker
+from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import Blob
-from gradcode.tasks.base import FloatArray, Task
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray, Task
 from gradcode.tasks.registry import create_task
 from gradcode.testing.channel import DirectoryChannel
 from gradcode.testing.effects import Channel
@@ -27,7 +28,6 @@ from gradcode.testing.faulty_worker import FaultyWorkerCore
 from gradcode.testing.victims import VictimDraw
 from gradcode.training.shard import JobResources
 from gradcode.transport.connection import Connection
-from gradcode.transport.credentials import Credentials
 
 CANCELLATION_POLL_SECONDS = 0.002
 

@@ -3,8 +3,7 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from gradcode.hashing import Buffer
-from gradcode.job import JobSpec
+from gradcode.common.hashing import Buffer
 from gradcode.protocol.decoder import IntegerArray
 from gradcode.protocol.environment import Environment, Executor, Result
 from gradcode.protocol.messages import (
@@ -18,7 +17,8 @@ from gradcode.protocol.messages import (
     TracedPart,
     Withdraw,
 )
-from gradcode.protocol.relay_core import RelayCore
+from gradcode.protocol.relay.core import RelayCore
+from gradcode.schema.job import JobSpec
 from gradcode.testing.effects import Timer
 from gradcode.testing.faults import FaultFile, RelayFault
 from gradcode.testing.victims import VictimDraw

@@ -9,7 +9,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from gradcode.hashing import Buffer, derive_seed
+from gradcode.common.hashing import Buffer, compute_short_digest, derive_seed
 from gradcode.protocol.messages import (
     LEADER,
     Assign,
@@ -22,12 +22,11 @@ from gradcode.protocol.messages import (
     Progress,
     Ready,
     Vouch,
-    compute_short_digest,
     encode_objection_statement,
     encode_part_statement,
 )
-from gradcode.protocol.worker_core import WorkerStep
-from gradcode.tasks.base import FloatArray
+from gradcode.protocol.worker.core import WorkerStep
+from gradcode.schema.task import FloatArray
 from gradcode.testing.faults import Collude, Lie
 from gradcode.testing.liars import FORGERS, GradientUnavailable, ShardInputs
 from gradcode.testing.slow_worker import SlowWorkerCore

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.compression.quantizer import measure_energies
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.task import FloatArray
 from gradcode.testing.faults import GradientBehavior
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult

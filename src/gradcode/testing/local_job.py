@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from gradcode.hashing import compute_digest
-from gradcode.job import JobSpec
+from gradcode.common.hashing import compute_digest
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.records import JobRecord
-from gradcode.tasks.base import Task
+from gradcode.schema.job import JobSpec
+from gradcode.schema.records import JobRecord
+from gradcode.schema.task import Task
 from gradcode.testing.faults import FaultFile
 from gradcode.testing.injector import inject_faults
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint

@@ -9,7 +9,7 @@ from statistics import median
 from typing import TypeVar
 from weakref import WeakKeyDictionary
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     Assign,
@@ -21,8 +21,8 @@ from gradcode.protocol.messages import (
     Progress,
     Vouch,
 )
-from gradcode.protocol.worker_core import WorkerCore, WorkerStep
-from gradcode.tasks.base import FloatArray
+from gradcode.protocol.worker.core import WorkerCore, WorkerStep
+from gradcode.schema.task import FloatArray
 from gradcode.testing.effects import GROUPS_KEY, WorkerEffects
 from gradcode.testing.faults import FaultFile, NodeFault, Phase, SlowCompute, SlowReply, Stop
 from gradcode.testing.victims import VictimDraw

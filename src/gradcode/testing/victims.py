@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from random import Random
 
-from gradcode.hashing import derive_seed
+from gradcode.common.hashing import derive_seed
 from gradcode.testing.faults import FaultFile, NodeFault, ProcessFault, Role, Slowdown
 
 Groups = Mapping[str, int]

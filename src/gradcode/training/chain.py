@@ -8,8 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.arrays import allocate_array
-from gradcode.hashing import Buffer, compute_digest, compute_object_digest
-from gradcode.tasks.base import FloatArray, Task
+from gradcode.common.hashing import Buffer, compute_digest, compute_object_digest
+from gradcode.schema.task import FloatArray, Task
 from gradcode.training.numerics import Numerics, Payload, QuantizationOverflow, TrainingState
 from gradcode.training.serialization import decode_sections, encode_sections, read_array
 

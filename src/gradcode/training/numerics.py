@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.arrays import require_vector
+from gradcode.common.hashing import Buffer
 from gradcode.compression.packing import pack_integer_parts, unpack_integers
 from gradcode.compression.quantizer import (
     NonFiniteGradient,
@@ -16,9 +17,8 @@ from gradcode.compression.quantizer import (
 )
 from gradcode.compression.reference import advance_reference, round_reference
 from gradcode.compression.scales import ScaleRule, ScaleState, enlarge_scales
-from gradcode.hashing import Buffer
-from gradcode.job import JobSpec
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray
 from gradcode.training.optimizer import Optimizer, Update
 from gradcode.training.serialization import decode_sections, encode_sections, read_array
 

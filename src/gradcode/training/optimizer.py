@@ -8,11 +8,11 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
+from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.quantizer import Quantizer
-from gradcode.config import TrainingConfig
-from gradcode.hashing import Buffer
-from gradcode.parallel import run_in_ranges
-from gradcode.tasks.base import FloatArray
+from gradcode.schema.config import TrainingConfig
+from gradcode.schema.task import FloatArray
 
 Update = list[memoryview]
 

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from gradcode._native.arrays import allocate_array
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
 
 FORMAT_VERSION = 1
 # Kind, format version and section count. The 64-bit size of each section follows.

@@ -8,9 +8,9 @@ from typing import Literal
 import numpy as np
 
 from gradcode._native.arrays import allocate_array
-from gradcode.hashing import compute_digest
-from gradcode.job import JobSpec
-from gradcode.tasks.base import FloatArray, Task
+from gradcode.common.hashing import compute_digest
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray, Task
 from gradcode.training.numerics import (
     NonFiniteGradient,
     Numerics,

@@ -15,8 +15,8 @@ from typing import Any, Protocol
 
 import msgspec
 
-from gradcode.hashing import Buffer
-from gradcode.transport.credentials import Credentials, Identity
+from gradcode.common.hashing import Buffer
+from gradcode.pki.credentials import Credentials, Identity
 from gradcode.transport.frames import (
     PREFIX,
     RECORD_OVERHEAD,

@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
 
 PREFIX = struct.Struct("<II")
 RECORD_SIZE = 16_384  # The largest plaintext of a TLS record.

@@ -9,7 +9,7 @@ import socket
 import ssl
 from collections.abc import Callable
 
-from gradcode.transport.credentials import Identity, get_peer_identity
+from gradcode.pki.credentials import Identity, get_peer_identity
 
 BACKLOG = 4096
 HANDSHAKE_TIMEOUT = 30.0

@@ -16,11 +16,11 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from gradcode.common.hashing import compute_short_digest
 from gradcode.compression.layout import Layout
-from gradcode.job import JobSpec
-from gradcode.protocol.messages import compute_short_digest
+from gradcode.pki.credentials import Identity
+from gradcode.schema.job import JobSpec
 from gradcode.training.numerics import QuantizedShard
-from gradcode.transport.credentials import Identity
 from gradcode.verification.fingerprint import add_fingerprints, compute_fingerprints
 
 KEY_SIZE = 32

@@ -16,8 +16,8 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
+from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.layout import Layout
-from gradcode.parallel import run_in_ranges
 
 FINGERPRINT_MODULUS = 2**61 - 1
 

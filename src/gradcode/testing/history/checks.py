@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from gradcode.job import MIN_BUDGETED_PARAMETERS
+from gradcode.schema.job import MIN_BUDGETED_PARAMETERS
 from gradcode.testing.history.history import History, HistoryFile
 from gradcode.testing.history.rows import (
     PARENT_PREFIX_SIZE,

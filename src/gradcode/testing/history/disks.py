@@ -7,14 +7,15 @@ from pathlib import Path
 import numpy as np
 
 from gradcode.client import Client
+from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
-from gradcode.hashing import compute_digest
-from gradcode.records import CONTROL_STREAM, ControlState, VersionRecord
-from gradcode.run_directory import RunDirectory
+from gradcode.history.reader import decode_entry
+from gradcode.schema.records import CONTROL_STREAM, ControlState, VersionRecord
 from gradcode.storage.database import DatabaseReader
 from gradcode.storage.entry import Entry, get_digest
 from gradcode.storage.files import FileStore
 from gradcode.storage.offline import OfflineLog
+from gradcode.storage.run_directory import RunDirectory
 from gradcode.tasks.registry import create_task
 from gradcode.testing.history.rows import (
     Excluded,
@@ -25,7 +26,6 @@ from gradcode.testing.history.rows import (
     describe_version,
 )
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
-from gradcode.training.history import decode_entry
 from gradcode.training.numerics import Numerics
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from gradcode.errors import InputError
-from gradcode.records import JobRecord
+from gradcode.schema.records import JobRecord
 from gradcode.testing.history.rows import (
     SUFFIX,
     Header,

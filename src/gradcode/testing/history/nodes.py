@@ -5,12 +5,13 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
 from gradcode.nodes import factory
 from gradcode.nodes.links import Link
+from gradcode.pki.credentials import Credentials
 from gradcode.protocol import messages
 from gradcode.protocol.messages import FingerprintRequest, JobOffer, Message, Plan, Vouch
-from gradcode.protocol.worker_core import WorkerCore
+from gradcode.protocol.worker.core import WorkerCore
 from gradcode.testing.faults import FaultFile, RelayFault
 from gradcode.testing.faulty_worker import FaultyWorkerCore, ForgedShard
 from gradcode.testing.history.rows import (
@@ -25,7 +26,6 @@ from gradcode.testing.history.rows import (
 )
 from gradcode.testing.victims import VictimDraw
 from gradcode.transport.connection import Connection, get_wire_size
-from gradcode.transport.credentials import Credentials
 
 DEFAULT_MAX_BYTES = 120 << 10  # 480 workers stay within 64 MiB.
 REMEMBERED_STEP_COUNT = 64

@@ -10,10 +10,10 @@ from random import Random
 from msgspec.structs import replace
 
 from gradcode.client import Client, ClusterUnavailable
+from gradcode.client.remote import READ_TIMEOUT_SECONDS, RemoteCluster
+from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
-from gradcode.hashing import Buffer
-from gradcode.operations.remote import READ_TIMEOUT_SECONDS, RemoteCluster
-from gradcode.records import Exclusion, VersionRecord
+from gradcode.schema.records import Exclusion, VersionRecord
 from gradcode.testing.history.rows import (
     Excluded,
     Failure,

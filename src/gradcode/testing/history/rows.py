@@ -14,9 +14,9 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from gradcode.common.hashing import compute_object_digest
 from gradcode.errors import InputError
-from gradcode.hashing import compute_object_digest
-from gradcode.records import JobRecord, VersionRecord
+from gradcode.schema.records import JobRecord, VersionRecord
 
 HISTORY_FORMAT = 1
 SUFFIX = ".history"

@@ -1,0 +1,226 @@
+"""The synchronous client of a cluster. docs/python-api.md describes it."""
+
+import re
+import time
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from gradcode.client.remote import TRANSFER_TIMEOUT_SECONDS, ClusterUnavailable, RemoteCluster
+from gradcode.client.upload import upload_missing_blobs
+from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.errors import GradcodeError, InputError
+from gradcode.pki.credentials import CERTIFICATE_FILE, read_cluster_config
+from gradcode.schema.job import JobSpec
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import Exclusion, JobRecord, VersionRecord
+from gradcode.schema.status import ClusterStatus
+from gradcode.storage.run_directory import RunDirectory
+
+if TYPE_CHECKING:
+    from gradcode.client.stored import StoredCluster
+    from gradcode.schema.config import JobConfig
+    from gradcode.schema.task import BlobReader, FloatArray
+
+__all__ = ["Client", "ClusterUnavailable"]
+
+Result = TypeVar("Result")
+RETRY_SECONDS = 0.1
+MAX_VERSION = 2**62
+
+
+class Client:
+    """Reads and controls a cluster, and fails over among its coordinators. Thread-safe.
+
+    directory holds an operator's credentials, the output of `gradcode init`, a run of
+    `gradcode train`, or a coordinator's data. A run that has ended is read from disk.
+    A call raises ClusterUnavailable if no coordinator serves it for timeout seconds.
+    The job_id parameter of a method defaults to the most recent job.
+    """
+
+    def __init__(self, directory: str | Path, timeout: float = 30.0) -> None:
+        self.directory = Path(directory).absolute()
+        self.timeout = timeout
+        self._run: RunDirectory | None = None
+        self._remote: RemoteCluster | None = None
+        for candidate in (self.directory, self.directory / "operator"):
+            if (candidate / CERTIFICATE_FILE).is_file():
+                self._remote = RemoteCluster(candidate)
+                return
+        self._run = RunDirectory(self.directory)
+        if not (self._run.exists() or self._run.list_data_directories()):
+            raise InputError(
+                f"{directory} holds neither an operator's credentials, a run nor a coordinator's "
+                "data"
+            )
+
+    def get_status(self) -> ClusterStatus:
+        return self._retry(lambda source: source.get_status())
+
+    def get_ledger(self, job_id: str | None = None) -> Ledger:
+        """Return the job, its latest saved version and the exclusions. Linearizable."""
+        if job_id is not None and not re.fullmatch("[A-Za-z0-9_-]+", job_id):
+            raise InputError(f"there is no job {job_id!r}")
+        return self._retry(lambda source: source.read_ledger(job_id))
+
+    def get_latest_version(self, job_id: str | None = None) -> VersionRecord | None:
+        """Return the record of the latest saved version, if there is one. Linearizable."""
+        return self.get_ledger(job_id).head
+
+    def list_versions(
+        self, first: int = 1, last: int | None = None, job_id: str | None = None
+    ) -> list[VersionRecord]:
+        """Return the records of the saved versions from first to last, both included."""
+        ledger = self.get_ledger(job_id)
+        first = max(first, 1)
+        last = ledger.saved_version if last is None else min(last, ledger.saved_version)
+        records: list[VersionRecord] = []
+        while first + len(records) <= last:
+            records += self._read_records(ledger.get_job(), first + len(records), last, wait=False)
+        return records
+
+    def watch_versions(self, first: int = 1, job_id: str | None = None) -> Iterator[VersionRecord]:
+        """Yield each version from first on, once and in order, until the job or the run ends.
+
+        Without a job, it waits for one.
+        """
+        while (ledger := self.get_ledger(job_id)).job is None and self._is_active():
+            time.sleep(RETRY_SECONDS)
+        if (job := ledger.job) is None:
+            return
+        first, has_ended = max(first, 1), False
+        while True:
+            if records := self._read_records(job, first, MAX_VERSION, wait=not has_ended):
+                yield from records
+                first = records[-1].version + 1
+            elif has_ended:
+                return
+            else:
+                state = self.get_ledger(job.spec.job_id).get_job().state
+                has_ended = state != "running" or not self._is_active()
+                time.sleep(0 if has_ended else RETRY_SECONDS)
+
+    def read_weights(self, version: int | None = None, job_id: str | None = None) -> "FloatArray":
+        """Return the flat weights of version (default: the latest), checked against its digest."""
+        ledger = self.get_ledger(job_id)
+        return self.restore_weights(ledger.get_job().spec, ledger.check_exportable(version))
+
+    def restore_weights(self, spec: JobSpec, saved_version: int) -> "FloatArray":
+        """Like read_weights. A run that has ended reads its inputs at the locations in spec."""
+        weights = self._retry(lambda source: source.read_weights(spec, saved_version))
+        (record,) = self.list_versions(saved_version, saved_version, spec.job_id)
+        if compute_digest(weights.data) != record.model_digest:
+            raise GradcodeError(f"the weights of version {saved_version} do not match their digest")
+        return weights
+
+    def export(
+        self, output_directory: str | Path, version: int | None = None, job_id: str | None = None
+    ) -> VersionRecord:
+        """Write the model of version (default: the latest) and return the version's record."""
+        from gradcode.client.export import check_export_directory, export_model
+        from gradcode.tasks.registry import create_task
+
+        check_export_directory(Path(output_directory))
+        ledger = self.get_ledger(job_id)
+        spec, version = ledger.get_job().spec, ledger.check_exportable(version)
+        (record,) = self.list_versions(version, version, spec.job_id)
+        task = create_task(spec, self.open_input_reader(spec))
+        weights = self.restore_weights(spec, version)
+        export_model(self, task, weights, ledger, record, Path(output_directory))
+        return record
+
+    def read_evidence(self, exclusion: Exclusion) -> Any:
+        """Return the decoded JSON evidence of exclusion."""
+        return msgspec.json.decode(self.read_blob(exclusion.evidence))
+
+    def read_blob(self, digest: str) -> Buffer:
+        """Return a blob that the coordinators store. Raise KeyError if they do not."""
+        return self._retry(lambda source: source.read_blob(digest))
+
+    def open_input_reader(self, spec: JobSpec) -> "BlobReader":
+        from gradcode.history.blobs import read_job_blob
+
+        inputs = self._run.resolve_inputs(spec.inputs) if self._run else spec.inputs
+        return partial(read_job_blob, self.read_blob, inputs)
+
+    def submit(self, job: "JobConfig | JobRecord", worker_count: int | None = None) -> JobRecord:
+        """Start a job and return its record.
+
+        For a JobConfig, this prepares the inputs, uploads those that are not at a URL, and fixes
+        the shards for worker_count workers (default: the connected workers).
+        """
+        if not isinstance(job, JobRecord):
+            from gradcode.client.submission import prepare_remote_job
+
+            job = prepare_remote_job(self, job, worker_count)
+        self._send_write("/v1/jobs", msgspec.msgpack.encode(job))
+        return job
+
+    def store_blob(self, data: Buffer) -> str:
+        """Store data durably on the coordinators and return its digest."""
+        return msgspec.msgpack.decode(self._send_write("/v1/blobs", data), type=str)
+
+    def store_missing_blobs(self, digests: Iterable[str], read_blob: "BlobReader") -> int:
+        """Store those of digests that are not yet durable, and return how many those were."""
+        cluster = self._require_running(self._retry(lambda source: source))
+        return upload_missing_blobs(cluster, digests, read_blob, self.store_blob)
+
+    def stop(self) -> None:
+        """End the running job. Its saved versions stay."""
+        self._send_write("/v1/stop")
+
+    def revoke(self, name: str) -> None:
+        """Refuse the credentials of name from now on."""
+        self._send_write(f"/v1/revocations/{quote(name, safe='')}")
+
+    def _is_active(self) -> bool:
+        """Return whether new versions can appear."""
+        return self._run is None or self._run.is_locked()
+
+    def _read_records(
+        self, job: JobRecord, first: int, last: int, wait: bool
+    ) -> list[VersionRecord]:
+        return self._retry(lambda source: source.read_records(job.spec.job_id, first, last, wait))
+
+    def _require_running(self, source: "RemoteCluster | StoredCluster") -> RemoteCluster:
+        if not isinstance(source, RemoteCluster):
+            raise InputError(f"the cluster of {self.directory} is not running")
+        return source
+
+    def _send_write(self, path: str, body: Buffer = b"") -> bytes:
+        def send_request(source: "RemoteCluster | StoredCluster") -> bytes:
+            cluster = self._require_running(source)
+            return cluster.send_request("POST", path, body, TRANSFER_TIMEOUT_SECONDS)
+
+        return self._retry(send_request)
+
+    def _retry(self, operation: Callable[["RemoteCluster | StoredCluster"], Result]) -> Result:
+        deadline = time.monotonic() + self.timeout
+        while True:
+            try:
+                return operation(self._open_source())
+            except ClusterUnavailable:
+                if time.monotonic() > deadline:
+                    raise
+            time.sleep(RETRY_SECONDS)
+
+    def _open_source(self) -> "RemoteCluster | StoredCluster":
+        run = self._run
+        if run is not None and not run.is_running():
+            from gradcode.client.stored import StoredCluster
+
+            if not run.list_data_directories():
+                error_type = ClusterUnavailable if run.is_locked() else InputError
+                raise error_type(f"the cluster of {self.directory} has not started")
+            return StoredCluster(run)
+        if run is not None:  # Each run has new ports and keys.
+            directory = run.credentials / "operator"
+            cluster = self._remote.credentials.cluster if self._remote else None
+            if cluster != read_cluster_config(directory):
+                self._remote = RemoteCluster(directory)
+        assert self._remote is not None
+        return self._remote

@@ -1,0 +1,90 @@
+"""Export of a saved version as a self-contained model directory."""
+
+import shutil
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+from fsspec.core import url_to_fs
+
+from gradcode.errors import InputError
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import Exclusion, VersionRecord
+from gradcode.schema.task import FloatArray, Task
+from gradcode.storage.files import sync_directory
+from gradcode.storage.run_directory import create_output_directory, write_json
+
+if TYPE_CHECKING:
+    from gradcode.client.client import Client
+
+PROVENANCE_FILE = "provenance.json"
+PROVENANCE_FORMAT = 1
+
+
+class Provenance(msgspec.Struct, frozen=True):
+    """Which version a model is, and the exclusions that a job warm-started from it inherits."""
+
+    job_id: str
+    version: int
+    model_digest: str
+    exclusions: tuple[Exclusion, ...]
+    evidence: dict[str, str]  # The text of each evidence blob, by digest.
+    format: int = PROVENANCE_FORMAT
+
+
+def read_provenance(location: str) -> Provenance | None:
+    """Return the provenance of the model at location, if it has one."""
+    filesystem, root = url_to_fs(location)
+    path = f"{root.rstrip('/')}/{PROVENANCE_FILE}"
+    if not filesystem.isfile(path):
+        return None
+    try:
+        document = msgspec.json.decode(filesystem.cat_file(path), type=dict)
+        if document.get("format") != PROVENANCE_FORMAT:
+            raise ValueError(f"format = {document.get('format')} is not {PROVENANCE_FORMAT}")
+        return msgspec.convert(document, Provenance)
+    except ValueError as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+
+
+def check_export_directory(path: Path) -> None:
+    """Raise InputError unless path is absent, an empty directory or an earlier export."""
+    if not path.exists() or (path / PROVENANCE_FILE).is_file():
+        return
+    if not path.is_dir() or any(path.iterdir()):
+        raise InputError(f"{path} exists and is not an exported model, so it is not replaced")
+
+
+def export_model(
+    client: "Client",
+    task: Task,
+    weights: FloatArray,
+    ledger: Ledger,
+    record: VersionRecord,
+    output_directory: Path,
+) -> None:
+    """Write the model so that output_directory never holds a partial or mixed export."""
+    output_directory = output_directory.resolve()
+    check_export_directory(output_directory)
+    create_output_directory(output_directory.parent)
+    digests = [exclusion.evidence for exclusion in ledger.exclusions]
+    provenance = Provenance(
+        ledger.get_job().spec.job_id,
+        record.version,
+        record.model_digest,
+        ledger.exclusions,
+        evidence={digest: bytes(client.read_blob(digest)).decode() for digest in digests},
+    )
+    work_directory = Path(tempfile.mkdtemp(prefix=".export-", dir=output_directory.parent))
+    try:
+        new_directory = work_directory / "new"
+        new_directory.mkdir()
+        task.export(weights, new_directory)  # Fsyncs each file, as write_json does.
+        write_json(new_directory / PROVENANCE_FILE, provenance)
+        if output_directory.exists():
+            output_directory.rename(work_directory / "old")
+        new_directory.rename(output_directory)
+        sync_directory(output_directory.parent)
+    finally:
+        shutil.rmtree(work_directory)

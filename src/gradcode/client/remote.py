@@ -1,0 +1,132 @@
+"""Requests to the operator API of a running cluster."""
+
+from http import HTTPStatus
+from http.client import HTTPException
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from gradcode.client.https import HttpsServer
+from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.errors import GradcodeError, InputError
+from gradcode.pki.credentials import Credentials
+from gradcode.schema.job import JobSpec
+from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, Ledger
+from gradcode.schema.records import VersionRecord
+from gradcode.schema.status import ClusterStatus
+
+if TYPE_CHECKING:
+    from gradcode.schema.task import FloatArray
+
+READ_TIMEOUT_SECONDS = 5.0
+TRANSFER_TIMEOUT_SECONDS = 60.0
+RESTORE_TIMEOUT_SECONDS = 3600.0
+
+
+class ClusterUnavailable(GradcodeError):
+    """No coordinator could serve a request. A write may or may not have taken effect."""
+
+
+class RemoteCluster:
+    """Each request tries every coordinator at most once, the last responsive one first."""
+
+    def __init__(self, credentials_directory: Path) -> None:
+        self.credentials = Credentials.load(credentials_directory)
+        if (role := self.credentials.identity.role) != "operator":
+            raise InputError(
+                f"{credentials_directory} holds credentials of the role {role}, not operator"
+            )
+        self._preferred_name = ""
+        context = self.credentials.client_context
+        self._servers = {
+            address.name: HttpsServer((address.host, address.api_port), context, address.name)
+            for address in self.credentials.cluster.coordinators
+        }
+
+    def get_status(self) -> ClusterStatus:
+        return msgspec.msgpack.decode(self.send_request("GET", "/v1/status"), type=ClusterStatus)
+
+    def read_ledger(self, job_id: str | None) -> Ledger:
+        path = f"/v1/ledger?job={job_id}" if job_id else "/v1/ledger"
+        return msgspec.msgpack.decode(self.send_request("GET", path), type=Ledger)
+
+    def read_records(self, job_id: str, first: int, last: int, wait: bool) -> list[VersionRecord]:
+        path = f"/v1/jobs/{job_id}/versions?first={first}&last={last}" + "&wait" * wait
+        return msgspec.msgpack.decode(self.send_request("GET", path), type=list[VersionRecord])
+
+    def read_weights(self, spec: JobSpec, version: int) -> "FloatArray":
+        import numpy as np
+
+        path = f"/v1/jobs/{spec.job_id}/weights?version={version}"
+        return np.frombuffer(self.send_request("GET", path, None, RESTORE_TIMEOUT_SECONDS), "<f4")
+
+    def read_blob(self, digest: str) -> Buffer:
+        data = self.send_request("GET", f"/v1/blobs/{digest}", None, TRANSFER_TIMEOUT_SECONDS)
+        if compute_digest(data) != digest:
+            raise GradcodeError(f"the coordinators' blob {digest} does not match its digest")
+        return data
+
+    def list_stored_blobs(self, digests: list[str]) -> dict[str, set[str]]:
+        """Return, for each coordinator that answers, those of digests that it stores."""
+        stored: dict[str, set[str]] = {name: set() for name in self._servers}
+        for start in range(0, len(digests), DIGEST_PAGE_SIZE):
+            body = msgspec.msgpack.encode(digests[start : start + DIGEST_PAGE_SIZE])
+            for name in list(stored):
+                data = self._post_once(name, "/v1/blobs/stored", body)
+                if data is None:
+                    del stored[name]
+                else:
+                    stored[name] |= msgspec.msgpack.decode(data, type=set[str])
+        return stored
+
+    def try_store_blob(self, name: str, data: Buffer) -> bool:
+        """Return whether the coordinator name has made data durable on a majority."""
+        return self._post_once(name, "/v1/blobs", data) is not None
+
+    def _post_once(self, name: str, path: str, body: Buffer) -> bytes | None:
+        """Return the response's body, or None if the coordinator name did not serve the request."""
+        try:
+            response, data = self._servers[name].send_request(
+                "POST", path, body, READ_TIMEOUT_SECONDS
+            )
+        except (OSError, HTTPException):
+            return None
+        return data if response.status == HTTPStatus.OK else None
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Buffer | None = None,
+        timeout: float = READ_TIMEOUT_SECONDS,
+    ) -> bytes:
+        """Return the response's body. Raise KeyError if the resource does not exist."""
+        pending = {address.name: address for address in self.credentials.cluster.coordinators}
+        name, causes = self._preferred_name, []
+        while pending:
+            address = pending.pop(name if name in pending else next(iter(pending)))
+            try:
+                response, data = self._servers[address.name].send_request(
+                    method, path, body, timeout
+                )
+            except (OSError, HTTPException) as error:
+                causes.append(f"{address.name} at {address.host}:{address.api_port}: {error}")
+                continue
+            if response.status == HTTPStatus.OK:
+                self._preferred_name = address.name
+                return data
+            message = data.decode(errors="replace")
+            _raise_unless_transient(response.status, message)
+            causes.append(f"{address.name}: {message}")
+            name = response.getheader(LEADER_HEADER, "")
+        raise ClusterUnavailable(f"the cluster is unavailable ({'; '.join(sorted(causes))})")
+
+
+def _raise_unless_transient(status: int, message: str) -> None:
+    if status == HTTPStatus.BAD_REQUEST:
+        raise InputError(message)
+    if status == HTTPStatus.NOT_FOUND:
+        raise KeyError(message)
+    if status not in (HTTPStatus.MISDIRECTED_REQUEST, HTTPStatus.SERVICE_UNAVAILABLE):
+        raise GradcodeError(message)

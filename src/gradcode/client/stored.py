@@ -1,0 +1,99 @@
+"""Reads from the data directories of coordinators, without a running cluster."""
+
+import asyncio
+from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any, TypeVar
+
+from gradcode.common.hashing import Buffer
+from gradcode.history import reader
+from gradcode.history.blobs import read_job_blob
+from gradcode.schema.job import JobSpec
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import VersionRecord
+from gradcode.schema.status import ClusterStatus
+from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.storage.entry import Entry
+from gradcode.storage.offline import OfflineLog
+from gradcode.storage.run_directory import RunDirectory
+
+Result = TypeVar("Result")
+
+
+class StoredLog:
+    """Adapts OfflineLog to history.Log. Each stream is read once, so the view is stable."""
+
+    def __init__(self, offline_log: OfflineLog) -> None:
+        self.max_snapshot_index: int | None = None
+        self._offline_log = offline_log
+        self._streams: dict[str, list[Entry]] = {}
+
+    def list_entries(self, stream: str) -> list[Entry]:
+        if stream not in self._streams:
+            self._streams[stream] = self._offline_log.read_entries(stream)
+        return self._streams[stream]
+
+    async def read_head(self, stream: str) -> Entry | None:
+        return next(reversed(self.list_entries(stream)), None)
+
+    async def read_entries(self, stream: str, first: int, last: int) -> list[Entry]:
+        return self.list_entries(stream)[first - 1 : last]
+
+    async def read_blob(self, digest: str) -> Buffer:
+        return self._offline_log.read_blob(digest)
+
+    async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None:
+        return self._offline_log.read_snapshot(stream, self.max_snapshot_index)
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """Run coroutine in its own thread, since that of the caller may have an event loop."""
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(asyncio.run, coroutine).result()
+
+
+class StoredCluster:
+    """The read methods of RemoteCluster."""
+
+    def __init__(self, run: RunDirectory) -> None:
+        self.offline_log = OfflineLog(run.list_data_directories())
+        self.log = StoredLog(self.offline_log)
+        self._run = run
+
+    def get_status(self) -> ClusterStatus:
+        ledger = self.read_ledger(None)
+        job, head = ledger.job, ledger.head
+        if job is None:
+            outcome = "No job has been submitted."
+        elif job.state == "running":
+            outcome = "The job was interrupted and can be resumed."
+        else:
+            outcome = job.message
+        return ClusterStatus(
+            leader="",
+            term=head.term if head else 0,
+            job=job,
+            saved_version=ledger.saved_version,
+            activity=f"The cluster is not running. {outcome}".strip(),
+            loss=head.metrics.loss if head else None,
+            bits_per_parameter=head.metrics.bits_mean if head else None,
+            exclusions=list(ledger.exclusions),
+        )
+
+    def read_ledger(self, job_id: str | None) -> Ledger:
+        return run_coroutine(reader.read_ledger(self.log, job_id))
+
+    def read_records(self, job_id: str, first: int, last: int, wait: bool) -> list[VersionRecord]:
+        return run_coroutine(reader.read_records(self.log, job_id, first, last))
+
+    def read_weights(self, spec: JobSpec, version: int) -> FloatArray:
+        read_blob = self.open_input_reader(spec)
+        self.log.max_snapshot_index = version
+        return run_coroutine(reader.restore_weights(spec, read_blob, self.log, version))
+
+    def read_blob(self, digest: str) -> Buffer:
+        return self.offline_log.read_blob(digest)
+
+    def open_input_reader(self, spec: JobSpec) -> BlobReader:
+        return partial(read_job_blob, self.read_blob, self._run.resolve_inputs(spec.inputs))

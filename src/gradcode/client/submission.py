@@ -1,0 +1,130 @@
+"""Turns a job's configuration into the record that coordinators accept."""
+
+import secrets
+import tempfile
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from gradcode.client.export import Provenance, read_provenance
+from gradcode.common.deadline import compute_stop_time, parse_future_time
+from gradcode.data.blobs import open_input_reader
+from gradcode.errors import InputError
+from gradcode.job_file import PATH_KEYS, flatten_config
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
+from gradcode.schema.records import JobRecord
+from gradcode.tasks.registry import list_blobs, prepare_inputs
+
+if TYPE_CHECKING:
+    from gradcode.client.client import Client
+
+# Keys that do not influence the model. The content behind PATH_KEYS is compared by digest.
+MUTABLE_KEYS = (
+    "training.steps",
+    "training.deadline",
+    "training.quality_gate",
+    "storage.snapshot_interval",
+    "storage.keep_versions",
+    *PATH_KEYS,
+)
+READY_STATES = ("joining", "syncing", "active", "slow", "probation")
+
+
+def create_job_id() -> str:
+    return time.strftime("job-%Y%m%d-%H%M%S-", time.gmtime()) + secrets.token_hex(3)
+
+
+def resolve_deadline(config: JobConfig) -> float | None:
+    """Return training.deadline as a Unix time in the future. A duration starts now."""
+    text = config.training.deadline
+    return None if text is None else parse_future_time(text, "training.deadline")
+
+
+def check_same_config(stored: JobSpec, config: JobConfig) -> None:
+    old_values, new_values = flatten_config(stored.config), flatten_config(config)
+    changes = [
+        f"{key} was {old_values[key]!r} and is now {value!r}"
+        for key, value in new_values.items()
+        if key not in MUTABLE_KEYS and value != old_values[key]
+    ]
+    if changes:
+        raise InputError(f"cannot resume job {stored.job_id}: {'; '.join(changes)}")
+
+
+def resume_job_spec(stored: JobSpec, config: JobConfig, inputs: JobInputs) -> JobSpec:
+    """Return stored, whose shards and code stay fixed, with the new settings and locations."""
+    check_same_config(stored, config)
+    if (inputs.manifest, inputs.regions) != (stored.inputs.manifest, stored.inputs.regions):
+        old_values, new_values = flatten_config(stored.config), flatten_config(config)
+        sources = ", ".join(
+            f"{key} = {new_values[key]!r}"
+            for key in PATH_KEYS
+            if old_values[key] or new_values[key]
+        )
+        raise InputError(
+            f"cannot resume job {stored.job_id}: the content of its inputs has changed ({sources})"
+        )
+    return replace(stored, config=config, inputs=inputs)
+
+
+def read_warm_start_provenance(config: JobConfig) -> Provenance | None:
+    return read_provenance(config.model.warm_start) if config.model.warm_start else None
+
+
+def create_job_record(
+    spec: JobSpec, worker_count: int, deadline: float | None, provenance: Provenance | None
+) -> JobRecord:
+    config = spec.config
+    if deadline is not None:
+        payload_count = min(config.storage.snapshot_interval, config.training.steps)
+        parameter_count = spec.inputs.parameter_count
+        deadline = compute_stop_time(deadline, time.time(), parameter_count, payload_count)
+    exclusions = provenance.exclusions if provenance else ()
+    return JobRecord(
+        spec, config.training.steps, worker_count, deadline, inherited_exclusions=exclusions
+    )
+
+
+def upload_evidence(client: "Client", provenance: Provenance | None) -> None:
+    for text in provenance.evidence.values() if provenance else ():
+        client.store_blob(text.encode())
+
+
+def prepare_remote_job(
+    client: "Client", config: JobConfig, worker_count: int | None, resume: bool = False
+) -> JobRecord:
+    """Prepare and upload the inputs of config. With resume, continue the most recent job."""
+    deadline = resolve_deadline(config)
+    choose_code(config)
+    provenance = read_warm_start_provenance(config)
+    status = client.get_status()
+    if status.job is not None and status.job.state == "running" and not resume:
+        raise InputError(f"job {status.job.spec.job_id} is still running; end it with `stop`")
+    stored = client.get_ledger().get_job().spec if resume else None
+    worker_count = worker_count or sum(
+        node.role == "worker" and node.state in READY_STATES for node in status.nodes
+    )
+    if worker_count == 0:
+        raise InputError("no worker is connected; start the workers first or pass --workers")
+    with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:
+        inputs = prepare_inputs(config, Path(work_directory))
+        if stored is None:
+            spec = create_job_spec(create_job_id(), config, inputs, worker_count)
+        else:
+            spec = resume_job_spec(stored, config, inputs)
+        _upload_inputs(client, inputs)
+    upload_evidence(client, provenance)
+    return create_job_record(spec, worker_count, deadline, provenance)
+
+
+def _upload_inputs(client: "Client", inputs: JobInputs) -> None:
+    """Upload the job's own blobs, and the dataset's unless it is at a URL."""
+    read_blob = open_input_reader(inputs)
+    digests, dataset_digests = list_blobs(inputs, read_blob)
+    location = inputs.dataset_location or inputs.location
+    if "://" not in location or location.startswith("file://"):
+        digests = [*digests, *dataset_digests]
+    client.store_missing_blobs(digests, read_blob)

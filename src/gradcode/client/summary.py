@@ -1,0 +1,67 @@
+"""The contents of summary.json."""
+
+from collections.abc import Mapping, Sequence
+from statistics import fmean
+from typing import Any
+
+import numpy as np
+
+from gradcode.monitoring.history import History
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import VersionRecord
+
+SUMMARY_FORMAT = 1
+
+
+def compute_summary(
+    ledger: Ledger,
+    records: Sequence[VersionRecord],
+    worker_count: int,
+    validation: Mapping[str, float],
+) -> dict[str, Any]:
+    """Summarize records, the consecutive versions that one invocation saved.
+
+    A figure that needs more versions than there are is None.
+    """
+    job, history = ledger.get_job(), History(records)
+    metrics = [record.metrics for record in records]
+    quantiles = history.compute_interval_quantiles()
+    seconds = float(np.nansum(history.get_column("interval")))
+    # The byte counts of the first version include the start of the job.
+    steady_metrics = metrics[1:] or metrics
+    return {
+        "format": SUMMARY_FORMAT,
+        "job_id": job.spec.job_id,
+        "state": job.state,
+        "saved_version": ledger.saved_version,
+        "model_digest": ledger.head.model_digest if ledger.head else None,
+        "parameter_count": job.spec.inputs.parameter_count,
+        "worker_count": worker_count,
+        "measured_versions": len(records),
+        "steps_per_hour": 3600 * (len(records) - 1) / seconds if seconds else None,
+        "step_seconds_p50": quantiles.get(0.5),
+        "step_seconds_p99": quantiles.get(0.99),
+        "step_seconds_max": quantiles.get(1.0),
+        "refused_steps": history.totals["refused_steps"],
+        "bits_per_parameter_mean": _compute_mean([item.bits_mean for item in metrics]),
+        "bits_per_parameter_max": max((item.bits_max for item in metrics), default=None),
+        "coordinator_ingress_bytes_per_step": _compute_mean(
+            [item.ingress_bytes for item in steady_metrics]
+        ),
+        "coordinator_egress_bytes_per_step": _compute_mean(
+            [item.egress_bytes for item in steady_metrics]
+        ),
+        "excluded_workers": sorted(exclusion.name for exclusion in ledger.exclusions),
+        "loss": ledger.head.metrics.loss if ledger.head else None,
+        "phase_seconds_mean": {
+            name: float(history.get_column(f"phase:{name}").mean()) for name in history.phase_names
+        },
+        "event_counts": dict(history.event_counts),
+        "validation_wape": None,
+        "seasonal_naive_wape": None,
+        **validation,
+    }
+
+
+def _compute_mean(values: Sequence[float]) -> float | None:
+    return fmean(values) if values else None

@@ -1,0 +1,92 @@
+"""Verification of everything that a run directory or a data directory stores about a job."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from gradcode.client.stored import StoredCluster
+from gradcode.errors import GradcodeError, InputError
+from gradcode.history.replay import ReplayReport, replay_versions
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import CONTROL_STREAM
+from gradcode.storage.run_directory import RunDirectory
+from gradcode.tasks.registry import create_task
+
+
+class _ReportedVersion(msgspec.Struct):
+    job_id: str
+    saved_version: int
+    model_digest: str | None
+
+
+def verify_directory(
+    directory: Path,
+    first: int,
+    last: int | None,
+    job_id: str | None,
+    on_version: Callable[[int], None],
+) -> ReplayReport:
+    """Check every stored copy of the job's history, then replay versions first to last."""
+    run = RunDirectory(directory)
+    if not run.list_data_directories():
+        raise InputError(f"{directory} holds neither a run nor a coordinator's data")
+    stored = StoredCluster(run)
+    report = ReplayReport(first, last or 0, violations=_list_corrupt_copies(stored, CONTROL_STREAM))
+    ledger = stored.read_ledger(job_id)
+    if ledger.job is not None:
+        report.violations += _list_corrupt_copies(stored, ledger.job.spec.job_id)
+        report.violations += _check_head(run, stored, ledger)
+    report.last_version = last or ledger.saved_version
+    if report.violations:
+        return report
+    spec = ledger.get_job().spec
+    ledger.check_saved(first)
+    ledger.check_saved(last)
+    if spec.config.storage.keep_versions is not None:
+        report.first_version = max(first, _find_first_replayable_version(stored, spec.job_id))
+        if report.first_version > report.last_version:
+            raise InputError(
+                f"storage.keep_versions left no step before version {report.first_version}"
+            )
+    stored.log.max_snapshot_index = report.first_version - 1
+    task = create_task(spec, stored.open_input_reader(spec))
+    asyncio.run(replay_versions(spec, task, stored.log, report, on_version))
+    return report
+
+
+def _find_first_replayable_version(stored: StoredCluster, job_id: str) -> int:
+    """Return 1 if no payload was pruned, else the version after the oldest snapshot."""
+    with suppress(KeyError):
+        stored.read_blob(stored.log.list_entries(job_id)[0].blobs[0])
+        return 1
+    max_index = None
+    while snapshot := stored.offline_log.read_snapshot(job_id, max_index):
+        max_index = snapshot[0] - 1
+    return 1 if max_index is None else max_index + 2
+
+
+def _list_corrupt_copies(stored: StoredCluster, stream: str) -> list[str]:
+    return [f"{path} is corrupt" for path in stored.offline_log.find_corrupt_copies(stream)]
+
+
+def _check_head(run: RunDirectory, stored: StoredCluster, ledger: Ledger) -> list[str]:
+    """Detect a chain that is valid, but shorter than or different from what was reported."""
+    job, head_version = ledger.get_job(), ledger.saved_version
+    if job.state == "finished" and head_version < job.target_version:
+        return [f"the job finished version {job.target_version}; its chain ends at {head_version}"]
+    if not run.summary_file.exists():
+        return []
+    try:
+        reported = msgspec.json.decode(run.summary_file.read_bytes(), type=_ReportedVersion)
+    except msgspec.DecodeError as error:
+        raise GradcodeError(f"{run.summary_file} is malformed: {error}") from error
+    version = reported.saved_version
+    if reported.job_id != job.spec.job_id or version == 0:
+        return []
+    records = stored.read_records(reported.job_id, version, version, wait=False)
+    if [record.model_digest for record in records] == [reported.model_digest]:
+        return []
+    return [f"the chain has no version {version} with the digest in {run.summary_file}"]

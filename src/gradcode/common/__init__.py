@@ -1,0 +1,1 @@
+"""Hashing, files, threads and formatting, without any knowledge of training."""

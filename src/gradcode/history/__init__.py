@@ -1,0 +1,1 @@
+"""Reading, restoring and replaying the saved versions of a job."""

@@ -1,0 +1,26 @@
+"""Lookup of a job's input blobs, which are at the job's locations or on the coordinators."""
+
+from contextlib import suppress
+
+from gradcode.common.hashing import Buffer
+from gradcode.data.blobs import open_input_reader
+from gradcode.errors import GradcodeError
+from gradcode.schema.job import JobInputs
+from gradcode.schema.task import BlobReader
+
+
+class UnreadableInputs(GradcodeError, OSError):
+    """A blob of the job is neither readable at its locations nor stored on the coordinators."""
+
+
+def read_job_blob(read_cluster_blob: BlobReader, inputs: JobInputs, digest: str) -> Buffer:
+    """The locations come first, because a miss on the coordinators waits for all three."""
+    try:
+        return open_input_reader(inputs)(digest)
+    except OSError as error:
+        with suppress(KeyError):
+            return read_cluster_blob(digest)
+        location = inputs.dataset_location or inputs.location
+        raise UnreadableInputs(
+            f"cannot read the job's inputs at {location}: {type(error).__name__}: {error}"
+        ) from error

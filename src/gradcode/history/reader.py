@@ -1,0 +1,187 @@
+"""Reading a job's saved versions from a log, and restoring its state at one of them."""
+
+import asyncio
+import logging
+from typing import Protocol, TypeVar
+
+import msgspec
+
+from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.errors import GradcodeError, InputError
+from gradcode.history.blobs import read_job_blob
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import (
+    CONTROL_STREAM,
+    RECORD_FORMAT,
+    ControlState,
+    JobRecord,
+    VersionRecord,
+)
+from gradcode.schema.task import BlobReader, FloatArray, Task
+from gradcode.storage.entry import Entry
+from gradcode.tasks.registry import create_task
+from gradcode.training.chain import (
+    Checkpoint,
+    advance_checkpoint,
+    create_checkpoint,
+    decode_checkpoint,
+)
+from gradcode.training.numerics import Numerics, Payload
+
+logger = logging.getLogger(__name__)
+RecordType = TypeVar("RecordType", VersionRecord, ControlState)
+
+
+class Log(Protocol):
+    """The read methods of storage.replica.Replica."""
+
+    async def read_head(self, stream: str) -> Entry | None: ...
+
+    async def read_entries(self, stream: str, first: int, last: int) -> list[Entry]: ...
+
+    async def read_blob(self, digest: str) -> Buffer: ...
+
+    async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None: ...
+
+
+class HistoryError(GradcodeError):
+    """The stored history is incomplete or contradicts itself."""
+
+
+class _FormatHeader(msgspec.Struct):
+    format: int
+
+
+def decode_entry(entry: Entry, record_type: type[RecordType]) -> RecordType:
+    """Return the body of entry, refusing an unknown format."""
+    name = f"entry {entry.index} of stream {entry.stream}"
+    try:
+        found_format = msgspec.msgpack.decode(entry.body, type=_FormatHeader).format
+        if found_format != RECORD_FORMAT:
+            raise HistoryError(f"{name} has format {found_format}; expected {RECORD_FORMAT}")
+        return msgspec.msgpack.decode(entry.body, type=record_type)
+    except msgspec.DecodeError as error:
+        raise HistoryError(f"{name} is malformed: {error}") from error
+
+
+async def read_ledger(log: Log, job_id: str | None = None) -> Ledger:
+    """Return the committed state of job_id, by default of the most recent job."""
+    entry = await log.read_head(CONTROL_STREAM)
+    if entry is None:
+        return Ledger()
+    control = decode_entry(entry, ControlState)
+    job = control.job if job_id is None else await _find_job(log, entry, job_id)
+    # The head is read after the job's state, so that of a finished job is its last version.
+    head = await log.read_head(job.spec.job_id) if job else None
+    record = decode_entry(head, VersionRecord) if head else None
+    return Ledger(job, record, tuple(control.exclusions.values()), control.revoked)
+
+
+async def _find_job(log: Log, entry: Entry, job_id: str) -> JobRecord:
+    while True:
+        job = decode_entry(entry, ControlState).job
+        if job is not None and job.spec.job_id == job_id:
+            return job
+        if entry.index == 1:
+            raise InputError(f"there is no job {job_id}")
+        (entry,) = await log.read_entries(CONTROL_STREAM, entry.index - 1, entry.index - 1)
+
+
+async def read_records(log: Log, job_id: str, first: int, last: int) -> list[VersionRecord]:
+    """Return the records of the saved versions from first to last, both included."""
+    head = await log.read_head(job_id)
+    last = min(last, head.index if head else 0)
+    entries = await log.read_entries(job_id, first, last) if first <= last else []
+    return [decode_entry(entry, VersionRecord) for entry in entries]
+
+
+async def read_payload(numerics: Numerics, log: Log, entry: Entry) -> Payload:
+    try:
+        (digest,) = entry.blobs
+        return await asyncio.to_thread(numerics.decode_payload, await log.read_blob(digest))
+    except (KeyError, OSError, ValueError) as error:
+        raise HistoryError(
+            f"the payload of version {entry.index} is corrupt, missing, or was removed by "
+            f"storage.keep_versions: {error}"
+        ) from error
+
+
+def check_checkpoint(checkpoint: Checkpoint, record: VersionRecord) -> None:
+    """Raise HistoryError unless checkpoint is the state that record describes."""
+    state = checkpoint.state
+    actual = (state.version, checkpoint.weights_id, compute_digest(state.weights.data))
+    if actual != (record.version, record.weights_id, record.model_digest):
+        raise HistoryError(
+            f"the weights of version {state.version} have digest {actual[2]} and id {actual[1]}, "
+            f"but the record of version {record.version} states {record.model_digest} and "
+            f"{record.weights_id}"
+        )
+
+
+async def restore_checkpoint(
+    numerics: Numerics,
+    task: Task,
+    log: Log,
+    job_id: str,
+    version: int,
+    start: Checkpoint | None = None,
+) -> Checkpoint:
+    """Return the state at the saved version, checked against its record.
+
+    The payloads are applied to the newest usable state: start (a saved version that the caller
+    already holds), the log's snapshot, or version 0.
+    """
+    checkpoint = start if start is not None and start.state.version <= version else None
+    if version > (checkpoint.state.version if checkpoint else 0):
+        first = checkpoint.state.version + 1 if checkpoint else 1
+        checkpoint = await _read_snapshot(numerics, log, job_id, first, version) or checkpoint
+    if checkpoint is None:
+        checkpoint = await asyncio.to_thread(create_checkpoint, numerics, task)
+    if checkpoint.state.version == version:
+        return checkpoint
+    entries = await log.read_entries(job_id, checkpoint.state.version + 1, version)
+    if not entries or entries[-1].index != version:
+        raise HistoryError(f"job {job_id} has no saved version {version}")
+    for entry in entries:
+        payload = await read_payload(numerics, log, entry)
+        checkpoint = await asyncio.to_thread(advance_checkpoint, numerics, checkpoint, payload)
+    await asyncio.to_thread(check_checkpoint, checkpoint, decode_entry(entries[-1], VersionRecord))
+    return checkpoint
+
+
+async def restore_weights(
+    spec: JobSpec, read_blob: BlobReader, log: Log, version: int
+) -> FloatArray:
+    task = await asyncio.to_thread(create_task, spec, read_blob)
+    checkpoint = await restore_checkpoint(Numerics(spec), task, log, spec.job_id, version)
+    return checkpoint.state.weights
+
+
+def read_input_blob(
+    log: Log, loop: asyncio.AbstractEventLoop, inputs: JobInputs, digest: str
+) -> Buffer:
+    """Return a blob from the locations of inputs, else from log. Call outside loop's thread."""
+
+    def read_log_blob(digest: str) -> Buffer:
+        return asyncio.run_coroutine_threadsafe(log.read_blob(digest), loop).result()
+
+    return read_job_blob(read_log_blob, inputs, digest)
+
+
+async def _read_snapshot(
+    numerics: Numerics, log: Log, job_id: str, first: int, last: int
+) -> Checkpoint | None:
+    """Return the log's snapshot if its version is in [first, last] and matches its record."""
+    snapshot = await log.read_snapshot(job_id)
+    if snapshot is None or not first <= snapshot[0] <= last:
+        return None
+    version, data = snapshot
+    (entry,) = await log.read_entries(job_id, version, version)
+    try:
+        checkpoint = await asyncio.to_thread(decode_checkpoint, numerics, data)
+        await asyncio.to_thread(check_checkpoint, checkpoint, decode_entry(entry, VersionRecord))
+    except (ValueError, GradcodeError) as error:
+        logger.warning("ignoring the snapshot of version %d: %s", version, error)
+        return None
+    return checkpoint

@@ -1,0 +1,195 @@
+"""The coordinators' HTTPS API for operators. docs/formats.md lists the routes."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from gradcode.common.hashing import Buffer
+from gradcode.errors import GradcodeError, InputError
+from gradcode.history.reader import read_input_blob, read_ledger, read_records, restore_weights
+from gradcode.pki.credentials import get_peer_identity
+from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
+from gradcode.schema.records import JobRecord
+from gradcode.storage.database import DatabaseReader
+from gradcode.storage.entry import DIGEST_PATTERN, LeadershipLost, Unavailable
+from gradcode.storage.files import FileStore
+
+if TYPE_CHECKING:
+    from gradcode.nodes.coordinator.node import Coordinator
+
+MAX_REQUEST_SIZE = 16 * 2**20
+WRITE_SIZE = 2**18
+LONG_POLL_SECONDS = 1.0
+JOB_PATH = "/v1/jobs/{job_id:[A-Za-z0-9_-]+}"
+DigestPage = Annotated[list[str], msgspec.Meta(max_length=DIGEST_PAGE_SIZE)]
+
+
+@asynccontextmanager
+async def serve_api(coordinator: "Coordinator") -> AsyncIterator[None]:
+    credentials = coordinator.credentials
+    runner = web.AppRunner(
+        OperatorApi(coordinator).create_application(),
+        access_log=None,
+        shutdown_timeout=0.1,
+    )
+    await runner.setup()
+    try:
+        port = credentials.cluster.get_coordinator(credentials.identity.name).api_port
+        context = credentials.create_server_context()
+        await web.TCPSite(runner, coordinator.listen_host, port, ssl_context=context).start()
+        yield
+    finally:
+        await runner.cleanup()
+
+
+def _encode_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(value), content_type="application/msgpack")
+
+
+async def _stream_response(request: web.Request, data: Buffer) -> web.StreamResponse:
+    view = memoryview(data).cast("B")
+    response = web.StreamResponse()
+    response.content_length = len(view)
+    await response.prepare(request)
+    for offset in range(0, len(view), WRITE_SIZE):
+        await response.write(view[offset : offset + WRITE_SIZE])
+    return response
+
+
+def _get_version(request: web.Request, key: str) -> int:
+    text = request.query.get(key, "")
+    if not (text.isdecimal() and len(text) < 20 and int(text) >= 1):
+        raise InputError(f"{key} = {text!r} is not a version number")
+    return int(text)
+
+
+def _find_stored_blobs(data_directory: Path, digests: list[str]) -> list[str]:
+    """Return those of digests that this replica has pinned, and whose file is intact."""
+    with closing(DatabaseReader(data_directory)) as reader:
+        pinned_digests = set(digests).difference(reader.find_unpinned(digests))
+    files, stored_digests = FileStore(data_directory), []
+    for digest in pinned_digests:
+        with suppress(OSError):
+            files.read_blob(digest)
+            stored_digests.append(digest)
+    return stored_digests
+
+
+class OperatorApi:
+    def __init__(self, coordinator: "Coordinator") -> None:
+        self._coordinator = coordinator
+        self._replica = coordinator.replica
+        self._restore_lock = asyncio.Lock()  # Bounds the memory of concurrent exports.
+
+    def create_application(self) -> web.Application:
+        application = web.Application(
+            middlewares=[self._authorize_request, self._map_errors],
+            client_max_size=MAX_REQUEST_SIZE,
+        )
+        application.add_routes(
+            [
+                web.get("/v1/status", self._get_status),
+                web.get("/v1/ledger", self._get_ledger),
+                web.post("/v1/jobs", self._submit_job),
+                web.get(f"{JOB_PATH}/versions", self._list_versions),
+                web.get(f"{JOB_PATH}/weights", self._get_weights),
+                web.post("/v1/stop", self._stop_job),
+                web.post("/v1/revocations/{name}", self._revoke_name),
+                web.post("/v1/blobs", self._store_blob),
+                web.post("/v1/blobs/stored", self._list_stored_blobs),
+                web.get(f"/v1/blobs/{{digest:{DIGEST_PATTERN}}}", self._get_blob),
+            ]
+        )
+        return application
+
+    @web.middleware
+    async def _authorize_request(
+        self, request: web.Request, handler: Handler
+    ) -> web.StreamResponse:
+        ssl_object = request.get_extra_info("ssl_object")
+        if ssl_object is None:
+            raise web.HTTPForbidden(text="the connection is closed")
+        peer = get_peer_identity(ssl_object)
+        if peer.role != "operator":
+            raise web.HTTPForbidden(text=f"{peer.name} has the role {peer.role}, not operator")
+        if not self._replica.is_ready:  # Its revocations may be out of date.
+            raise web.HTTPServiceUnavailable(text=self._replica.state)
+        control = self._coordinator.control
+        if control is not None and peer.name in control.revoked:
+            raise web.HTTPForbidden(text=f"the credentials of {peer.name} are revoked")
+        return await handler(request)
+
+    @web.middleware
+    async def _map_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        from gradcode.nodes.coordinator.node import NotLeader  # That module imports this one.
+
+        try:
+            return await handler(request)
+        except (NotLeader, LeadershipLost) as error:
+            headers = {LEADER_HEADER: self._replica.leader_name or ""}
+            raise web.HTTPMisdirectedRequest(text="not the leader", headers=headers) from error
+        except Unavailable as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+        except (InputError, msgspec.DecodeError) as error:
+            raise web.HTTPBadRequest(text=str(error)) from error
+        except GradcodeError as error:
+            raise web.HTTPInternalServerError(text=str(error)) from error
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._coordinator.read_status())
+
+    async def _get_ledger(self, request: web.Request) -> web.Response:
+        return _encode_response(await read_ledger(self._replica, request.query.get("job")))
+
+    async def _list_versions(self, request: web.Request) -> web.Response:
+        job_id, first = request.match_info["job_id"], _get_version(request, "first")
+        last = min(_get_version(request, "last"), first + RECORD_PAGE_SIZE - 1)
+        if "wait" in request.query:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(LONG_POLL_SECONDS):
+                    await self._replica.wait_for_entry(job_id, first)
+        return _encode_response(await read_records(self._replica, job_id, first, last))
+
+    async def _get_weights(self, request: web.Request) -> web.StreamResponse:
+        ledger = await read_ledger(self._replica, request.match_info["job_id"])
+        spec, version = ledger.get_job().spec, ledger.check_saved(_get_version(request, "version"))
+        read_blob = partial(read_input_blob, self._replica, asyncio.get_running_loop(), spec.inputs)
+        async with self._restore_lock:
+            weights = await restore_weights(spec, read_blob, self._replica, version)
+        return await _stream_response(request, weights.data)
+
+    async def _submit_job(self, request: web.Request) -> web.Response:
+        record = msgspec.msgpack.decode(await request.read(), type=JobRecord)
+        await self._coordinator.submit_job(record)
+        return web.Response()
+
+    async def _stop_job(self, request: web.Request) -> web.Response:
+        await self._coordinator.stop_job()
+        return web.Response()
+
+    async def _revoke_name(self, request: web.Request) -> web.Response:
+        await self._coordinator.revoke(request.match_info["name"])
+        return web.Response()
+
+    async def _store_blob(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._replica.store_blob(await request.read()))
+
+    async def _list_stored_blobs(self, request: web.Request) -> web.Response:
+        digests = msgspec.msgpack.decode(await request.read(), type=DigestPage)
+        directory = self._coordinator.data_directory
+        return _encode_response(await asyncio.to_thread(_find_stored_blobs, directory, digests))
+
+    async def _get_blob(self, request: web.Request) -> web.StreamResponse:
+        digest = request.match_info["digest"]
+        try:
+            data = await self._replica.read_blob(digest)
+        except KeyError:
+            raise web.HTTPNotFound(text=f"no coordinator holds blob {digest}") from None
+        return await _stream_response(request, data)

@@ -1,0 +1,120 @@
+"""The storage and the randomness behind the leader's state machines."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from random import Random, SystemRandom
+
+import msgspec
+
+from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import get_thread_count
+from gradcode.nodes.coordinator.standby import LoadedJob
+from gradcode.nodes.coordinator.weight_server import WeightServer
+from gradcode.nodes.runtime import NodeEnvironment
+from gradcode.pki.credentials import Credentials
+from gradcode.protocol.messages import Message, UpdateManifest
+from gradcode.schema.records import CONTROL_STREAM, ControlState, VersionRecord
+from gradcode.storage.replica import Leadership, Replica
+from gradcode.training.chain import Checkpoint
+from gradcode.transport.connection import traffic
+
+
+class TrafficMeter:
+    """The bytes that this coordinator exchanges with nodes and with the other replicas."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._counters = (traffic, replica.traffic)
+        self._taken = (0, 0)
+
+    def add_bytes(self, received_bytes: int, sent_bytes: int) -> None:
+        self._taken = (self._taken[0] - received_bytes, self._taken[1] - sent_bytes)
+
+    def take_bytes(self) -> tuple[int, int]:
+        """Return the bytes received and sent since the previous call."""
+        previous = self._taken
+        self._taken = (
+            sum(counter.received_bytes for counter in self._counters),
+            sum(counter.sent_bytes for counter in self._counters),
+        )
+        return self._taken[0] - previous[0], self._taken[1] - previous[1]
+
+
+class LeadershipEnvironment(NodeEnvironment):
+    """Implements protocol.environment.LeaderEnvironment for one term."""
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        send: Callable[[str, Message, Buffer], None],
+        leadership: Leadership,
+        meter: TrafficMeter,
+    ) -> None:
+        super().__init__(
+            credentials,
+            send,
+            {"gradient": 1, "coding": get_thread_count(), "optimizer": 1, "check": 2},
+        )
+        self.random: Random = SystemRandom()
+        self.take_traffic = meter.take_bytes
+        self._leadership = leadership
+        self._tasks: set[asyncio.Future[object]] = set()
+        self._job: LoadedJob | None = None
+        self.weights: WeightServer | None = None
+
+    def set_job(self, job: LoadedJob | None) -> None:
+        self._job = job
+        self.weights = WeightServer(lambda: job.checkpoint) if job else None
+
+    def get_unix_time(self) -> float:
+        return time.time()
+
+    def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
+        if self.weights:
+            self.weights.add_update(weights_id, update, chunks)
+
+    def save_version(
+        self,
+        record: VersionRecord,
+        payload: Buffer,
+        checkpoint: Checkpoint,
+        callback: Callable[[], None],
+    ) -> None:
+        job = self._job
+        assert job is not None
+
+        async def append_version() -> None:
+            body = msgspec.msgpack.encode(record)
+            entry = await self._leadership.append(job.resources.spec.job_id, body, [payload])
+            assert entry.index == record.version
+            job.checkpoint = checkpoint
+
+        self.start_task(append_version(), callback)
+
+    def save_control(
+        self, state: ControlState, blobs: list[bytes], callback: Callable[[], None]
+    ) -> None:
+        body = msgspec.msgpack.encode(state)
+        self.start_task(self._leadership.append(CONTROL_STREAM, body, blobs), callback)
+
+    def save_note(self, key: str, value: bytes, callback: Callable[[], None]) -> None:
+        self.start_task(self._leadership.put_note(key, value), callback)
+
+    def start_task(self, operation: Awaitable[object], callback: Callable[[], None]) -> None:
+        """Call callback after operation. An exception in either ends the term."""
+
+        def finish(task: asyncio.Future[object]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and (error := task.exception()):
+                self.fail(error)
+            elif not task.cancelled():
+                self.run_event(callback)
+
+        task = asyncio.ensure_future(operation)
+        self._tasks.add(task)
+        task.add_done_callback(finish)
+
+    def close(self) -> None:
+        super().close()
+        for task in self._tasks:
+            task.cancel()

@@ -1,0 +1,304 @@
+"""One term of a coordinator's leadership: starts and ends jobs, and drives the leader core."""
+
+import asyncio
+import time
+from functools import partial
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from gradcode.common.hashing import Buffer
+from gradcode.errors import GradcodeError, InputError
+from gradcode.history.reader import check_checkpoint, decode_entry
+from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
+from gradcode.nodes.coordinator.sessions import Session, Sessions
+from gradcode.nodes.coordinator.standby import Standby
+from gradcode.pki.credentials import Credentials
+from gradcode.protocol.leader.control import ControlWriter
+from gradcode.protocol.leader.core import JobStart, LeaderCore
+from gradcode.protocol.leader.events import EventLog
+from gradcode.protocol.leader.step import OpenAudit
+from gradcode.protocol.messages import (
+    CoordinatorInput,
+    FollowerReport,
+    JobOffer,
+    Probe,
+    RelayStepMessage,
+    StatusReply,
+    StatusRequest,
+    SyncRequest,
+    WorkerStepMessage,
+)
+from gradcode.schema.records import ControlState, JobRecord, VersionRecord
+from gradcode.schema.status import ClusterStatus, NodeStatus
+from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
+
+CoreMessage = Probe | WorkerStepMessage | RelayStepMessage
+MAX_TICK_DELAY_SECONDS = 0.005
+# How long a leader that cannot load the job serves status, stop and submit before it resigns.
+LOAD_FAILURE_TERM_SECONDS = 5.0
+STOP_MESSAGE = "an operator stopped the job"
+DATA_LOSS_MESSAGE = (
+    "a recovery with --accept-data-loss may have lost its versions; submit a new job"
+)
+
+
+class Leader:
+    def __init__(
+        self,
+        credentials: Credentials,
+        replica: Replica,
+        leadership: Leadership,
+        state: ControlState,
+        sessions: Sessions,
+        standby: Standby,
+        meter: TrafficMeter,
+    ) -> None:
+        self._name = credentials.identity.name
+        self._replica = replica
+        self._leadership = leadership
+        self._sessions = sessions
+        self._standby = standby
+        self._meter = meter
+        self._environment = LeadershipEnvironment(
+            credentials, sessions.send_frame, leadership, meter
+        )
+        self.control = ControlWriter(self._environment, state)
+        self._events = EventLog(time.time)
+        self._core: LeaderCore | None = None
+        self._final_status: ClusterStatus | None = None  # Of the job that ended last.
+        self._load_error: Exception | None = None  # Why the running job has no core.
+        self._validation = FollowerReport(0, 0)
+        self._job_lock = asyncio.Lock()  # Serializes the start and the end of jobs.
+
+    async def run(self) -> None:
+        """Lead until the term ends, which raises LeadershipLost."""
+        environment, term = self._environment, self._leadership.term
+        self._events.add_event(
+            "leader", self._get_saved_version(), f"{self._name} leads term {term}"
+        )
+        environment.start_task(
+            self._leadership.lost.wait(), lambda: environment.fail(LeadershipLost("the term ended"))
+        )
+        environment.start_task(self._take_over(), lambda: None)
+        self._sessions.handler = self
+        try:
+            await environment.failure
+        finally:
+            self._sessions.handler = None
+            environment.close()
+
+    async def submit_job(self, record: JobRecord) -> None:
+        async with self._job_lock:
+            if self._core and self._core.pipeline.is_ending:
+                await self._await_job_end(self._core)
+            state, spec = self.control.latest, record.spec
+            previous = state.job
+            is_resumed = previous is not None and previous.spec.job_id == spec.job_id
+            if previous and previous.state == "running" and not is_resumed:
+                raise InputError(f"job {previous.spec.job_id} is running; stop it first")
+            self._check_versions_are_valid(spec.job_id)
+            if previous and is_resumed and self._may_have_lost_versions(previous):
+                raise InputError(f"job {spec.job_id} cannot be resumed: {DATA_LOSS_MESSAGE}")
+            if not is_resumed and self._replica.get_local_head(spec.job_id):
+                raise InputError(f"job {spec.job_id} has ended and another job has run since")
+            job = await self._standby.get_job(spec)
+            if previous and is_resumed and previous.probe_digest != job.probe_digest:
+                raise GradcodeError(f"{self._name} computes different bits than job {spec.job_id}")
+            if self._core:
+                self._core.pipeline.end_job("running", "")  # It restarts with the new record.
+                await self._await_job_end(self._core)
+            self._check_versions_are_valid(spec.job_id)  # Dissent may have halted it meanwhile.
+            inherited = {exclusion.name: exclusion for exclusion in record.inherited_exclusions}
+            record = replace(record, data_loss_id=self._leadership.data_loss_id)
+            await self._update_control(
+                job=replace(record, state="running", message="", probe_digest=job.probe_digest),
+                groups=self.control.latest.groups if is_resumed else {},
+                exclusions={**inherited, **self.control.latest.exclusions},
+            )
+            await self._start_job(is_takeover=False)
+
+    async def stop_job(self) -> None:
+        async with self._job_lock:
+            if self._core:
+                self._core.pipeline.end_job("stopped", STOP_MESSAGE)
+                await self._await_job_end(self._core)
+            elif (job := self.control.latest.job) and job.state == "running":
+                await self._update_control(job=replace(job, state="stopped", message=STOP_MESSAGE))
+                self._load_error = None
+                self._offer_job()
+
+    async def revoke(self, name: str) -> None:
+        revoked = self.control.latest.revoked
+        await self._update_control(revoked=tuple(dict.fromkeys((*revoked, name))))
+        self._sessions.enforce_denials()
+
+    def get_status(self) -> ClusterStatus:
+        """Return the live state. The coordinator adds the saved state from the ledger."""
+        state, core = self.control.saved, self._core
+        status = ClusterStatus(self._name, self._leadership.term, state.job, 0, "no job is running")
+        if core:
+            status.activity, status.waiting = core.describe_activity()
+            status.nodes = core.list_nodes()
+            status.steps_per_hour = core.get_steps_per_hour()
+            status.projected_finish = core.project_finish()
+        else:
+            if self._load_error:
+                status.activity = f"{self._name} cannot load the job: {self._load_error}"
+                status.waiting = True
+            elif state.job and state.job.state == "running":
+                status.activity = "loading the job"
+            final = self._final_status or status
+            status.steps_per_hour, status.nodes = final.steps_per_hour, self._list_idle_nodes(final)
+        if state.job and self._validation.job_id == state.job.spec.job_id:
+            status.validation_version = self._validation.validation_version
+            status.validation = self._validation.validation or {}
+        status.events = list(self._events.recent)
+        return status
+
+    def handle_join(self, session: Session) -> None:
+        job = self.control.latest.job
+        if session.connection.peer.role == "coordinator":
+            return
+        if self._core:
+            self._core.handle_join(session.connection.peer, session.address)
+        elif job is None or job.state != "running":
+            session.connection.send(JobOffer(self._leadership.term))
+
+    def handle_leave(self, session: Session) -> None:
+        if self._core:
+            self._core.handle_leave(session.name)
+
+    def handle_message(
+        self, session: Session, message: CoordinatorInput, payload: Buffer, wire_size: int
+    ) -> None:
+        if session.connection.peer.role == "coordinator":
+            if isinstance(message, FollowerReport):
+                self._meter.add_bytes(message.received_bytes, message.sent_bytes)
+                self._validation = message if message.validation else self._validation
+            elif isinstance(message, StatusRequest):
+                session.connection.send(StatusReply(), msgspec.msgpack.encode(self.get_status()))
+        elif self._core and isinstance(message, CoreMessage):
+            self._core.handle_message(session.name, message, payload, wire_size)
+        elif isinstance(message, SyncRequest) and not session.is_syncing:
+            session.is_syncing = True
+            self._environment.start_task(self._answer_sync(session, message), lambda: None)
+
+    def get_blob(self, digest: str) -> Buffer | None:
+        weights = self._environment.weights
+        return weights.get_blob(digest) if weights else None
+
+    def _get_saved_version(self) -> int:
+        job = self.control.saved.job
+        head = job and self._replica.get_local_head(job.spec.job_id)
+        return head.index if head else 0
+
+    def _list_idle_nodes(self, final: ClusterStatus) -> list[NodeStatus]:
+        nodes = {n.name: n for n in final.nodes if n.state in ("excluded", "incompatible")}
+        groups = {node.name: node.group for node in final.nodes}
+        for name, session in self._sessions.by_name.items():
+            peer = session.connection.peer
+            if peer.role in ("worker", "relay"):
+                nodes.setdefault(
+                    name, NodeStatus(name, peer.role, peer.site, "active", groups.get(name))
+                )
+        return list(nodes.values())
+
+    async def _answer_sync(self, session: Session, request: SyncRequest) -> None:
+        if weights := self._environment.weights:
+            session.connection.send(await weights.answer_request(request))
+        session.is_syncing = False
+
+    async def _update_control(self, **changes: Any) -> None:
+        is_saved = asyncio.get_running_loop().create_future()
+        self.control.update(partial(is_saved.set_result, None), **changes)
+        await asyncio.wait([is_saved, self._environment.failure], return_when="FIRST_COMPLETED")
+        if not is_saved.done():
+            raise LeadershipLost("the term ended")
+
+    async def _take_over(self) -> None:
+        async with self._job_lock:
+            job = self.control.saved.job
+            if job and job.state == "running" and self._may_have_lost_versions(job):
+                job = replace(job, state="failed", message=DATA_LOSS_MESSAGE)
+                await self._update_control(job=job)
+            if job and job.state == "running":
+                await self._start_job(is_takeover=True)
+            else:
+                self._offer_job()
+
+    def _check_versions_are_valid(self, job_id: str) -> None:
+        job = self.control.latest.job
+        if job and job.spec.job_id == job_id and job.invalid_version is not None:
+            raise InputError(f"job {job_id} cannot be resumed: {job.message}")
+
+    def _may_have_lost_versions(self, job: JobRecord) -> bool:
+        """Continuing such a job would give a second record to a version that readers have seen."""
+        return job.data_loss_id != self._leadership.data_loss_id
+
+    def _offer_job(self) -> None:
+        for session in list(self._sessions.by_name.values()):
+            self.handle_join(session)
+
+    async def _start_job(self, is_takeover: bool) -> None:
+        self._load_error = None
+        try:
+            start = await self._load_start(is_takeover)
+        except (LeadershipLost, Unavailable) as error:
+            self._environment.fail(error)
+            raise
+        except Exception as error:
+            self._load_error = error
+            self._environment.start_task(self._resign_unless_resolved(error), lambda: None)
+            if is_takeover:
+                return
+            raise
+        term, self._final_status = self._leadership.term, None
+        self._core = LeaderCore(self._environment, term, self.control, self._events, start)
+        self._meter.take_bytes()
+        self._offer_job()
+        self._environment.start_task(self._run_ticks(self._core), lambda: None)
+
+    async def _resign_unless_resolved(self, load_error: Exception) -> None:
+        """End the term so that another coordinator tries, unless a stop or a submit intervenes."""
+        await asyncio.sleep(LOAD_FAILURE_TERM_SECONDS)
+        async with self._job_lock:
+            if self._load_error is load_error:
+                raise load_error
+
+    async def _load_start(self, is_takeover: bool) -> JobStart:
+        record = self.control.saved.job
+        assert record is not None
+        job = await self._standby.get_job(record.spec)
+        if job.probe_digest != record.probe_digest:
+            raise GradcodeError(
+                f"{self._name} computes different bits for the job's known gradient"
+            )
+        if head := await self._replica.read_head(record.spec.job_id):
+            await self._standby.advance_job(job, head.index)
+            await asyncio.to_thread(
+                check_checkpoint, job.checkpoint, decode_entry(head, VersionRecord)
+            )
+        notes = await self._leadership.read_notes()
+        audits = [msgspec.msgpack.decode(note, type=OpenAudit) for note in notes.values()]
+        self._environment.set_job(job)
+        return JobStart(job.resources, job.checkpoint, job.probe_scales, audits, is_takeover)
+
+    async def _run_ticks(self, core: LeaderCore) -> None:
+        while not (core.pipeline.is_ended and self.control.saved is self.control.latest):
+            due_at = time.monotonic() + core.tick_seconds
+            await asyncio.sleep(core.tick_seconds)
+            if time.monotonic() - due_at > MAX_TICK_DELAY_SECONDS:
+                # This process was stalled. Replies that wait in its sockets are not late.
+                await asyncio.sleep(MAX_TICK_DELAY_SECONDS)
+            core.handle_tick()
+        self._final_status, self._core = self.get_status(), None
+        self._environment.set_job(None)
+        self._offer_job()
+
+    async def _await_job_end(self, core: LeaderCore) -> None:
+        while self._core is core:
+            if self._environment.failure.done():
+                raise LeadershipLost("the term ended")
+            await asyncio.sleep(core.tick_seconds)

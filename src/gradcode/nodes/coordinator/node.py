@@ -1,0 +1,221 @@
+"""The coordinator process: a replica, a standby, and the leader whenever it wins a term."""
+
+import asyncio
+import logging
+import secrets
+from pathlib import Path
+
+import msgspec
+
+from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import get_core_count, set_thread_count
+from gradcode.errors import GradcodeError, InputError
+from gradcode.history.reader import decode_entry, read_ledger
+from gradcode.monitoring.server import serve_status_page
+from gradcode.nodes.coordinator.api import serve_api
+from gradcode.nodes.coordinator.environment import TrafficMeter
+from gradcode.nodes.coordinator.leader import Leader
+from gradcode.nodes.coordinator.sessions import LIMITS_BY_ROLE, Sessions
+from gradcode.nodes.coordinator.standby import Standby
+from gradcode.nodes.links import CoordinatorLinks
+from gradcode.pki.credentials import Credentials
+from gradcode.protocol.messages import (
+    PROTOCOL_VERSION,
+    CoordinatorInput,
+    FollowerReport,
+    Hello,
+    Message,
+    StatusReply,
+    StatusRequest,
+)
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import CONTROL_STREAM, ControlState, JobRecord
+from gradcode.schema.status import ClusterStatus
+from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
+from gradcode.transport.connection import listen
+
+logger = logging.getLogger(__name__)
+MAX_DEFAULT_THREADS = 16
+REPORT_SECONDS = 0.2
+STATUS_TIMEOUT_SECONDS = 2.0
+# After a failure of its own, a coordinator lets the others win the next term.
+FAILURE_BACKOFF_SECONDS = 3.0
+
+
+class NotLeader(GradcodeError):
+    """This coordinator does not lead."""
+
+
+def _apply_ledger(status: ClusterStatus, ledger: Ledger) -> ClusterStatus:
+    """A leader's own view can be ahead of what is saved, or behind what a reader has seen."""
+    status.job, status.saved_version = ledger.job, ledger.saved_version
+    status.exclusions = list(ledger.exclusions)
+    status.loss = ledger.head.metrics.loss if ledger.head else None
+    status.bits_per_parameter = ledger.head.metrics.bits_mean if ledger.head else None
+    return status
+
+
+class Coordinator:
+    def __init__(
+        self,
+        credentials: Credentials,
+        data_directory: Path,
+        *,
+        bootstrap: bool = False,
+        listen_host: str = "0.0.0.0",
+        status_host: str = "127.0.0.1",
+        etcd_path: str | None = None,
+        thread_count: int | None = None,
+        failure_timeout: float | None = 10.0,
+        accept_data_loss: bool = False,
+    ) -> None:
+        """failure_timeout only drops silent sessions. No hedge depends on it."""
+        self.credentials, self.data_directory = credentials, data_directory
+        self.listen_host, self.status_host = listen_host, status_host
+        self.replica = Replica(
+            credentials,
+            data_directory,
+            bootstrap=bootstrap,
+            etcd_path=etcd_path,
+            listen_host=listen_host,
+            accept_data_loss=accept_data_loss,
+        )
+        self._thread_count = thread_count or min(get_core_count(), MAX_DEFAULT_THREADS)
+        self._sessions = Sessions(self.replica, lambda: self.control, failure_timeout)
+        self._standby = Standby(self.replica, lambda: self.control)
+        self._meter = TrafficMeter(self.replica)
+        self._leader: Leader | None = None
+        self._local_control: tuple[int, ControlState | None] = (0, None)
+        self._status_replies: list[asyncio.Future[Buffer]] = []
+
+    @property
+    def is_leader(self) -> bool:
+        return self._leader is not None
+
+    @property
+    def control(self) -> ControlState | None:
+        """The latest control state that this coordinator knows to be saved."""
+        if self._leader:
+            return self._leader.control.saved
+        head = self.replica.get_local_head(CONTROL_STREAM)
+        if head and head.index != self._local_control[0]:
+            self._local_control = (head.index, decode_entry(head, ControlState))
+        return self._local_control[1]
+
+    async def read_status(self) -> ClusterStatus:
+        """Return the status if this coordinator leads. Its saved state is linearizable."""
+        self._get_leader()
+        ledger = await read_ledger(self.replica)
+        if self.replica.leader_name != self.credentials.identity.name:  # As of that read.
+            raise NotLeader(f"{self.credentials.identity.name} is no longer the leader")
+        return _apply_ledger(self._get_leader().get_status(), ledger)
+
+    async def fetch_status(self) -> ClusterStatus:
+        """Return the leader's status from any coordinator."""
+        if self._leader:
+            return await self.read_status()
+        link = self._peers.links.get(self.replica.leader_name or "")
+        if link is None:
+            raise NotLeader(f"no leader is known. {self.replica.state}")
+        reply: asyncio.Future[Buffer] = asyncio.get_running_loop().create_future()
+        self._status_replies.append(reply)
+        link.send(StatusRequest())
+        try:
+            data = await asyncio.wait_for(reply, STATUS_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise NotLeader(f"the leader {link.name} does not answer") from None
+        finally:
+            self._status_replies.remove(reply)
+        status = msgspec.msgpack.decode(data, type=ClusterStatus)
+        return _apply_ledger(status, await read_ledger(self.replica))
+
+    async def submit_job(self, record: JobRecord) -> None:
+        await asyncio.shield(self._get_leader().submit_job(record))
+
+    async def stop_job(self) -> None:
+        await self.read_status()  # An idle ex-leader would report success without a write.
+        await asyncio.shield(self._get_leader().stop_job())
+
+    async def revoke(self, name: str) -> None:
+        if any(address.name == name for address in self.credentials.cluster.coordinators):
+            raise InputError(f"{name} is a coordinator, whose credentials cannot be revoked")
+        await self._get_leader().revoke(name)
+
+    async def run(self) -> None:
+        set_thread_count(self._thread_count)
+        credentials = self.credentials
+        port = credentials.cluster.get_coordinator(credentials.identity.name).node_port
+        await self.replica.start()
+        self._peers = CoordinatorLinks(
+            credentials, Hello(PROTOCOL_VERSION), self._handle_peer_frame, (StatusReply,)
+        )
+        try:
+            limits = LIMITS_BY_ROLE["worker"]
+            listener = await listen(
+                credentials, self.listen_host, port, CoordinatorInput, self._sessions, limits
+            )
+            async with serve_api(self), serve_status_page(self), asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._sessions.run()).add_done_callback(
+                    lambda _: listener.close()
+                )
+                tasks.create_task(self._standby.run(self._is_validator))
+                tasks.create_task(self._send_reports())
+                tasks.create_task(self._campaign())
+        finally:
+            self._peers.close()
+            await self.replica.stop()
+
+    def _get_leader(self) -> Leader:
+        if self._leader is None:
+            raise NotLeader(f"{self.credentials.identity.name} is not the leader")
+        return self._leader
+
+    def _is_validator(self) -> bool:
+        """One follower validates, so that validation never slows a step."""
+        leader_name, own_name = self.replica.leader_name, self.credentials.identity.name
+        peers = [name for name, link in self._peers.links.items() if link.is_connected]
+        return min({own_name, *peers} - {leader_name}, default=None) == own_name
+
+    def _handle_peer_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        for reply in self._status_replies:
+            if not reply.done():
+                reply.set_result(payload)
+
+    async def _send_reports(self) -> None:
+        while True:
+            await asyncio.sleep(REPORT_SECONDS)
+            link = self._peers.links.get(self.replica.leader_name or "")
+            if link and not self._leader:
+                validation, self._standby.validation = self._standby.validation, None
+                link.send(FollowerReport(*self._meter.take_bytes(), *(validation or ())))
+
+    async def _campaign(self) -> None:
+        while True:
+            leadership = await self.replica.campaign()
+            backoff_seconds = 0.0
+            try:
+                await self._lead(leadership)
+            except (LeadershipLost, Unavailable) as error:
+                logger.warning("term %d has ended: %s", leadership.term, error)
+            except Exception:
+                logger.exception("resigning term %d after a failure", leadership.term)
+                backoff_seconds = FAILURE_BACKOFF_SECONDS
+            finally:
+                self._leader, self._standby.is_following = None, True
+            await leadership.resign()
+            await asyncio.sleep(backoff_seconds)
+
+    async def _lead(self, leadership: Leadership) -> None:
+        head = await self.replica.read_head(CONTROL_STREAM)
+        state = decode_entry(head, ControlState) if head else ControlState(secrets.token_bytes(32))
+        self._standby.is_following = False
+        self._leader = Leader(
+            self.credentials,
+            self.replica,
+            leadership,
+            state,
+            self._sessions,
+            self._standby,
+            self._meter,
+        )
+        await self._leader.run()

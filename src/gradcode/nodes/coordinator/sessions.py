@@ -1,0 +1,199 @@
+"""A coordinator's incoming connections: roles, limits, heartbeats and blob requests."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from gradcode.common.hashing import Buffer
+from gradcode.errors import GradcodeError
+from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
+from gradcode.nodes.links import COORDINATOR_LIMITS, HEARTBEAT_SECONDS
+from gradcode.protocol.messages import (
+    PROTOCOL_VERSION,
+    Blob,
+    BlobRequest,
+    CoordinatorInput,
+    Denylist,
+    Dismissal,
+    Heartbeat,
+    Hello,
+    Message,
+    RelayAddress,
+)
+from gradcode.schema.records import ControlState
+from gradcode.storage.replica import Replica
+from gradcode.transport.connection import Connection, FrameLimits
+
+logger = logging.getLogger(__name__)
+LIMITS_BY_ROLE = {
+    "worker": FrameLimits(64 << 10, max_payload_size=16 << 20, max_frames_per_second=2000),
+    "relay": FrameLimits(1 << 20, max_payload_size=32 << 20, max_frames_per_second=10_000),
+    "coordinator": COORDINATOR_LIMITS,
+}
+INPUT_CACHE_BYTES = 256 << 20
+MAX_QUEUED_REQUESTS = 4096
+MAX_HOST_LENGTH = 253
+
+
+@dataclass(eq=False)
+class Session:
+    connection: Connection
+    address: RelayAddress | None
+    silent_heartbeats: int = 0
+    denylist: tuple[str, ...] = ()
+    is_syncing: bool = False
+    requested_digests: deque[str] = field(default_factory=deque)
+    blob_task: asyncio.Task[None] | None = None
+
+    @property
+    def name(self) -> str:
+        return self.connection.peer.name
+
+
+class SessionHandler(Protocol):
+    def handle_join(self, session: Session) -> None: ...
+
+    def handle_leave(self, session: Session) -> None: ...
+
+    def handle_message(
+        self, session: Session, message: CoordinatorInput, payload: Buffer, wire_size: int
+    ) -> None: ...
+
+    def get_blob(self, digest: str) -> Buffer | None: ...
+
+
+class Sessions:
+    """One session per identity. `handler` is set while this coordinator leads."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        get_control: Callable[[], ControlState | None],
+        failure_timeout: float | None,
+    ) -> None:
+        self._replica = replica
+        self._get_control = get_control
+        self._failure_timeout = failure_timeout
+        self._input_cache = BlobCache(INPUT_CACHE_BYTES)
+        self._connections: dict[str, Connection] = {}
+        self.by_name: dict[str, Session] = {}
+        self.handler: SessionHandler | None = None
+
+    def send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
+        if session := self.by_name.get(name):
+            session.connection.send(message, payload)
+
+    def handle_open(self, connection: Connection) -> None:
+        peer = connection.peer
+        if peer.role not in LIMITS_BY_ROLE:
+            connection.close()
+            return
+        connection.limits = LIMITS_BY_ROLE[peer.role]
+        if previous := self._connections.get(peer.name):
+            previous.close()
+        self._remove_session(peer.name)
+        self._connections[peer.name] = connection
+
+    def handle_close(self, connection: Connection) -> None:
+        name = connection.peer.name
+        if self._connections.get(name) is connection:
+            del self._connections[name]
+            self._remove_session(name)
+
+    def handle_frame(
+        self, connection: Connection, message: CoordinatorInput, payload: Buffer, wire_size: int
+    ) -> None:
+        session = self.by_name.get(connection.peer.name)
+        if session is None:
+            if isinstance(message, Hello):
+                self._add_session(connection, message)
+            return
+        session.silent_heartbeats = 0
+        if isinstance(message, BlobRequest):
+            self._serve_blobs(session, message.digests[:MAX_REQUEST_DIGESTS])
+        elif self.handler and not isinstance(message, Heartbeat | Hello):
+            self.handler.handle_message(session, message, payload, wire_size)
+
+    async def run(self) -> None:
+        try:
+            while True:
+                await asyncio.sleep(HEARTBEAT_SECONDS)
+                self.enforce_denials()
+                for session in self.by_name.values():
+                    session.connection.send(Heartbeat())
+                    session.silent_heartbeats += 1
+                    silent_seconds = (session.silent_heartbeats - 1) * HEARTBEAT_SECONDS
+                    if self._failure_timeout and silent_seconds > self._failure_timeout:
+                        logger.info("%s sent nothing for %.0f s", session.name, silent_seconds)
+                        session.connection.close()
+        finally:
+            for connection in self._connections.values():
+                connection.close()
+
+    def enforce_denials(self) -> None:
+        """End the sessions of excluded and revoked nodes, here and at the relays."""
+        control = self._get_control()
+        names = (*control.exclusions, *control.revoked) if control else ()
+        for name in self.by_name.keys() & names:
+            self.send_frame(name, Dismissal(self._find_denial(name) or ""))
+            self._remove_session(name)
+        for session in self.by_name.values():
+            if session.address and session.denylist != names:
+                session.denylist = names
+                session.connection.send(Denylist(names))
+
+    def _find_denial(self, name: str) -> str | None:
+        control = self._get_control()
+        if control and name in control.exclusions:
+            return f"excluded: it {control.exclusions[name].reason}"
+        return "revoked" if control and name in control.revoked else None
+
+    def _add_session(self, connection: Connection, hello: Hello) -> None:
+        peer, reason = connection.peer, self._find_denial(connection.peer.name)
+        if hello.protocol_version != PROTOCOL_VERSION:
+            reason = f"incompatible: protocol {hello.protocol_version}, not {PROTOCOL_VERSION}"
+        elif peer.role == "relay" and (
+            len(hello.host) > MAX_HOST_LENGTH or not 0 < hello.port < 2**16
+        ):
+            reason = "incompatible: its address is invalid"
+        if reason:
+            connection.send(Dismissal(reason))
+            return
+        address = RelayAddress(peer.name, hello.host or connection.remote_host, hello.port)
+        session = Session(connection, address if peer.role == "relay" else None)
+        self.by_name[peer.name] = session
+        if self.handler:
+            self.handler.handle_join(session)
+
+    def _remove_session(self, name: str) -> None:
+        if session := self.by_name.pop(name, None):
+            if session.blob_task:
+                session.blob_task.cancel()
+            if self.handler:
+                self.handler.handle_leave(session)
+
+    def _serve_blobs(self, session: Session, digests: Collection[str]) -> None:
+        for digest in digests:
+            data = self.handler.get_blob(digest) if self.handler else None
+            if data is not None or (data := self._input_cache.get_blob(digest)) is not None:
+                session.connection.send(Blob(digest), data)
+            elif len(session.requested_digests) < MAX_QUEUED_REQUESTS and len(digest) == 64:
+                session.requested_digests.append(digest)
+        if session.requested_digests and (session.blob_task is None or session.blob_task.done()):
+            session.blob_task = asyncio.create_task(self._send_stored_blobs(session))
+
+    async def _send_stored_blobs(self, session: Session) -> None:
+        """Serve job inputs one at a time. Only a holder of the manifest knows their digests."""
+        while session.requested_digests and not session.connection.is_closed:
+            digest = session.requested_digests.popleft()
+            try:
+                data = await self._replica.read_blob(digest)
+            except (KeyError, GradcodeError):
+                session.connection.send(Blob(digest, found=False))
+                continue
+            self._input_cache.add_blob(digest, data)
+            session.connection.send(Blob(digest), data)
+            await session.connection.flush()

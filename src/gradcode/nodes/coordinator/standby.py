@@ -1,0 +1,155 @@
+"""Keeps the training state of the latest saved version in memory on every coordinator.
+
+A follower applies each payload as it arrives, so a failover restores nothing. Snapshots are
+local caches of that state and never cross the network in normal operation.
+"""
+
+import asyncio
+import logging
+import time
+import traceback
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+from gradcode.errors import GradcodeError
+from gradcode.history.reader import read_input_blob, read_payload, restore_checkpoint
+from gradcode.schema.job import JobSpec
+from gradcode.schema.records import ControlState, JobRecord
+from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.storage.replica import Replica
+from gradcode.tasks.registry import create_task
+from gradcode.training.chain import (
+    Checkpoint,
+    advance_checkpoint,
+    create_checkpoint,
+    encode_checkpoint,
+)
+from gradcode.training.shard import JobResources, ShardFailure
+
+logger = logging.getLogger(__name__)
+POLL_SECONDS = 0.2
+MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snapshot.
+MIN_VALIDATION_INTERVAL_SECONDS = 5.0
+VALIDATION_DUTY_CYCLE = 0.1
+
+
+@dataclass
+class LoadedJob:
+    resources: JobResources
+    probe_scales: FloatArray
+    probe_digest: str
+    checkpoint: Checkpoint  # Always of a saved version.
+    snapshot_version: int = 0
+
+
+def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
+    try:
+        resources = JobResources(spec, create_task(spec, read_blob))
+        checkpoint = create_checkpoint(resources.numerics, resources.task)
+    except GradcodeError:
+        raise
+    except Exception as error:
+        raise GradcodeError(f"shard 0 of version 1: {traceback.format_exc()}") from error
+    scales = resources.numerics.get_scales(checkpoint.state, None)
+    probe = resources.compute_probe(checkpoint.state.weights, scales)
+    if isinstance(probe, ShardFailure):
+        raise GradcodeError(f"shard 0 of version 1: {probe.detail}")
+    return LoadedJob(resources, scales, probe, checkpoint)
+
+
+class Standby:
+    def __init__(self, replica: Replica, get_control: Callable[[], ControlState | None]) -> None:
+        self._replica = replica
+        self._get_control = get_control
+        self._job: LoadedJob | None = None
+        self._lock = asyncio.Lock()
+        self.is_following = True  # The leader stores its checkpoints in LoadedJob itself.
+        self.validation: tuple[str, int, dict[str, float]] | None = None
+
+    async def get_job(self, spec: JobSpec) -> LoadedJob:
+        async with self._lock:
+            if self._job is None or self._job.resources.spec != spec:
+                self._job, loop = None, asyncio.get_running_loop()
+                read_blob = partial(read_input_blob, self._replica, loop, spec.inputs)
+                self._job = await asyncio.to_thread(load_job, spec, read_blob)
+            return self._job
+
+    async def advance_job(self, job: LoadedJob, version: int) -> None:
+        """Bring job.checkpoint to at least the saved version."""
+        resources = job.resources
+        numerics, job_id = resources.numerics, resources.spec.job_id
+        async with self._lock:
+            first = job.checkpoint.state.version + 1
+            if version - first >= MAX_INCREMENTAL_VERSIONS:
+                job.checkpoint = await restore_checkpoint(
+                    numerics, resources.task, self._replica, job_id, version, job.checkpoint
+                )
+            elif version >= first:
+                for entry in await self._replica.read_entries(job_id, first, version):
+                    payload = await read_payload(numerics, self._replica, entry)
+                    job.checkpoint = await asyncio.to_thread(
+                        advance_checkpoint, numerics, job.checkpoint, payload
+                    )
+
+    async def run(self, is_validator: Callable[[], bool]) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repeat(self._follow_job))
+            tasks.create_task(self._repeat(self._write_snapshot))
+            tasks.create_task(self._repeat(partial(self._validate_model, is_validator)))
+
+    async def _repeat(self, action: Callable[[JobRecord], Awaitable[None]]) -> None:
+        last_error = ""
+        while True:
+            control = self._get_control()
+            try:
+                if control and control.job and self._replica.is_ready:
+                    await action(control.job)
+            except Exception as error:  # This state is a cache, so any failure is retried.
+                if str(error) != last_error:
+                    logger.warning("the standby will retry: %s", last_error := str(error))
+                await asyncio.sleep(10 * POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
+
+    def _find_loaded_job(self, record: JobRecord) -> LoadedJob | None:
+        job = self._job
+        return job if job and job.resources.spec.job_id == record.spec.job_id else None
+
+    async def _follow_job(self, record: JobRecord) -> None:
+        if not self.is_following or not (
+            record.state == "running" or self._find_loaded_job(record)
+        ):
+            return
+        job = await self.get_job(record.spec)
+        if job.probe_digest != record.probe_digest:
+            raise GradcodeError("this machine computes different bits for the job's known gradient")
+        while self.is_following:
+            head = self._replica.get_local_head(record.spec.job_id)
+            if head is None or head.index <= job.checkpoint.state.version:
+                return
+            await self.advance_job(job, head.index)
+
+    async def _write_snapshot(self, record: JobRecord) -> None:
+        job, storage = self._find_loaded_job(record), record.spec.config.storage
+        if job is None:
+            return
+        checkpoint, job_id = job.checkpoint, record.spec.job_id
+        version, interval = checkpoint.state.version, storage.snapshot_interval
+        is_due = version // interval > job.snapshot_version // interval
+        if version > job.snapshot_version and (is_due or record.state != "running"):
+            buffers = await asyncio.to_thread(encode_checkpoint, job.resources.numerics, checkpoint)
+            await self._replica.write_snapshot(job_id, version, buffers)
+            job.snapshot_version = version
+            if storage.keep_versions is not None:
+                await self._replica.prune_blobs(job_id, version - storage.keep_versions + 1)
+
+    async def _validate_model(self, is_validator: Callable[[], bool], record: JobRecord) -> None:
+        job = self._find_loaded_job(record)
+        if job is None or record.state != "running" or not is_validator():
+            return
+        state, started_at = job.checkpoint.state, time.monotonic()
+        if state.version > 0:
+            metrics = await asyncio.to_thread(job.resources.task.evaluate, state.weights)
+            self.validation = (record.spec.job_id, state.version, metrics)
+            seconds = (time.monotonic() - started_at) / VALIDATION_DUTY_CYCLE
+            await asyncio.sleep(max(seconds, MIN_VALIDATION_INTERVAL_SECONDS))

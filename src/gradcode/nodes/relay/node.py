@@ -1,0 +1,187 @@
+"""The relay process: connections and a blob cache around protocol.relay_core."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+from functools import partial
+
+from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import get_core_count
+from gradcode.errors import GradcodeError
+from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
+from gradcode.nodes.links import CoordinatorLinks
+from gradcode.nodes.runtime import NodeEnvironment
+from gradcode.pki.credentials import Credentials
+from gradcode.protocol.environment import Environment
+from gradcode.protocol.messages import (
+    PROTOCOL_VERSION,
+    Blob,
+    BlobRequest,
+    Denylist,
+    Dismissal,
+    Hello,
+    JobOffer,
+    Message,
+    Part,
+    RelayInput,
+    RelayPlan,
+    Round,
+    Trace,
+    Withdraw,
+)
+from gradcode.protocol.relay.core import RelayCore
+from gradcode.schema.job import JobSpec
+from gradcode.transport.connection import Connection, FrameLimits, listen
+
+WORKER_LIMITS = FrameLimits(32 << 10, max_payload_size=16 << 20, max_frames_per_second=2000)
+MAX_WORKER_QUEUE_BYTES = 256 << 20
+CACHE_BYTES = 256 << 20
+# Receipts only time hedges, and each costs the leader a frame, so large sites batch them longer.
+RECEIPT_DELAY_SECONDS, RECEIPT_DELAY_PER_WORKER, MAX_RECEIPT_DELAY_SECONDS = 0.005, 0.00025, 0.05
+REQUEST_RETRY_SECONDS = 1.0
+DOWNLOAD_EXPIRY_SECONDS = 30.0
+MAX_PENDING_DOWNLOADS = 4 * MAX_REQUEST_DIGESTS  # For each worker.
+MAX_DECODER_THREADS = 4
+
+
+@dataclass
+class PendingDownload:
+    created_at: float
+    requested_at: float = float("-inf")
+    waiters: set[Connection] = field(default_factory=set)
+
+
+class Relay:
+    def __init__(
+        self,
+        credentials: Credentials,
+        *,
+        listen_host: str = "0.0.0.0",
+        port: int = 0,
+        advertise_host: str | None = None,
+    ) -> None:
+        self.credentials = credentials
+        self._listen_address = (listen_host, port)
+        self._advertise_host = advertise_host or ""
+        self._core: RelayCore | None = None
+        self._cache = BlobCache(CACHE_BYTES)
+        self._downloads: dict[str, PendingDownload] = {}
+        self._workers: dict[str, Connection] = {}
+        self._awaited: dict[Connection, set[str]] = {}
+        self._denied_names: frozenset[str] = frozenset()
+        self._is_receipt_scheduled = False
+
+    def create_core(self, environment: Environment, spec: JobSpec) -> RelayCore:
+        return RelayCore(environment, spec)
+
+    def send_blob(self, connection: Connection, digest: str, data: Buffer) -> None:
+        connection.send(Blob(digest), data)
+
+    async def run(self) -> None:
+        thread_count = min(get_core_count(), MAX_DECODER_THREADS)
+        self._environment = NodeEnvironment(
+            self.credentials, self._send_frame, {"coding": thread_count}
+        )
+        listener = await listen(
+            self.credentials, *self._listen_address, RelayInput, self, WORKER_LIMITS
+        )
+        hello = Hello(PROTOCOL_VERSION, self._advertise_host, listener.port)
+        self._coordinators = CoordinatorLinks(
+            self.credentials, hello, self._handle_leader_frame, (Dismissal, Denylist)
+        )
+        try:
+            while not self._environment.failure.done():
+                await asyncio.wait([self._environment.failure], timeout=DOWNLOAD_EXPIRY_SECONDS)
+                for digest, download in list(self._downloads.items()):
+                    if time.monotonic() - download.created_at > DOWNLOAD_EXPIRY_SECONDS:
+                        self._finish_download(digest, None)
+            await self._environment.failure
+        finally:
+            listener.close()
+            self._coordinators.close()
+            for connection in self._awaited:
+                connection.close()
+            self._environment.close()
+
+    def handle_open(self, connection: Connection) -> None:
+        peer = connection.peer
+        if peer.role != "worker" or peer.name in self._denied_names:
+            connection.close()
+            return
+        if previous := self._workers.get(peer.name):
+            previous.close()
+        connection.max_queued_bytes = MAX_WORKER_QUEUE_BYTES
+        self._workers[peer.name], self._awaited[connection] = connection, set()
+
+    def handle_close(self, connection: Connection) -> None:
+        for digest in self._awaited.pop(connection, ()):
+            self._downloads[digest].waiters.discard(connection)
+            if not self._downloads[digest].waiters:
+                del self._downloads[digest]
+        if self._workers.get(connection.peer.name) is connection:
+            del self._workers[connection.peer.name]
+
+    def handle_frame(
+        self, connection: Connection, message: RelayInput, payload: Buffer, wire_size: int
+    ) -> None:
+        if not isinstance(message, Part):
+            self._serve_blobs(connection, message)
+        elif self._core:
+            self._core.handle_part(connection.peer, message, payload)
+            self._schedule_receipts(self._core)
+
+    def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        self._coordinators.send_to_leader(message, payload)
+
+    def _schedule_receipts(self, core: RelayCore) -> None:
+        def send_receipts() -> None:
+            self._is_receipt_scheduled = False
+            core.send_receipts()
+
+        if not self._is_receipt_scheduled:
+            self._is_receipt_scheduled = True
+            delay = max(RECEIPT_DELAY_SECONDS, RECEIPT_DELAY_PER_WORKER * len(self._workers))
+            delay = min(delay, MAX_RECEIPT_DELAY_SECONDS)
+            run_event = partial(self._environment.run_event, send_receipts)
+            asyncio.get_running_loop().call_later(delay, run_event)
+
+    def _handle_leader_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        match message:
+            case RelayPlan() | Round() | Withdraw() | Trace() if self._core:
+                self._core.handle_message(message)
+                self._schedule_receipts(self._core)
+            case Blob():
+                self._finish_download(message.digest, payload if message.found else None)
+            case JobOffer():
+                spec = message.spec
+                self._core = self.create_core(self._environment, spec) if spec else None
+            case Denylist():
+                self._denied_names |= set(message.names)
+                for worker in self._denied_names & self._workers.keys():
+                    self._workers[worker].close()
+            case Dismissal():
+                self._environment.fail(GradcodeError(f"this relay is {message.reason}"))
+
+    def _serve_blobs(self, connection: Connection, request: BlobRequest) -> None:
+        now, awaited, missing = time.monotonic(), self._awaited[connection], []
+        for digest in request.digests[:MAX_REQUEST_DIGESTS]:
+            if (data := self._cache.get_blob(digest)) is not None:
+                self.send_blob(connection, digest, data)
+            elif len(awaited) < MAX_PENDING_DOWNLOADS and len(digest) == 64:
+                download = self._downloads.setdefault(digest, PendingDownload(now))
+                download.waiters.add(connection)
+                awaited.add(digest)
+                if not request.is_pushed and now - download.requested_at > REQUEST_RETRY_SECONDS:
+                    download.requested_at = now
+                    missing.append(digest)
+        if missing:
+            self._coordinators.send_to_leader(BlobRequest(tuple(missing)))
+
+    def _finish_download(self, digest: str, data: Buffer | None) -> None:
+        if data is not None:
+            self._cache.add_blob(digest, data)
+        if download := self._downloads.pop(digest, None):
+            for connection in download.waiters:
+                self._awaited[connection].discard(digest)
+                if data is not None:
+                    self.send_blob(connection, digest, data)

@@ -1,0 +1,231 @@
+"""The worker process: connections and downloads around protocol.worker_core."""
+
+import asyncio
+import logging
+import platform
+import time
+import traceback
+
+import numpy as np
+
+from gradcode._native import get_instruction_set
+from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.common.parallel import get_core_count, set_thread_count
+from gradcode.data.blobs import open_input_reader
+from gradcode.errors import GradcodeError
+from gradcode.nodes.downloads import BlobCache, BlobNotFound, Downloader
+from gradcode.nodes.links import CoordinatorLinks, Link
+from gradcode.nodes.runtime import NodeEnvironment
+from gradcode.nodes.worker.weight_client import WeightClient
+from gradcode.pki.credentials import Credentials
+from gradcode.protocol.environment import Environment
+from gradcode.protocol.messages import (
+    LEADER,
+    PROTOCOL_VERSION,
+    Assign,
+    Blob,
+    Dismissal,
+    Encode,
+    FingerprintRequest,
+    Hello,
+    JobOffer,
+    Message,
+    Plan,
+    Probe,
+    RelayDirectory,
+    SyncReply,
+)
+from gradcode.protocol.worker.core import WorkerCore
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.tasks.registry import create_task
+from gradcode.training.shard import JobResources, ShardFailure
+from gradcode.transport.connection import FrameLimits
+
+logger = logging.getLogger(__name__)
+RELAY_LIMITS = FrameLimits(max_header_size=1024, max_payload_size=16 << 20)
+INPUT_CACHE_BYTES = 512 << 20  # Only for inputs that come from the coordinators.
+INPUT_TIMEOUT_SECONDS = 1.0
+
+
+class Worker:
+    def __init__(self, credentials: Credentials, *, thread_count: int | None = None) -> None:
+        self.credentials = credentials
+        self._thread_count = thread_count or get_core_count()
+        self._relays: list[Link] = []
+        self._relay_links: dict[str, Link] = {}
+        self._downloader = Downloader(self._list_sources, self._charge_request)
+        self._input_cache = BlobCache(INPUT_CACHE_BYTES)
+        self._spec: JobSpec | None = None
+        self._job_task: asyncio.Task[None] | None = None
+        self._core: WorkerCore | None = None
+        self._weight_client: WeightClient | None = None
+        self._probe: Probe | None = None
+
+    def create_core(self, environment: Environment, job: JobResources) -> WorkerCore:
+        return WorkerCore(environment, job, self.credentials.identity.name)
+
+    async def run(self) -> None:
+        set_thread_count(self._thread_count)
+        self._environment = NodeEnvironment(
+            self.credentials, self._send_frame, {"gradient": 1, "coding": 1}
+        )
+        self._coordinators = CoordinatorLinks(
+            self.credentials, Hello(PROTOCOL_VERSION), self._handle_frame, (Blob, Dismissal)
+        )
+        try:
+            await self._environment.failure
+        finally:
+            self._end_job()
+            self._coordinators.close()
+            for link in self._relay_links.values():
+                link.close()
+            self._environment.close()
+
+    def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        if name == LEADER:
+            self._coordinators.send_to_leader(message, payload)
+        elif link := self._relay_links.get(name):
+            link.send(message, payload)
+
+    def _handle_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        match message:
+            case Plan() | Assign() | Encode() | FingerprintRequest() if self._core:
+                self._core.handle_message(message)
+                if isinstance(message, Plan) and self._weight_client:
+                    self._weight_client.has_new_plan.set()
+            case Blob(found=True):
+                self._downloader.handle_blob(message.digest, payload)
+            case Blob() if name in self._coordinators.links:  # A relay's denial is not trusted.
+                self._downloader.handle_blob(message.digest, None)
+            case SyncReply() if self._weight_client:
+                self._weight_client.handle_reply(message)
+            case RelayDirectory():
+                self._connect_relays(message)
+            case JobOffer():
+                self._handle_offer(message)
+            case Dismissal():
+                self._environment.fail(GradcodeError(f"this worker is {message.reason}"))
+
+    def _connect_relays(self, directory: RelayDirectory) -> None:
+        # The relays of the previous directory may still expect parts of the current step.
+        links, self._relay_links = self._relay_links, {link.name: link for link in self._relays}
+        for relay in directory.relays:
+            link = links.get(relay.name)
+            if link is None or link.address != (relay.host, relay.port) or link.is_down:
+                address = (relay.host, relay.port)
+                link = Link(
+                    self.credentials, relay.name, address, Blob, RELAY_LIMITS, self._handle_frame
+                )
+            self._relay_links[relay.name] = link
+        self._relays = [self._relay_links[relay.name] for relay in directory.relays]
+        for name, link in links.items():
+            if self._relay_links.get(name) is not link:
+                link.close()
+
+    def _list_sources(self, index: int) -> list[Link]:
+        """Return the blob's own relay, another relay and the leader."""
+        relays, leader = self._relays, self._coordinators.leader
+        links = [relays[(index + offset) % len(relays)] for offset in range(min(len(relays), 2))]
+        return [*links, leader] if leader else links
+
+    def _charge_request(self, size: int) -> None:
+        # The downloads of a worker that is still joining belong to no step.
+        if self._core and any(step.is_ready for step in self._core.steps.values()):
+            self._core.download_request_bytes += size
+
+    def _handle_offer(self, offer: JobOffer) -> None:
+        if offer.spec is None or offer.spec != self._spec:
+            self._end_job()
+            self._spec = offer.spec
+        if offer.spec is None:
+            return
+        # The new leader knows nothing of earlier steps or of downloads in progress.
+        if self._job_task and self._probe:
+            self._job_task.cancel()
+        elif self._job_task:
+            return
+        scales = np.frombuffer(offer.probe_scales, np.float32)
+        self._job_task = asyncio.create_task(self._run_job(offer.spec, scales))
+        self._job_task.add_done_callback(self._report_failure)
+
+    def _report_failure(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            self._environment.fail(error)
+
+    def _end_job(self) -> None:
+        if self._job_task:
+            self._job_task.cancel()
+        if self._core:
+            self._core.close()
+        self._job_task = self._core = self._weight_client = self._probe = None
+
+    async def _run_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
+        executors = self._environment.executors
+        if self._probe is None:
+            await self._load_job(spec, probe_scales)
+        assert self._probe is not None
+        self._coordinators.send_to_leader(self._probe)
+        if self._core:
+            self._weight_client = WeightClient(
+                self._core, self._downloader, self._coordinators.send_to_leader, executors["coding"]
+            )
+            await self._weight_client.run()
+
+    async def _load_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
+        read_blob = self._open_input_reader(spec)
+        description = (
+            f"{platform.machine()} {get_instruction_set()}, Python {platform.python_version()}, "
+            f"numpy {np.__version__}"
+        )
+
+        def compute_probe() -> tuple[JobResources, str, FloatArray, Probe]:
+            job = JobResources(spec, create_task(spec, read_blob))
+            weights = job.task.create_weights()
+            started_at = time.monotonic()
+            result = job.compute_probe(weights, probe_scales)
+            digest, error = (
+                ("", result.detail) if isinstance(result, ShardFailure) else (result, "")
+            )
+            probe = Probe(spec.job_id, digest, time.monotonic() - started_at, description, error)
+            return job, compute_digest(weights.data), weights, probe
+
+        try:
+            (
+                job,
+                weights_id,
+                weights,
+                self._probe,
+            ) = await asyncio.get_running_loop().run_in_executor(
+                self._environment.executors["gradient"], compute_probe
+            )
+        except Exception:
+            self._probe = Probe(spec.job_id, "", 0.0, description, traceback.format_exc())
+            return
+        self._core = self.create_core(self._environment, job)
+        self._core.handle_weights(weights_id, weights)
+        logger.info("joined job %s", spec.job_id)
+
+    def _open_input_reader(self, spec: JobSpec) -> BlobReader:
+        loop, read_from_location = asyncio.get_running_loop(), open_input_reader(spec.inputs)
+
+        async def download_input(digest: str) -> Buffer:
+            while self._spec == spec:
+                if (data := self._input_cache.get_blob(digest)) is not None:
+                    return data
+                try:
+                    blobs = await self._downloader.download(
+                        [digest], INPUT_TIMEOUT_SECONDS, int(digest[:8], 16)
+                    )
+                    self._input_cache.add_blob(digest, blobs[0])
+                except (TimeoutError, BlobNotFound):
+                    await asyncio.sleep(INPUT_TIMEOUT_SECONDS)
+            raise FileNotFoundError(f"job {spec.job_id} ended before blob {digest} arrived")
+
+        def read_blob(digest: str) -> Buffer:
+            try:
+                return read_from_location(digest)
+            except (FileNotFoundError, PermissionError):
+                return asyncio.run_coroutine_threadsafe(download_input(digest), loop).result()
+
+        return read_blob

@@ -1,0 +1,237 @@
+"""The leader's state machine for one job: sessions, the probe, the deadline and the status."""
+
+from dataclasses import dataclass
+
+from gradcode.common.hashing import Buffer
+from gradcode.pki.credentials import Identity
+from gradcode.protocol.environment import LeaderEnvironment
+from gradcode.protocol.leader.control import ControlWriter
+from gradcode.protocol.leader.events import EventLog
+from gradcode.protocol.leader.fleet import Fleet, Member, list_addresses
+from gradcode.protocol.leader.pipeline import Pipeline
+from gradcode.protocol.leader.step import OpenAudit
+from gradcode.protocol.messages import (
+    Dismissal,
+    JobOffer,
+    Probe,
+    Progress,
+    Ready,
+    Receipt,
+    RelayAddress,
+    RelayDirectory,
+    RelayStepMessage,
+    WorkerStepMessage,
+)
+from gradcode.protocol.timing import Timings
+from gradcode.schema.status import NodeStatus
+from gradcode.schema.task import FloatArray
+from gradcode.training.chain import Checkpoint
+from gradcode.training.shard import JobResources
+
+# How long the first step waits for another worker while fewer than expected have joined.
+NEW_JOB_QUIET_SECONDS = 10.0
+TAKEOVER_QUIET_SECONDS = 0.3
+MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.05
+MIN_VERSIONS_FOR_PROJECTION = 5
+MAX_DETAIL_LENGTH = 2000
+MAX_SHARD_SECONDS = 86_400.0
+
+
+@dataclass(frozen=True)
+class JobStart:
+    job: JobResources
+    saved: Checkpoint
+    probe_scales: FloatArray
+    open_audits: list[OpenAudit]
+    is_takeover: bool  # The workers already run this job.
+
+
+class LeaderCore:
+    def __init__(
+        self,
+        environment: LeaderEnvironment,
+        term: int,
+        control: ControlWriter,
+        events: EventLog,
+        start: JobStart,
+    ) -> None:
+        assert control.latest.job is not None
+        self._environment = environment
+        self._control = control
+        self._events = events
+        self._offer = JobOffer(term, start.job.spec, start.probe_scales.tobytes())
+        self.fleet = Fleet(
+            Timings(control.latest.job.expected_worker_count, start.job.layout.parameter_count)
+        )
+        self.pipeline = Pipeline(
+            environment,
+            start.job,
+            term,
+            control,
+            self.fleet,
+            events,
+            start.saved,
+            start.open_audits,
+        )
+        self._quiet_seconds = TAKEOVER_QUIET_SECONDS if start.is_takeover else NEW_JOB_QUIET_SECONDS
+        self._last_join_at = environment.get_time()
+        # Only a name's first join and first probe delay the start; a restart loop must not.
+        self._joined_names: set[str] = set()
+        self._probed_names: set[str] = set()
+        self._incompatibilities: dict[str, str] = {}
+        self._has_warned_of_deadline = False
+
+    @property
+    def tick_seconds(self) -> float:
+        """How often handle_tick should run."""
+        return min(max(self.fleet.timings.shard.median / 10, MIN_TICK_SECONDS), MAX_TICK_SECONDS)
+
+    def handle_join(self, identity: Identity, address: RelayAddress | None = None) -> None:
+        """Admit a worker, or a relay with its address."""
+        if exclusion := self._control.latest.exclusions.get(identity.name):
+            self._environment.send(identity.name, Dismissal(f"excluded: it {exclusion.reason}"))
+            return
+        member = self.fleet.add_member(identity, address)
+        self._incompatibilities.pop(identity.name, None)
+        now = self._environment.get_time()
+        if member.name not in self._joined_names:
+            self._joined_names.add(member.name)
+            self._last_join_at = now
+        self._environment.send(member.name, self._offer)
+        if address is None:
+            member.directory = list_addresses(self.fleet.select_relays(identity.site, now))
+            self._environment.send(member.name, RelayDirectory(member.directory))
+
+    def handle_leave(self, name: str) -> None:
+        self.fleet.remove_member(name)
+
+    def handle_message(
+        self,
+        name: str,
+        message: Probe | WorkerStepMessage | RelayStepMessage,
+        payload: Buffer,
+        wire_size: int,
+    ) -> None:
+        member = self.fleet.get_member(name)
+        if member is None:
+            return
+        if isinstance(message, Probe):
+            self._handle_probe(member, message)
+        elif member.is_compatible:
+            step = self.pipeline.steps_by_id.get(message.step_id)
+            if step is None:
+                return
+            if isinstance(message, Ready):
+                member.has_synced = True
+                newest = (self.pipeline.steps or [step])[-1]
+                is_current = newest is step or member in newest.attempt.ready_at
+                member.unacknowledged_since = None if is_current else newest.attempt.started_at
+            step.handle_message(member, message, payload, wire_size)
+            if not isinstance(message, Ready | Progress | Receipt):  # These complete no phase.
+                self.pipeline.advance()
+
+    def handle_tick(self) -> None:
+        now, pipeline = self._environment.get_time(), self.pipeline
+        if not pipeline.is_started:
+            compatible_count = len(self.fleet.list_compatible_workers())
+            is_probing = compatible_count < len(self.fleet.workers)
+            quiet_seconds = self._quiet_seconds * (3 if is_probing else 1)
+            pipeline.is_started = (
+                compatible_count >= pipeline.record.expected_worker_count
+                or now - self._last_join_at > quiet_seconds
+            )
+        self._check_deadline()
+        pipeline.handle_tick(now)
+
+    def get_steps_per_hour(self) -> float | None:
+        records = self.pipeline.recent_records
+        seconds = records[-1].metrics.saved_at - records[0].metrics.saved_at if records else 0
+        return 3600 * (len(records) - 1) / seconds if seconds > 0 else None
+
+    def project_finish(self) -> float | None:
+        """Return the Unix time at which the last version is saved at the recent rate."""
+        steps_per_hour, pipeline = self.get_steps_per_hour(), self.pipeline
+        if steps_per_hour is None:
+            return None
+        remaining_count = pipeline.record.target_version - pipeline.saved.state.version
+        return self._environment.get_unix_time() + 3600 * remaining_count / steps_per_hour
+
+    def describe_activity(self) -> tuple[str, bool]:
+        """Return one sentence, and whether the job is waiting."""
+        pipeline = self.pipeline
+        version = pipeline.saved.state.version + 1
+        if not pipeline.is_started:
+            joined_count = len(self.fleet.list_compatible_workers())
+            expected_count = pipeline.record.expected_worker_count
+            return f"waiting for workers: {joined_count} of {expected_count} have joined", True
+        reasons = [step.claim.verifier.describe_wait() for step in pipeline.steps if step.claim]
+        reason = pipeline.wait_reason or next(filter(None, reasons), None)
+        if reason:
+            return f"version {version} is waiting: {reason}", True
+        if pipeline.steps and pipeline.steps[0].claim:
+            return f"verifying version {version}", False
+        return f"computing version {version}", False
+
+    def list_nodes(self) -> list[NodeStatus]:
+        now, control, fleet = self._environment.get_time(), self._control.latest, self.fleet
+        nodes = [
+            NodeStatus(
+                member.name,
+                "relay" if member.address else "worker",
+                member.identity.site,
+                fleet.get_state(member, now),
+                control.groups.get(member.group_key),
+                shard_seconds=None if member.address else member.shard_seconds,
+            )
+            for member in (*fleet.workers.values(), *fleet.relays.values())
+        ]
+        for name, identity in fleet.departed.items():
+            node = NodeStatus(
+                name,
+                "relay" if identity.role == "relay" else "worker",
+                identity.site,
+                "gone",
+                control.groups.get(f"{identity.host}/{name}"),
+            )
+            if name in control.exclusions:
+                node.state, node.detail = "excluded", control.exclusions[name].reason
+            elif name in self._incompatibilities:
+                node.state, node.detail = "incompatible", self._incompatibilities[name]
+            nodes.append(node)
+        return nodes
+
+    def _handle_probe(self, member: Member, probe: Probe) -> None:
+        record = self.pipeline.record
+        if member.is_compatible or probe.job_id != record.spec.job_id:
+            return
+        if probe.digest != record.probe_digest:
+            cause = (
+                probe.error or f"it computes different bits for a known gradient: {probe.platform}"
+            )
+            cause = self._incompatibilities[member.name] = cause[-MAX_DETAIL_LENGTH:]
+            version = self.pipeline.saved.state.version
+            self._events.add_event("incompatible", version, f"{member.name}: {cause}")
+            self._environment.send(member.name, Dismissal(f"incompatible: {cause}"))
+            self.fleet.remove_member(member.name)
+            return
+        member.is_compatible = True
+        if not self.pipeline.is_started and member.name not in self._probed_names:
+            self._probed_names.add(member.name)
+            self._last_join_at = self._environment.get_time()
+            if 0 < probe.seconds < MAX_SHARD_SECONDS:
+                self.fleet.timings.shard.add_sample(probe.seconds)
+        self.pipeline.send_live_plans(member)
+
+    def _check_deadline(self) -> None:
+        pipeline = self.pipeline
+        deadline, version = pipeline.record.deadline, pipeline.saved.state.version
+        if deadline is None or version >= pipeline.record.target_version:
+            return
+        if self._environment.get_unix_time() >= deadline:
+            pipeline.end_job("deadline", f"the deadline came at version {version}")
+        elif len(pipeline.recent_records) >= MIN_VERSIONS_FOR_PROJECTION:
+            excess_seconds = (self.project_finish() or deadline) - deadline
+            if excess_seconds > 0 and not self._has_warned_of_deadline:
+                self._has_warned_of_deadline = True
+                message = f"the projected finish is {excess_seconds:.0f} s after the deadline"
+                self._events.add_event("deadline_warning", version, message)

@@ -1,0 +1,72 @@
+"""The secret, sticky draw of workers into groups."""
+
+from collections.abc import Sequence
+
+from gradcode.common.hashing import derive_seed
+from gradcode.protocol.leader.fleet import Member, find_majority_site
+
+# A group is refilled only below this fraction of the mean size. Without such a margin, a
+# coalition could provoke moves, and thereby redraws, by leaving and returning.
+REFILL_FRACTION = 0.8
+
+
+def assign_groups(
+    groups: dict[str, int],
+    present: Sequence[Member],
+    group_count: int,
+    holder_count: int,
+    secret: bytes,
+) -> dict[str, int]:
+    """Return groups (by Member.group_key) with newcomers dealt in and depleted groups refilled."""
+    result = dict(groups)
+    members: list[list[Member]] = [[] for _ in range(group_count)]
+    newcomers = [member for member in present if member.group_key not in groups]
+    for member in present:
+        if member.group_key in groups:
+            members[groups[member.group_key]].append(member)
+
+    def assign(member: Member, group: int) -> None:
+        result[member.group_key] = group
+        members[group].append(member)
+
+    def draw(member: Member, *context: int) -> int:
+        return derive_seed(secret, member.identity.host, *context)
+
+    newcomers.sort(key=lambda member: (member.identity.site, draw(member), member.name))
+    if not groups:  # Consecutive runs keep each group within one site where the sizes allow.
+        for index, member in enumerate(newcomers):
+            assign(member, index * group_count // len(newcomers))
+    elif newcomers:
+        present_keys = {member.group_key for member in present}
+        vacancies = {key.rpartition("/")[0]: key for key in groups if key not in present_keys}
+        for member in newcomers:
+            if (key := vacancies.pop(member.identity.host, None)) is not None:
+                assign(member, groups[key])
+                continue
+            site = member.identity.site
+            local = [g for g in range(group_count) if find_majority_site(members[g]) in (site, "")]
+            # The smallest of a secret half: a known vacancy does not attract a chosen worker.
+            candidates = sorted(local or range(group_count), key=lambda g: draw(member, g))
+            half = candidates[: (len(candidates) + 1) // 2]
+            assign(member, min(half, key=lambda g: len(members[g])))
+
+    mean_size = len(present) / group_count
+    if min(map(len, members)) >= max(REFILL_FRACTION * mean_size, holder_count):
+        return result
+    while True:
+        smallest = min(range(group_count), key=lambda g: len(members[g]))
+        largest = max(members, key=len)
+        if len(largest) - len(members[smallest]) < 2:
+            return result
+        site = find_majority_site(members[smallest])
+        # Prefer a donor of the same site among the groups that are above the mean.
+        donors = [
+            group
+            for group in members
+            if len(group) > max(mean_size, len(members[smallest]) + 1)
+            and find_majority_site(group) == site
+        ]
+        donor = max(donors, key=len, default=largest)
+        moved = min(donor, key=lambda m: (m.identity.site != site, draw(m, smallest)))
+        donor.remove(moved)
+        assign(moved, smallest)

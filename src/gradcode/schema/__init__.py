@@ -1,0 +1,1 @@
+"""The job, the stored records and the status, as plain typed data."""

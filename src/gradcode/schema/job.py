@@ -1,0 +1,178 @@
+"""The immutable description of a job: its configuration, inputs, shards and code."""
+
+from collections.abc import Iterator
+from math import isqrt
+
+from msgspec import Struct
+
+from gradcode.errors import InputError
+from gradcode.schema.config import JobConfig
+
+DEFAULT_GROUP_SIZE = 16
+# Bits per parameter that every budget reserves for framing, progress reports and fingerprints.
+CONTROL_BITS = 0.25
+# Framing does not shrink with the model, so a smaller model is budgeted as one of this size.
+MIN_BUDGETED_PARAMETERS = 262_144
+
+
+class Region(Struct, frozen=True):
+    """A contiguous range of the flat weights. Regions are rotated and scaled separately."""
+
+    name: str
+    size: int
+    row_length: int = 0  # Nonzero for an embedding table, whose rows get sparse gradients.
+
+
+class JobInputs(Struct, frozen=True):
+    """The content-addressed data, code and initial weights of a task."""
+
+    manifest: str  # Digest of the blob from which a task finds every other blob.
+    regions: tuple[Region, ...]
+    location: str  # Directory or URL that holds each blob at blobs/<digest>.
+    dataset_location: str | None = None  # A prepared dataset whose blobs are not in location.
+
+    @property
+    def parameter_count(self) -> int:
+        return sum(region.size for region in self.regions)
+
+
+class CodeParameters(Struct, frozen=True):
+    prime: int
+    repair_prime: int
+    stripe_count: int  # m
+    copy_count: int  # r
+    holder_count: int  # d
+    terminal_stripe_count: int
+
+    @property
+    def symbol_bits(self) -> int:
+        return self.prime.bit_length()
+
+
+class JobSpec(Struct, frozen=True):
+    job_id: str
+    config: JobConfig
+    inputs: JobInputs
+    code: CodeParameters
+    group_count: int
+    shards_per_group: int
+
+    @property
+    def shard_count(self) -> int:
+        return self.group_count * self.shards_per_group
+
+    @property
+    def min_group_size(self) -> int:
+        """The number of workers below which a group waits."""
+        return max(self.code.stripe_count, self.config.coding.max_liars + 1)
+
+    @property
+    def budgeted_parameter_count(self) -> int:
+        return max(self.inputs.parameter_count, MIN_BUDGETED_PARAMETERS)
+
+    @property
+    def byte_budget(self) -> int:
+        """The bytes that one worker may send for one step."""
+        return int(self.config.compression.bit_budget * self.budgeted_parameter_count / 8)
+
+    def get_group_shards(self, group: int) -> range:
+        return range(group * self.shards_per_group, (group + 1) * self.shards_per_group)
+
+    def get_sample_count(self, shard: int) -> int:
+        """Return the number of samples that shard contributes to each global batch."""
+        quotient, remainder = divmod(self.config.training.batch_size, self.shard_count)
+        return quotient + (shard < remainder)
+
+
+def is_prime(number: int) -> bool:
+    return number > 1 and all(number % divisor for divisor in range(2, isqrt(number) + 1))
+
+
+def _list_codes(config: JobConfig) -> Iterator[CodeParameters]:
+    """Yield candidate codes: fewest copies first, then the largest prime, then the most slack."""
+    coding = config.coding
+    fault_count = coding.max_stragglers + coding.max_liars
+    primes = [config.compression.prime] if config.compression.prime else [251, 61]
+    least_copies = max(coding.max_liars + 1, coding.stripes or 1)
+    if coding.copies and coding.copies < least_copies:
+        raise InputError(f"coding.copies = {coding.copies} is below the minimum {least_copies}")
+    for copy_count in [coding.copies] if coding.copies else range(least_copies, least_copies + 8):
+        stripe_counts = range(min(2, copy_count), min(copy_count, 16) + 1)
+        for prime in primes:
+            repair_prime = next(n for n in range(prime - 1, 1, -1) if is_prime(n))
+            for stripe_count in [coding.stripes] if coding.stripes else stripe_counts:
+                least_holders = max(stripe_count + coding.max_liars, copy_count) + fault_count
+                for holder_count in range(least_holders, least_holders + 3):
+                    yield CodeParameters(
+                        prime,
+                        repair_prime,
+                        stripe_count,
+                        copy_count,
+                        holder_count,
+                        terminal_stripe_count=min(holder_count - fault_count, 16),
+                    )
+
+
+def compute_required_bits(code: CodeParameters) -> float:
+    """Return the bits per parameter of the first message, the terminal message and framing."""
+    message_fraction = 1 / code.stripe_count + 1 / code.terminal_stripe_count
+    return code.symbol_bits * message_fraction + CONTROL_BITS
+
+
+def choose_code(config: JobConfig) -> CodeParameters:
+    """Return the code with the least redundant computation that fits the bit budget."""
+    prime, bit_budget = config.compression.prime, config.compression.bit_budget
+    if prime is not None and not is_prime(prime):
+        raise InputError(f"compression.prime = {prime} is not a prime number")
+    codes = list(_list_codes(config))
+    for code in codes:
+        if compute_required_bits(code) <= bit_budget:
+            return code
+    raise InputError(
+        f"compression.bit_budget = {bit_budget} is below the "
+        f"{min(map(compute_required_bits, codes)):.2f} bits per parameter that this code needs"
+    )
+
+
+def choose_shard_count(config: JobConfig, code: CodeParameters, groups: int, workers: int) -> int:
+    """Return an even number of shards per group.
+
+    Each shard costs time per parameter whatever its size, while small shards let the schedule
+    absorb a straggler. A worker therefore computes 2 to 8 shards of about 384 samples.
+    """
+    samples_per_worker = config.training.batch_size * code.copy_count / workers
+    shards_per_worker = min(max(samples_per_worker / 384, 2), 8)
+    shard_count = shards_per_worker * workers / groups / code.copy_count
+    return 2 * max(1, min(int(shard_count / 2), config.training.batch_size // groups // 2))
+
+
+def create_job_spec(
+    job_id: str, config: JobConfig, inputs: JobInputs, worker_count: int
+) -> JobSpec:
+    """Fix the shards, groups and code of a job for an expected fleet of worker_count."""
+    coding, code = config.coding, choose_code(config)
+    fault_count = coding.max_stragglers + coding.max_liars
+    least_workers = max(
+        max(code.stripe_count, coding.max_liars + 1) + fault_count,
+        code.terminal_stripe_count + coding.max_stragglers,
+    )
+    group_size = coding.group_size or max(DEFAULT_GROUP_SIZE, code.holder_count)
+    if min(worker_count, group_size) < least_workers:
+        raise InputError(
+            f"coding.max_stragglers = {coding.max_stragglers} and coding.max_liars = "
+            f"{coding.max_liars} need at least {least_workers} workers in a group, but there "
+            f"are {min(worker_count, group_size)}"
+        )
+    if code.holder_count + code.terminal_stripe_count > code.repair_prime:
+        raise InputError(f"compression.prime = {code.prime} is too small for coding.max_liars")
+    group_count = max(1, worker_count // group_size)
+    shards_per_group = coding.shards_per_group or choose_shard_count(
+        config, code, group_count, worker_count
+    )
+    spec = JobSpec(job_id, config, inputs, code, group_count, shards_per_group)
+    if config.training.batch_size < spec.shard_count:
+        raise InputError(
+            f"training.batch_size = {config.training.batch_size} is below the job's "
+            f"{spec.shard_count} shards"
+        )
+    return spec

@@ -1,0 +1,70 @@
+"""What coordinators store in the replicated log. docs/formats.md describes the layout."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from gradcode.schema.job import JobSpec
+
+RECORD_FORMAT = 1
+# Each entry of this stream is a whole ControlState. Each job has a stream named by its job_id,
+# whose entry N is the VersionRecord of version N, with one blob: the payload.
+CONTROL_STREAM = "control"
+
+JobState = Literal["running", "finished", "stopped", "deadline", "failed"]
+
+
+class StepMetrics(Struct, frozen=True):
+    """Measurements. They never influence the model."""
+
+    saved_at: float  # Unix time at which the leader started the commit.
+    loss: float
+    refused_count: int  # Refused attempts at this version.
+    worker_count: int
+    bits_mean: float  # Per parameter, over the workers that sent a coded message.
+    bits_max: float
+    ingress_bytes: int  # All coordinators together, since the previous version.
+    egress_bytes: int
+    phase_seconds: dict[str, float]
+    event_counts: dict[str, int]  # Patches, terminal rounds, repairs, recomputations, ...
+
+
+class VersionRecord(Struct, frozen=True):
+    version: int
+    term: int
+    model_digest: str  # Digest of the float32 weights.
+    weights_id: str  # Hash chain over the updates, by which workers name these weights.
+    error_bound: float  # Stated L2 bound on the quantization error of the whole gradient.
+    metrics: StepMetrics
+    format: int = RECORD_FORMAT
+
+
+class Exclusion(Struct, frozen=True):
+    name: str
+    job_id: str
+    version: int
+    reason: str
+    evidence: str  # Digest of a JSON blob: the signed statement and the recomputed value.
+
+
+class JobRecord(Struct, frozen=True):
+    spec: JobSpec
+    target_version: int
+    expected_worker_count: int  # The first step waits briefly for this many workers.
+    deadline: float | None = None  # Unix time.
+    state: JobState = "running"
+    message: str = ""  # Why the job is no longer running.
+    # From the warm-start model. submit_job adds them to ControlState.exclusions.
+    inherited_exclusions: tuple[Exclusion, ...] = ()
+    probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
+    invalid_version: int | None = None  # A saved version that late dissent proved wrong.
+    data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
+
+
+class ControlState(Struct, frozen=True):
+    secret: bytes  # Keys the draw of groups and placements. Never leaves the coordinators.
+    job: JobRecord | None = None
+    groups: dict[str, int] = field(default_factory=dict)
+    exclusions: dict[str, Exclusion] = field(default_factory=dict)
+    revoked: tuple[str, ...] = ()
+    format: int = RECORD_FORMAT

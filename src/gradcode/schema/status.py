@@ -1,0 +1,46 @@
+"""The live state of a cluster, as the leader reports it."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from gradcode.schema.records import Exclusion, JobRecord
+
+NodeState = Literal[
+    "joining", "syncing", "active", "slow", "probation", "gone", "incompatible", "excluded"
+]
+
+
+class NodeStatus(Struct):
+    name: str
+    role: Literal["worker", "relay"]
+    site: str
+    state: NodeState
+    group: int | None = None
+    detail: str = ""
+    shard_seconds: float | None = None
+
+
+class Event(Struct):
+    time: float  # Unix time.
+    kind: str  # "refusal", "exclusion", "deadline_warning", "repair", "leader", ...
+    version: int
+    message: str
+
+
+class ClusterStatus(Struct):
+    leader: str
+    term: int
+    job: JobRecord | None
+    saved_version: int
+    activity: str  # One sentence: what the cluster does now or, if it waits, why.
+    waiting: bool = False
+    loss: float | None = None
+    steps_per_hour: float | None = None  # Over recent versions.
+    projected_finish: float | None = None  # Unix time.
+    bits_per_parameter: float | None = None
+    validation_version: int | None = None
+    validation: dict[str, float] = field(default_factory=dict)
+    nodes: list[NodeStatus] = field(default_factory=list)
+    exclusions: list[Exclusion] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)  # The most recent, oldest first.

@@ -1,0 +1,37 @@
+"""The interface between a model and the cluster."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode.common.hashing import Buffer
+
+FloatArray = NDArray[np.float32]
+# Returns the content with the given digest, already checked against it. May block.
+BlobReader = Callable[[str], Buffer]
+
+
+class Task(Protocol):
+    """A model, its loss and its data. Methods may be called from several threads at once."""
+
+    def create_weights(self) -> FloatArray:
+        """Return the flat weights of version 0."""
+
+    def load_batch(self, version: int, shard: int) -> Any:
+        """Return the batch of shard for the step that produces version (1 for the first)."""
+
+    def compute_gradient(self, weights: FloatArray, batch: Any, gradient: FloatArray) -> float:
+        """Overwrite gradient and return the loss, both divided by the global batch size.
+
+        The sums over all shards are the mean gradient and the mean loss. Every machine must
+        produce the same gradient bits, whatever its CPU and thread count.
+        """
+
+    def evaluate(self, weights: FloatArray) -> dict[str, float]:
+        """Return validation metrics, such as validation_wape and seasonal_naive_wape."""
+
+    def export(self, weights: FloatArray, output_directory: Path) -> None:
+        """Write a self-contained model to the existing, empty output_directory."""

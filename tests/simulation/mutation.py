@@ -1,0 +1,106 @@
+"""Frames that pass the transport's type check, with hostile field values and valid signatures."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any, get_args
+
+from msgspec.structs import replace
+
+from gradcode.common.hashing import Buffer, compute_short_digest
+from gradcode.protocol import messages
+from gradcode.protocol.messages import Message
+
+Frame = tuple[Message, Buffer]
+INTEGERS = (-(2**63), -1, 0, 1, 2, 3, 7, 2**31, 2**64 - 1)
+FLOATS = (float("nan"), float("inf"), -1.0, 0.0, 5e-324, 80_000.0, 1e308)
+STRINGS = ("", "worker-0", "worker-1", "relay-0", "x" * 5000)
+
+
+def mutate_value(value: Any, random: Random) -> Any:
+    """Return another value of the same type."""
+    match value:
+        case bool():
+            return not value
+        case int():
+            return random.choice((*INTEGERS, max(min(value, 2**63), 1) - 1))
+        case float():
+            return random.choice(FLOATS)
+        case str():
+            return random.choice(STRINGS)
+        case bytes():
+            flipped = bytes(byte ^ (index == len(value) // 2) for index, byte in enumerate(value))
+            extremes = (b"\xff" * len(value), random.randbytes(len(value)))
+            return random.choice((b"", value[:-1], value + b"\0", flipped, *extremes))
+        case Message():
+            names = [name for name in value.__struct_fields__ if name != "kind"]
+            name = random.choice(names)
+            return replace(value, **{name: mutate_value(getattr(value, name), random)})
+        case (bytes(), int(), str()):  # An arrival of a Receipt has a fixed length.
+            return _mutate_item(value, random)
+        case ():
+            return value
+        case _:
+            return random.choice(((), value * 2, value[:-1], _mutate_item(value, random)))
+
+
+def _mutate_item(items: tuple[Any, ...], random: Random) -> tuple[Any, ...]:
+    index = random.randrange(len(items))
+    return (*items[:index], mutate_value(items[index], random), *items[index + 1 :])
+
+
+def _create_unrequested_message(step_id: bytes, random: Random) -> Message:
+    """Return a message of any type, whatever the sender's role."""
+    index = random.randrange(4)
+    kind = random.choice(get_args(messages.Objection.__annotations__["kind"]))
+    part = messages.Part(step_id, step_id, index, b"")
+    return random.choice(
+        (
+            messages.Probe("job", "probe", 1.0, ""),
+            messages.Ready(step_id, 0),
+            messages.Progress(step_id, index, 1.0, 1.0),
+            messages.Objection(step_id, index, kind, "", b""),
+            part,
+            messages.Vouch(step_id, step_id * 2, (index,), b""),
+            messages.Receipt(step_id, ((step_id, index, "worker-0"),)),
+            messages.SliceSum(step_id, index, (0,), 1, b"", False, b""),
+            messages.TracedPart(step_id, "worker-0", part),
+        )
+    )
+
+
+def sign_frame(message: Message, payload: bytes, sign: Callable[[bytes], bytes]) -> Frame:
+    digest = compute_short_digest(payload)
+    match message:
+        case messages.Part():
+            statement = messages.encode_part_statement(
+                message.round_id, message.slice_index, digest
+            )
+        case messages.Vouch() if payload and message.shards:
+            size = -(-len(payload) // len(message.shards))
+            summaries = (payload[i : i + size] for i in range(0, len(payload), size))
+            digests = tuple(map(compute_short_digest, summaries))
+            statement = messages.encode_vouch_statement(
+                message.step_id, message.key, message.shards, digests
+            )
+        case messages.Objection():
+            statement = messages.encode_objection_statement(
+                message.step_id, message.shard, message.kind
+            )
+        case messages.SliceSum():
+            statement = messages.encode_sum_statement(message, digest)
+        case _:
+            return message, payload
+    return replace(message, signature=sign(statement)), payload
+
+
+def mutate_frame(
+    message: Message, payload: Buffer, random: Random, sign: Callable[[bytes], bytes]
+) -> Frame:
+    payload = bytes(payload)
+    if random.random() < 0.2:
+        message = _create_unrequested_message(getattr(message, "step_id", b""), random)
+    if payload and random.random() < 0.2:
+        payload = mutate_value(payload, random)
+    elif random.random() < 0.9:
+        message = mutate_value(message, random)
+    return sign_frame(message, payload, sign) if random.random() < 0.9 else (message, payload)

@@ -1,0 +1,118 @@
+"""Checks a finished simulation against the promises of docs/guarantees.md."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from gradcode.common.hashing import compute_digest
+from gradcode.training.chain import Checkpoint, advance_checkpoint, compute_step
+from gradcode.training.shard import ShardResult
+from gradcode.verification.check import summarize_shard
+from simulation.cluster import Simulation
+from simulation.history import Commit
+
+# For each fingerprint key and shard, the signers of the true summary and those of false ones.
+Signers = dict[tuple[bytes, int], tuple[set[str], set[str]]]
+
+
+def list_violations(simulation: Simulation) -> list[str]:
+    return [
+        *_check_versions(simulation),
+        *_check_budget(simulation),
+        *_check_exclusions(simulation),
+        *_check_ending(simulation),
+    ]
+
+
+def find_forged_version(simulation: Simulation) -> int | None:
+    """Return the first saved version that differs from the computation in one process."""
+    return next((c.record.version for c, _, is_true in _replay(simulation) if not is_true), None)
+
+
+def _replay(simulation: Simulation) -> Iterator[tuple[Commit, Checkpoint, bool]]:
+    """Yield each commit, its parent and whether it is right, up to the first that is wrong."""
+    numerics, parent = simulation.job.numerics, simulation.initial
+    for commit in simulation.history.commits:
+        payload = compute_step(numerics, simulation.job.task, parent).payload
+        child = advance_checkpoint(numerics, parent, payload)
+        is_true = (commit.payload, commit.record.model_digest, commit.record.weights_id) == (
+            numerics.encode_payload(payload),
+            compute_digest(child.state.weights.data),
+            child.weights_id,
+        )
+        yield commit, parent, is_true
+        if not is_true:
+            return
+        parent = child
+
+
+def _classify_signers(simulation: Simulation, commit: Commit, parent: Checkpoint) -> Signers:
+    job, plan = simulation.job, commit.plan
+    weights, scales = simulation.weights[parent.weights_id], np.frombuffer(plan.scales, np.float32)
+    signers: Signers = defaultdict(lambda: (set(), set()))
+    for vouch in commit.vouches:
+        key = vouch.message.key
+        for shard, summary in zip(vouch.message.shards, vouch.summaries, strict=True):
+            is_false = False
+            if vouch.signer in simulation.liar_names:
+                result = job.compute_shard(weights, plan.version, shard, scales)
+                is_false = not isinstance(result, ShardResult) or (
+                    summary != summarize_shard(job.layout, key, result.quantized)
+                )
+            signers[key, shard][is_false].add(vouch.signer)
+    return signers
+
+
+def _check_versions(simulation: Simulation) -> Iterator[str]:
+    coding, commits = simulation.spec.config.coding, simulation.history.commits
+    versions = [commit.record.version for commit in commits]
+    if versions != list(range(1, len(commits) + 1)):
+        yield f"P2: the saved versions are {versions}"
+    for commit, parent, is_true in _replay(simulation):
+        version = commit.record.version
+        signers = _classify_signers(simulation, commit, parent)
+        for (_, shard), (truthful, lying) in signers.items():
+            if truthful and (missed := lying - commit.excluded_names):
+                yield f"P5: {sorted(missed)} lied about shard {shard} of version {version}"
+        is_residual_risk = any(
+            not truthful
+            and len(lying - auditors) > coding.max_liars
+            and len(auditors) >= coding.audits
+            for cell, (truthful, lying) in signers.items()
+            for auditors in [lying & _list_auditors(commit, *cell)]
+        )
+        if not is_true and not is_residual_risk:
+            yield f"P3, P7, P9: version {version} is wrong, and no coalition passed an audit"
+
+
+def _list_auditors(commit: Commit, key: bytes, shard: int) -> set[str]:
+    return {
+        vouch.signer
+        for vouch in commit.vouches
+        if vouch.is_audit and vouch.message.key == key and shard in vouch.message.shards
+    }
+
+
+def _check_budget(simulation: Simulation) -> Iterator[str]:
+    for (worker, step_id), size in simulation.history.sent_bytes.items():
+        if size > simulation.spec.byte_budget and worker.name not in simulation.liar_names:
+            version = simulation.history.plans[step_id].version
+            yield f"P6: {worker.name} sent {size} bytes for version {version}"
+
+
+def _check_exclusions(simulation: Simulation) -> Iterator[str]:
+    for name, exclusion in simulation.storage.control.exclusions.items():
+        if name not in simulation.liar_names:
+            yield f"P8: {name} is honest, but is excluded because it {exclusion.reason}"
+
+
+def _check_ending(simulation: Simulation) -> Iterator[str]:
+    record, saved_count = simulation.record, len(simulation.history.commits)
+    if record.state == "running":
+        yield f"P4: the job is stuck: {simulation.leader.core.describe_activity()[0]}"
+    elif record.invalid_version is not None:
+        if (find_forged_version(simulation) or saved_count + 1) > record.invalid_version:
+            yield f"P9: the job halted, although version {record.invalid_version} is right"
+    elif (record.state, saved_count) != ("finished", record.target_version):
+        yield f"P4: the job is {record.state} at version {saved_count}: {record.message}"

@@ -1,0 +1,214 @@
+"""One simulated run: the job, the fleet, the timings and the faults, drawn from a seed."""
+
+from dataclasses import dataclass, field, replace
+from random import Random
+from typing import Literal, get_args
+
+from gradcode.protocol.group.rounds import PART_FRAMING_BYTES
+from gradcode.schema.config import CodingConfig, CompressionConfig, JobConfig, TrainingConfig
+from gradcode.schema.job import (
+    CONTROL_BITS,
+    MIN_BUDGETED_PARAMETERS,
+    JobInputs,
+    JobSpec,
+    Region,
+    choose_code,
+)
+from gradcode.testing import faults as fault_file
+from gradcode.testing.faults import Collude, Lie, RelayFault, Stop
+from simulation.task import SEGMENT_LENGTH
+
+# The leader's first action of this kind for a version starts a fault.
+Phase = Literal["plan", "encode", "vouch", "audit", "save"]
+FaultKind = Literal[
+    "crash",  # The node restarts, empty, after the fault's duration.
+    "leave",  # The node never returns.
+    "pause",
+    "disconnect",
+    "slow_compute",
+    "slow_network",
+    "withhold",  # The node drops its frames of one message type.
+    "mutate",  # The node also sends frames with hostile values.
+    "join",
+    "pause_leader",
+    "failover",
+]
+WITHHELD_TYPES = {
+    "worker": ("Ready", "Progress", "Part", "Vouch"),
+    "relay": ("Receipt", "SliceSum", "TracedPart"),
+}
+BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (6, 61), (13, 4093), (24, 251))
+# Idle; beyond the first prime's range; beyond the range of a repair.
+AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: FaultKind
+    version: int
+    phase: Phase
+    names: tuple[str, ...] = ()
+    seconds: float = float("inf")
+    delay_seconds: float = 0.0
+    message_type: str = ""
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int = 0
+    coding: CodingConfig = field(default_factory=CodingConfig)
+    compression: CompressionConfig = field(default_factory=CompressionConfig)
+    group_count: int = 1
+    group_size: int = 8
+    shards_per_group: int = 4
+    site_count: int = 1
+    relay_count: int = 0
+    segment_count: int = 3
+    step_count: int = 4
+    shard_seconds: float = 0.1
+    latency_seconds: float = 0.002
+    download_seconds: float = 0.01
+    write_seconds: float = 0.02
+    jitter: float = 0.1
+    failure_timeout: float | None = 10.0
+    amplitudes: dict[tuple[int, int], float] = field(default_factory=dict)  # By version, segment.
+    faults: tuple[Fault, ...] = ()
+    # Faults of the fault file, which run in the faulty state machines. They name their nodes.
+    behaviors: tuple[Lie | Collude | Stop | RelayFault, ...] = ()
+    liar_compute_factor: float = 1.0  # Of a liar's downloads and computations.
+
+    @property
+    def worker_names(self) -> list[str]:
+        return [f"worker-{index}" for index in range(self.group_count * self.group_size)]
+
+    @property
+    def relay_names(self) -> list[str]:
+        return [f"relay-{index}" for index in range(self.relay_count)]
+
+    def create_spec(self) -> JobSpec:
+        """Return a job whose budget binds as tightly as that of a large model."""
+        training = TrainingConfig(steps=self.step_count, warmup_steps=0)
+        config = JobConfig(self.seed, training=training, coding=self.coding)
+        code = choose_code(JobConfig(coding=self.coding, compression=self.compression))
+        regions = [Region(f"region-{i}", SEGMENT_LENGTH) for i in range(self.segment_count)]
+        inputs = JobInputs("", tuple(regions), "")
+        # Framing and control traffic, which do not shrink with the model, come on top.
+        message_bits = self.compression.bit_budget * inputs.parameter_count
+        message_bits += 8 * PART_FRAMING_BYTES * 3 * max(1, self.relay_count)
+        bit_budget = CONTROL_BITS / 2 + message_bits / MIN_BUDGETED_PARAMETERS
+        compression = CompressionConfig(bit_budget, code.prime, self.compression.reference)
+        config = JobConfig(self.seed, config.model, training, self.coding, compression)
+        return JobSpec("job", config, inputs, code, self.group_count, self.shards_per_group)
+
+
+def draw_job(seed: int, random: Random) -> Schedule:
+    """Return a schedule without faults."""
+    coding = CodingConfig(
+        max_stragglers=random.choice((0, 1, 1, 2)),
+        max_liars=random.choice((0, 1, 1, 2)),
+        audits=random.choice((0, 1, 1, 2)),
+        schedule=random.choice(("adaptive", "adaptive", "static")),
+        placement=random.choice(("declustered", "repetition")),
+    )
+    bit_budget, prime = random.choice(BUDGETS_AND_PRIMES)
+    compression = CompressionConfig(
+        bit_budget, prime, random.choice(("none", "none", "none", "diana"))
+    )
+    code = choose_code(JobConfig(coding=coding, compression=compression))
+    least_size = max(code.stripe_count, coding.max_liars + 1)
+    least_size += coding.max_stragglers + coding.max_liars
+    step_count, segment_count = random.randint(3, 5), random.randint(1, 4)
+    shard_seconds = random.choice((0.05, 0.1, 0.4))
+    return Schedule(
+        seed,
+        coding,
+        compression,
+        group_count=random.choice((1, 1, 2, 2, 3)),
+        group_size=max(2, least_size + random.choice((0, 1, 2, 4))),
+        shards_per_group=random.choice((2, 4, 6)),
+        site_count=random.choice((1, 1, 2, 3)),
+        relay_count=random.choice((0, 0, 1, 2, 4)),
+        segment_count=segment_count,
+        step_count=step_count,
+        shard_seconds=shard_seconds,
+        latency_seconds=shard_seconds * random.choice((0.01, 0.05, 0.3)),
+        download_seconds=shard_seconds * random.choice((0.02, 0.2, 1)),
+        write_seconds=shard_seconds * random.choice((0.05, 0.5, 4)),
+        jitter=random.choice((0.05, 0.3, 2)),
+        failure_timeout=random.choice((10.0, None)),
+        amplitudes={
+            (random.randint(1, step_count), random.randrange(segment_count)): amplitude
+            for amplitude in random.choices(AMPLITUDES, k=random.choice((0, 0, 1, 3)))
+        },
+    )
+
+
+def _draw_fault(schedule: Schedule, random: Random) -> Fault:
+    role = "relay" if schedule.relay_count and random.random() < 0.3 else "worker"
+    names = schedule.relay_names if role == "relay" else schedule.worker_names
+    count = random.choice((1, 1, 1, 2, 3, len(names) * 2 // 5 + 1, len(names)))
+    return Fault(
+        random.choice(get_args(FaultKind)),
+        random.randint(1, schedule.step_count),
+        random.choice(get_args(Phase)),
+        tuple(random.sample(names, min(count, len(names)))),
+        seconds=schedule.shard_seconds * random.choice((0.1, 1, 5, 40)),
+        delay_seconds=schedule.shard_seconds * random.choice((0, 0.1, 1)) * random.random(),
+        message_type=random.choice(WITHHELD_TYPES[role]),
+    )
+
+
+def _draw_behavior(schedule: Schedule, random: Random) -> Lie | Collude | Stop | RelayFault:
+    step, names = random.randrange(schedule.step_count), schedule.worker_names
+    kind = random.choice(("lie", "lie", "collude", "stop", "relay"))
+    if kind == "relay" and schedule.relay_count:
+        return RelayFault(
+            step=step,
+            relays=tuple(
+                random.sample(schedule.relay_names, random.randint(1, schedule.relay_count))
+            ),
+            behavior=random.choice(get_args(fault_file.RelayBehavior)),
+            delay_s=schedule.shard_seconds * random.choice((0.2, 1, 10)),
+        )
+    if kind == "stop":
+        return Stop(
+            step=step,
+            workers=tuple(random.sample(names, random.choice((1, 2)))),
+            phase=random.choice(get_args(fault_file.Phase)),
+            repeat=random.random() < 0.5,
+        )
+    target: Literal["both", "message", "fingerprint"]
+    target = random.choice(("both", "both", "message", "fingerprint"))
+    probability = random.choice((1, 1, 0.5))
+    if kind == "collude":
+        return Collude(
+            step=step,
+            workers=tuple(random.sample(names, random.randint(1, min(10, len(names))))),
+            behavior=random.choice(get_args(fault_file.GradientBehavior)),
+            strategy=random.choice(("assigned", "answer_first", "covered", "covered")),
+            target=target,
+            probability=probability,
+            abandon=random.random() < 0.3,
+        )
+    behaviors = random.choice((fault_file.GradientBehavior, fault_file.ProtocolBehavior))
+    return Lie(
+        step=step,
+        workers=tuple(random.sample(names, random.choice((1, 1, 2)))),
+        behavior=random.choice(get_args(behaviors)),
+        strategy=random.choice(("assigned", "answer_first")),
+        target=target,
+        probability=probability,
+    )
+
+
+def draw_schedule(seed: int) -> Schedule:
+    random = Random(seed)
+    schedule = draw_job(seed, random)
+    faults = tuple(_draw_fault(schedule, random) for _ in range(random.choice((0, 1, 2, 4, 8))))
+    behavior_count = random.choice((0, 1, 1, 2, 3))
+    return replace(
+        schedule,
+        faults=faults,
+        behaviors=tuple(_draw_behavior(schedule, random) for _ in range(behavior_count)),
+        liar_compute_factor=random.choice((1, 1, 0.01)),
+    )

@@ -1,0 +1,70 @@
+"""A tiny task whose gradient amplitude follows a script, and a cache of its shards."""
+
+from collections.abc import Mapping
+from functools import cache
+
+import numpy as np
+
+from gradcode.common.hashing import derive_seed
+from gradcode.common.parallel import raise_if_cancelled
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray
+from gradcode.training.shard import JobResources, ShardFailure, ShardResult
+
+SEGMENT_LENGTH = 4096
+NOISE_LENGTH = 1 << 19
+
+
+@cache
+def _get_noise() -> FloatArray:
+    return np.random.default_rng(0).standard_normal(NOISE_LENGTH, np.float32)
+
+
+class ScriptedTask:
+    """The gradient is the weights plus noise, times amplitudes[version, segment] (default 1)."""
+
+    def __init__(self, spec: JobSpec, amplitudes: Mapping[tuple[int, int], float]) -> None:
+        self._length = spec.inputs.parameter_count
+        self._batch_size = spec.config.training.batch_size
+        self._amplitudes = amplitudes
+
+    def create_weights(self) -> FloatArray:
+        return _get_noise()[: self._length] / np.float32(4)
+
+    def load_batch(self, version: int, shard: int) -> tuple[int, int]:
+        seed = derive_seed(version, shard, self._batch_size)
+        return version, seed % (NOISE_LENGTH - self._length)
+
+    def compute_gradient(
+        self, weights: FloatArray, batch: tuple[int, int], gradient: FloatArray
+    ) -> float:
+        version, offset = batch
+        with np.errstate(all="ignore"):  # An unverified parent may hold any values.
+            np.add(weights, _get_noise()[offset : offset + self._length], out=gradient)
+            for segment, values in enumerate(gradient.reshape(-1, SEGMENT_LENGTH)):
+                values *= np.float32(self._amplitudes.get((version, segment), 1))
+        return abs(float(gradient[0]))
+
+    def evaluate(self, weights: FloatArray) -> dict[str, float]:
+        return {}
+
+    def export(self, weights: FloatArray, output_directory: object) -> None:
+        raise NotImplementedError("a simulated job has no export")
+
+
+class SharedJobResources(JobResources):
+    """Computes each shard once for all simulated nodes."""
+
+    def __init__(self, spec: JobSpec, task: ScriptedTask) -> None:
+        super().__init__(spec, task)
+        # Each entry holds its weights, so that their id is not reused.
+        self._results: dict[object, tuple[ShardResult | ShardFailure, FloatArray]] = {}
+
+    def compute_shard(
+        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+    ) -> ShardResult | ShardFailure:
+        raise_if_cancelled()
+        key = (id(weights), version, shard, scales.tobytes())
+        if key not in self._results:
+            self._results[key] = super().compute_shard(weights, version, shard, scales), weights
+        return self._results[key][0]
