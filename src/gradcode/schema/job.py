@@ -8,6 +8,7 @@ from msgspec import Struct
 from gradcode.errors import InputError
 from gradcode.schema.config import JobConfig
 
+JOB_REVISION = 2
 DEFAULT_GROUP_SIZE = 16
 # Bits per parameter that every budget reserves for framing, progress reports and fingerprints.
 CONTROL_BITS = 0.25
@@ -56,6 +57,9 @@ class JobSpec(Struct, frozen=True):
     code: CodeParameters
     group_count: int
     shards_per_group: int
+    # Of the arithmetic and the sampling. A job keeps the revision that it was created with, so
+    # that it replays and resumes to the same digests in every later release.
+    revision: int = 1
 
     @property
     def shard_count(self) -> int:
@@ -169,7 +173,7 @@ def create_job_spec(
     shards_per_group = coding.shards_per_group or choose_shard_count(
         config, code, group_count, worker_count
     )
-    spec = JobSpec(job_id, config, inputs, code, group_count, shards_per_group)
+    spec = JobSpec(job_id, config, inputs, code, group_count, shards_per_group, JOB_REVISION)
     if config.training.batch_size < spec.shard_count:
         raise InputError(
             f"training.batch_size = {config.training.batch_size} is below the job's "
