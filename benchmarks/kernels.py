@@ -21,6 +21,7 @@ from gradcode.compression.packing import pack_integers, unpack_integers
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.training.numerics import Numerics
+from gradcode.training.step_builder import StepBuilder
 from gradcode.verification.fingerprint import compute_fingerprints
 
 M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
@@ -55,7 +56,14 @@ def list_step_kernels(rng, parameter_count):
     get_gradient, get_values = cycle_copies(gradient), cycle_copies(values, 8)
     get_total = cycle_copies(values.astype(np.int32))
     state = numerics.create_state(gradient, gradient)
-    state, update = numerics.apply_step(state, get_total(), scales, None)
+
+    def build_step(term):
+        builder = StepBuilder(numerics, state, "", scales)
+        builder.apply_range(range(layout.segment_count), [term])
+        return builder.finish()
+
+    candidate = build_step(get_total())
+    state, update = candidate.state, candidate.chunks
     packed, factors = pack_integers(get_total()), rng.integers(1, 251, (3, 2))
     message = coding.encode_message([values], factors[:1], 251)
     messages = {worker: bytes(message) for worker in range(16)}
@@ -77,7 +85,7 @@ def list_step_kernels(rng, parameter_count):
         "lift": (6, lambda: coding.lift_residues(residues, 251)),
         "fingerprint int16": (2, lambda: compute_fingerprints(bytes(32), get_values(), layout)),
         "fingerprint int32": (4, lambda: compute_fingerprints(bytes(32), get_total(), layout)),
-        "apply_step": (36.5, lambda: numerics.apply_step(state, get_total(), scales, None)),
+        "build step": (26.5, lambda: build_step(packed)),
         "apply_update": (8.5, lambda: numerics.apply_update(get_gradient(), update)),
         "pack_integers": (4.8, lambda: pack_integers(get_total())),
         "unpack_integers": (4.8, lambda: unpack_integers(packed, length)),

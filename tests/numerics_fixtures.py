@@ -5,6 +5,7 @@ import numpy as np
 
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, Region, choose_code
+from gradcode.training.step_builder import StepBuilder
 
 REGIONS = (Region("embedding", 24 * 300, 24), Region("dense", 65536 + 16384 + 777))
 
@@ -16,6 +17,12 @@ def create_spec(
     config = msgspec.convert({"training": training, "compression": compression}, JobConfig)
     inputs = JobInputs("", tuple(regions), "")
     return JobSpec("job", config, inputs, choose_code(config), group_count, shards_per_group)
+
+
+def apply_total(numerics, state, total, scales):
+    builder = StepBuilder(numerics, state, "parent", scales)
+    builder.apply_total(total)
+    return builder.finish()
 
 
 class QuadraticTask:

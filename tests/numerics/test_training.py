@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from numerics_fixtures import QuadraticTask, create_spec
+from numerics_fixtures import QuadraticTask, apply_total, create_spec
 
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.job import Region
@@ -40,7 +40,8 @@ def test_weights_follow_a_float64_optimizer(rng, name):
         change = -optimizer.compute_learning_rate(config, version) * direction
         expected += change
         parent, parent_bytes = state, b"".join(numerics.encode_state(state))
-        state, update = numerics.apply_step(parent, total, scales, None)
+        candidate = apply_total(numerics, parent, total, scales)
+        state, update = candidate.state, candidate.chunks
         assert b"".join(numerics.encode_state(parent)) == parent_bytes
         worker_weights = numerics.apply_update(parent.weights, list(map(bytes, update)))
         assert worker_weights.tobytes() == state.weights.tobytes()
@@ -56,7 +57,7 @@ def test_embedding_rows_with_only_noise_stay_unchanged(rng):
     scales = np.ones(numerics.layout.segment_count, np.float32)
     shards = [numerics.quantize(gradient.ravel(), 1, shard, scales).values for shard in range(8)]
     total = np.sum(shards, axis=0, dtype=np.int32)
-    state, _ = numerics.apply_step(checkpoint.state, total, scales, None)
+    state = apply_total(numerics, checkpoint.state, total, scales).state
     is_changed = state.weights.reshape(3000, 48).any(axis=1)
     assert is_changed[::10].all() and is_changed.sum() <= 305
 

@@ -11,5 +11,5 @@
 const KernelTable KERNEL_TABLE = {
     multiply_matrices, encode_blocks,       decode_blocks,  lift_residues,    pack_integers,
     unpack_integers,   compute_fingerprint, measure_energy, quantize_segment, dequantize_segment,
-    optimize_segment,  update_segment,      multiply_int16,
+    optimize_segment,  skip_values,         add_terms,      update_segment,   multiply_int16,
 };

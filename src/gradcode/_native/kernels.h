@@ -60,6 +60,13 @@ typedef struct {
   uint8_t *update;
 } Optimizer;
 
+/* The unread part of a vector of int32 values, either plain or as pack_integers writes it. */
+typedef struct {
+  const uint8_t *data;
+  long size;
+  int is_packed;
+} Term;
+
 /* Returned by the matrix products and decode_blocks if an allocation fails. */
 enum { OUT_OF_MEMORY = -2 };
 
@@ -79,8 +86,10 @@ typedef struct {
                             float *energy, float *scratch);
   void (*dequantize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
                              float scale, float *gradient, float *scratch);
-  double (*optimize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
-                             float scale, const Optimizer *optimizer, float *scratch);
+  double (*optimize_segment)(const Segment *segment, const uint32_t *signs, float scale,
+                             const Optimizer *optimizer, void *scratch);
+  int (*skip_values)(Term *term, long length);
+  int (*add_terms)(Term *terms, long term_count, long length, int32_t *total);
   void (*update_segment)(const Segment *segment, const uint8_t *blocks, const float *weights,
                          float *new_weights);
   int (*multiply_int16)(const Int16Product *product);

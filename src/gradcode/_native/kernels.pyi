@@ -86,15 +86,21 @@ def optimize_segments(
     table: NDArray,
     signs: NDArray,
     scales: NDArray,
-    total: NDArray,
-    settings: tuple[float, float, float, float, float],
+    terms: tuple[Buffer | NDArray, ...],
+    cursors: NDArray,
+    settings: tuple[float, ...],
     weights: NDArray,
     moments: NDArray,
     new_weights: NDArray,
     new_moments: NDArray,
     update: NDArray,
     energies: NDArray,
+    packed_total: Buffer,
     /,
+) -> int: ...
+def locate_segments(table: NDArray, data: Buffer, ends: NDArray, /) -> bool: ...
+def fingerprint_packed(
+    table: NDArray, data: Buffer, keys: NDArray, multipliers: NDArray, fingerprints: NDArray, /
 ) -> None: ...
 def update_segments(
     table: NDArray, chunk: Buffer, weights: NDArray, new_weights: NDArray, /

@@ -12,17 +12,19 @@ static const char* instruction_set;
 
 /* The buffers and memory of one call, released when the variable leaves its scope. */
 typedef struct {
-  Py_buffer views[10];
+  Py_buffer views[12];
   Py_buffer* inputs;
   long input_count;
   void* memory;
+  Term* terms;
 } Resources;
 
 static void release_resources(Resources* resources) {
-  for (int i = 0; i < 10; i++) PyBuffer_Release(&resources->views[i]);
+  for (int i = 0; i < 12; i++) PyBuffer_Release(&resources->views[i]);
   for (long i = 0; i < resources->input_count; i++) PyBuffer_Release(&resources->inputs[i]);
   free(resources->inputs);
   free(resources->memory);
+  free(resources->terms);
 }
 
 #define BINDING(name) static PyObject* name(PyObject* module, PyObject* arguments)
@@ -258,25 +260,85 @@ BINDING(dequantize_segments) {
   Py_RETURN_NONE;
 }
 
+BINDING(locate_segments) {
+  PARSE("y*y*w*", &views[0], &views[1], &views[2]);
+  PARSE_SEGMENTS(LONG_MAX, LONG_MAX);
+  REQUIRE(views[2].len == 8 * segment_count);
+  Term term = {views[1].buf, views[1].len, 1};
+  int64_t* ends = views[2].buf;
+  int is_valid = 1;
+  FOR_EACH_SEGMENT(if (!(is_valid = kernels->skip_values(&term, segments[i].length))) break;
+                   ends[i] = views[1].len - term.size);
+  return PyBool_FromLong(is_valid && term.size == 0);
+}
+
+BINDING(fingerprint_packed) {
+  PARSE("y*y*y*y*w*", &views[0], &views[1], &views[2], &views[3], &views[4]);
+  PARSE_SEGMENTS(LONG_MAX, LONG_MAX);
+  REQUIRE(views[2].len == 2 * KEY_COUNT * KEY_LENGTH && views[3].len == 8 * MULTIPLIER_COUNT);
+  REQUIRE(views[4].len == 8 * segment_count);
+  ALLOCATE_SCRATCH();
+  Term term = {views[1].buf, views[1].len, 1};
+  uint64_t* fingerprints = views[4].buf;
+  int is_valid = 1;
+  FOR_EACH_SEGMENT(
+      if (!(is_valid = kernels->add_terms(&term, 1, segments[i].length, resources.memory))) break;
+      fingerprints[i] = kernels->compute_fingerprint(resources.memory, 4, segments[i].length,
+                                                     views[2].buf, views[3].buf));
+  REQUIRE(is_valid && term.size == 0);
+  Py_RETURN_NONE;
+}
+
+/* Fill resources->terms from buffers and their rows of (read offset, is packed) in cursors. */
+static int prepare_terms(Resources* resources, PyObject* buffers, const Py_buffer* cursors) {
+  long count = PyTuple_Size(buffers);
+  if (count == 0 || cursors->len != 16 * count) return 0;
+  resources->inputs = calloc(count, sizeof(Py_buffer));
+  resources->terms = calloc(count, sizeof(Term));
+  if (!resources->inputs || !resources->terms) return PyErr_NoMemory(), 0;
+  for (long i = 0; i < count; i++) {
+    Py_buffer* view = &resources->inputs[i];
+    if (PyObject_GetBuffer(PyTuple_GetItem(buffers, i), view, PyBUF_SIMPLE) < 0) return 0;
+    resources->input_count++;
+    const int64_t* cursor = (const int64_t*)cursors->buf + 2 * i;
+    if (cursor[0] < 0 || cursor[0] > view->len) return 0;
+    resources->terms[i] = (Term){(uint8_t*)view->buf + cursor[0], view->len - cursor[0], cursor[1]};
+  }
+  return 1;
+}
+
 BINDING(optimize_segments) {
   Optimizer optimizer;
-  PARSE("y*y*y*y*(fffff)y*y*w*w*w*w*", &views[0], &views[1], &views[2], &views[3],
-        &optimizer.learning_rate, &optimizer.first_decay, &optimizer.second_decay,
+  PyObject* terms;
+  PARSE("y*y*y*O!w*(fffff)y*y*w*w*w*w*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &terms,
+        &views[3], &optimizer.learning_rate, &optimizer.first_decay, &optimizer.second_decay,
         &optimizer.epsilon, &optimizer.noise_threshold, &views[4], &views[5], &views[6], &views[7],
-        &views[8], &views[9]);
-  PARSE_ROTATION(views[3].len / 4, views[4].len / 4);
-  REQUIRE(views[5].len == views[3].len || views[5].len == 2 * views[3].len);
+        &views[8], &views[9], &views[10]);
+  long padded_length = views[8].len / UPDATE_BLOCK_SIZE * BLOCK_LENGTH, block_count = 0, size = 0;
+  PARSE_ROTATION(padded_length, views[4].len / 4);
+  REQUIRE(prepare_terms(&resources, terms, &views[3]));
+  REQUIRE(views[5].len == 4 * padded_length || views[5].len == 8 * padded_length);
   REQUIRE(views[6].len == views[4].len && views[7].len == views[5].len);
-  REQUIRE(views[8].len == views[3].len / 4 / BLOCK_LENGTH * UPDATE_BLOCK_SIZE);
-  optimizer.moment_count = views[5].len == views[3].len ? 1 : 2;
+  optimizer.moment_count = views[5].len == 4 * padded_length ? 1 : 2;
   optimizer.weights = views[4].buf, optimizer.moments = views[5].buf;
   optimizer.new_weights = views[6].buf, optimizer.new_moments = views[7].buf;
   optimizer.update = views[8].buf;
-  REQUIRE(views[9].len == 8 * segment_count);
+  for (long i = 0; i < segment_count; i++) block_count += segments[i].length / BLOCK_LENGTH;
+  REQUIRE(views[9].len == 8 * segment_count && views[10].len >= block_count * MAX_PACKED_BLOCK_SIZE);
   double* energies = views[9].buf;
-  FOR_EACH_SEGMENT(energies[i] = kernels->optimize_segment(
-                       &segments[i], views[3].buf, signs, scales[i], &optimizer, resources.memory));
-  Py_RETURN_NONE;
+  uint8_t* packed_total = views[10].buf;
+  void* total = resources.memory;
+  int is_valid = 1;
+  FOR_EACH_SEGMENT({
+    long length = segments[i].length;
+    if (!(is_valid = kernels->add_terms(resources.terms, resources.input_count, length, total)))
+      break;
+    size += kernels->pack_integers(total, length / BLOCK_LENGTH, packed_total + size);
+    energies[i] = kernels->optimize_segment(&segments[i], signs, scales[i], &optimizer, total);
+  });
+  for (long i = 0; i < resources.input_count; i++)
+    ((int64_t*)views[3].buf)[2 * i] = resources.inputs[i].len - resources.terms[i].size;
+  return PyLong_FromLong(is_valid ? size : -1);
 }
 
 BINDING(update_segments) {
@@ -329,7 +391,8 @@ static PyMethodDef methods[] = {
     METHOD(lift_residues),       METHOD(pack_integers),        METHOD(unpack_integers),
     METHOD(measure_energies),    METHOD(compute_fingerprints), METHOD(quantize_segments),
     METHOD(update_segments),     METHOD(dequantize_segments),  METHOD(optimize_segments),
-    METHOD(get_instruction_set), METHOD(multiply_int16),       {NULL},
+    METHOD(get_instruction_set), METHOD(multiply_int16),       METHOD(locate_segments),
+    METHOD(fingerprint_packed),  {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
 

@@ -81,12 +81,13 @@ INLINE void optimize_block(Optimizer optimizer, const float *restrict gradient,
   pack_block(levels, 4, block + sizeof scale);
 }
 
-/* Return the energy of the segment of total. */
-static double optimize_segment(const Segment *segment, const int32_t *total, const uint32_t *signs,
-                               float scale, const Optimizer *optimizer, float *gradient) {
+/* scratch holds the segment's total on entry and is overwritten. Return the total's energy. */
+static double optimize_segment(const Segment *segment, const uint32_t *signs, float scale,
+                               const Optimizer *optimizer, void *scratch) {
   long count = segment->weight_count;
-  double energy = measure_energy(total + segment->offset, segment->length);
-  unrotate_segment(segment, total, signs, scale, gradient);
+  double energy = measure_energy(scratch, segment->length);
+  float *gradient = scratch;
+  unrotate_segment(&(Segment){.length = segment->length}, scratch, signs, scale, gradient);
   memset(gradient + count, 0, (segment->length - count) * sizeof(float));
   if (segment->row_length) remove_noise_rows(segment, optimizer->noise_threshold * scale, gradient);
   for (long i = 0; i < segment->length; i += BLOCK_LENGTH) {

@@ -69,17 +69,63 @@ static long pack_integers(const int32_t *values, long block_count, uint8_t *outp
   return size;
 }
 
+/* Return the size of the block at the start of data, or 0 if it is malformed. */
+INLINE long measure_block(const uint8_t *data, long size, int *bits) {
+  *bits = size > 0 ? data[0] : 0;
+  long block_size = 1 + get_block_size(*bits);
+  prefetch_ahead(data, block_size);
+  return *bits <= 32 && block_size <= size ? block_size : 0;
+}
+
+/* Unpack the block at the start of data. Return its size, or 0 if it is malformed. */
+INLINE long read_block(const uint8_t *data, long size, uint32_t *values) {
+  int bits;
+  long block_size = measure_block(data, size, &bits);
+  if (!block_size) return 0;
+  unpack_block(data + 1, bits, values);
+  for (int i = 0; i < BLOCK_LENGTH; i++) values[i] = values[i] >> 1 ^ -(values[i] & 1);
+  return block_size;
+}
+
 /* Return whether data holds exactly block_count well-formed blocks. */
 static int unpack_integers(const uint8_t *data, long size, long block_count, int32_t *values) {
   for (long block = 0; block < block_count; block++, values += BLOCK_LENGTH) {
-    int bits = size > 0 ? data[0] : 0;
-    long block_size = 1 + get_block_size(bits);
-    if (bits > 32 || block_size > size) return 0;
-    uint32_t encoded[BLOCK_LENGTH] ALIGNED;
-    unpack_block(data + 1, bits, encoded);
-    for (int i = 0; i < BLOCK_LENGTH; i++) encoded[i] = encoded[i] >> 1 ^ -(encoded[i] & 1);
-    stream_bytes(values, encoded, sizeof encoded);
+    uint32_t decoded[BLOCK_LENGTH] ALIGNED;
+    long block_size = read_block(data, size, decoded);
+    if (!block_size) return 0;
+    stream_bytes(values, decoded, sizeof decoded);
     data += block_size, size -= block_size;
   }
   return size == 0;
+}
+
+/* Advance a packed term by length values. Return whether they are well-formed. */
+static int skip_values(Term *term, long length) {
+  for (long i = 0; i < length; i += BLOCK_LENGTH) {
+    int bits;
+    long block_size = measure_block(term->data, term->size, &bits);
+    if (!block_size) return 0;
+    term->data += block_size, term->size -= block_size;
+  }
+  return 1;
+}
+
+/* Write the sum of the next length values of the terms to total, and advance the terms. Return
+   whether they are well-formed. */
+static int add_terms(Term *terms, long term_count, long length, int32_t *restrict total) {
+  for (long i = 0; i < length; i += BLOCK_LENGTH)
+    for (Term *term = terms; term < terms + term_count; term++) {
+      uint32_t decoded[BLOCK_LENGTH] ALIGNED;
+      const uint32_t *values = decoded;
+      long size = sizeof decoded;
+      if (term->is_packed)
+        size = read_block(term->data, term->size, decoded);
+      else
+        values = (const uint32_t *)term->data, prefetch_ahead(values, size);
+      if (!size || size > term->size) return 0;
+      term->data += size, term->size -= size;
+      UNROLL for (int j = 0; j < BLOCK_LENGTH; j += LANES) AT(u32v, total + i + j) =
+          AT(u32v, values + j) + (term == terms ? (u32v){0} : AT(u32v, total + i + j));
+    }
+  return 1;
 }

@@ -8,6 +8,7 @@ from gradcode._native.arrays import allocate_array, require_vector
 from gradcode._native.kernels import BLOCK_LENGTH, MAX_PACKED_BLOCK_SIZE
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
+from gradcode.compression.layout import Layout
 
 
 def pack_integer_parts(values: NDArray[np.int32]) -> list[memoryview]:
@@ -36,3 +37,15 @@ def unpack_integers(data: Buffer, length: int) -> NDArray[np.int32]:
         if kernels.unpack_integers(data, values):
             return values
     raise ValueError(f"data is not a packed vector of {length} integers")
+
+
+def locate_segments(data: Buffer, layout: Layout, segments: range | None = None) -> NDArray:
+    """Return the byte offset of each packed segment in data, followed by the size of data.
+
+    Raise ValueError unless data holds exactly these segments (by default all). Nothing is unpacked.
+    """
+    table = layout.table if segments is None else layout.table[segments.start : segments.stop]
+    offsets = np.zeros(len(table) + 1, np.int64)
+    if not kernels.locate_segments(table, data, offsets[1:]):
+        raise ValueError(f"data is not a packed vector of {table[:, 1].sum()} integers")
+    return offsets

@@ -97,10 +97,9 @@ class ScaleRule:
             residual_variances = np.maximum(residual_variances, measured)
         return ScaleState(scales, variances * units, state.variances, residual_variances * units)
 
-    def compute_group_ratios(self, total: NDArray[np.int32], energies: FloatArray) -> FloatArray:
-        """Return the variance that the scale must cover, divided by the variance of total."""
+    def compute_group_ratios(self, total_energies: Variances, energies: FloatArray) -> FloatArray:
+        """Return the variance that the scale must cover, divided by the total's variance."""
         spec = self._spec
-        total_energies = measure_energies(self._layout, total)
         total_variances = self._estimate_variances(total_energies, spec.shard_count / 12)
         shard_variances = np.maximum(energies / self._layout.lengths - 1 / 6, 0)
         # At this variance the largest shard has the same headroom below the value limit.

@@ -1,6 +1,5 @@
 """The chain of checkpoints, and the reference computation of a step in one process."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -8,10 +7,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.arrays import allocate_array
-from gradcode.common.hashing import Buffer, compute_digest, compute_object_digest
+from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.compression.quantizer import measure_energies
 from gradcode.schema.task import FloatArray, Task
-from gradcode.training.numerics import Numerics, Payload, QuantizationOverflow, TrainingState
+from gradcode.training.numerics import (
+    Numerics,
+    PackedPayload,
+    Payload,
+    QuantizationOverflow,
+    TrainingState,
+)
 from gradcode.training.serialization import decode_sections, encode_sections, read_array
+from gradcode.training.step_builder import StepBuilder
 
 
 @dataclass(frozen=True, eq=False)
@@ -36,17 +43,16 @@ def create_checkpoint(numerics: Numerics, task: Task) -> Checkpoint:
     return Checkpoint(numerics.create_state(weights, probe_gradient), compute_digest(weights.data))
 
 
-def compute_weights_id(parent_id: str, chunk_digests: Sequence[str]) -> str:
-    """Return the identifier of the weights that an update with these chunks makes of its parent."""
-    return compute_object_digest((parent_id, list(chunk_digests)))
-
-
-def advance_checkpoint(numerics: Numerics, checkpoint: Checkpoint, payload: Payload) -> Checkpoint:
-    state, update = numerics.apply_step(
-        checkpoint.state, payload.total, payload.scales, payload.group_sums
+def advance_checkpoint(
+    numerics: Numerics, checkpoint: Checkpoint, payload: Payload | PackedPayload
+) -> Checkpoint:
+    """Return the version that payload produces. Raise ValueError if its total is malformed."""
+    builder = StepBuilder(numerics, checkpoint.state, checkpoint.weights_id, payload.scales)
+    builder.apply_total(payload.total)
+    candidate = builder.finish(payload.group_sums)
+    return Checkpoint(
+        candidate.state, candidate.weights_id, payload.group_ratios, checkpoint.ratios
     )
-    weights_id = compute_weights_id(checkpoint.weights_id, list(map(compute_digest, update)))
-    return Checkpoint(state, weights_id, payload.group_ratios, checkpoint.ratios)
 
 
 def encode_checkpoint(numerics: Numerics, checkpoint: Checkpoint) -> list[memoryview]:
@@ -87,7 +93,7 @@ def _sum_shards(
     if overflows:
         raise QuantizationOverflow(sorted(overflows))
     total = sum(sums[1:], sums[0])
-    ratios = numerics.compute_group_ratios(total, energies)
+    ratios = numerics.compute_group_ratios(measure_energies(layout, total), energies)
     payload = Payload(scales, total, ratios, sums if state.references else None)
     return StepResult(payload, loss, true_gradient)
 

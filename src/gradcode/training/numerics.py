@@ -19,12 +19,13 @@ from gradcode.compression.reference import advance_reference, round_reference
 from gradcode.compression.scales import ScaleRule, ScaleState, enlarge_scales
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
-from gradcode.training.optimizer import Optimizer, Update
+from gradcode.training.optimizer import Optimizer, OptimizerStep, Update
 from gradcode.training.serialization import decode_sections, encode_sections, read_array
 
 __all__ = [
     "NonFiniteGradient",
     "Numerics",
+    "PackedPayload",
     "Payload",
     "QuantizationOverflow",
     "QuantizedShard",
@@ -54,15 +55,25 @@ class Payload:
     group_sums: list[NDArray[np.int32]] | None = None  # DIANA mode only.
 
 
+@dataclass(frozen=True, eq=False)
+class PackedPayload:
+    """A Payload whose total is in the format of pack_integers."""
+
+    scales: FloatArray
+    total: memoryview
+    group_ratios: FloatArray
+    group_sums: list[NDArray[np.int32]] | None
+
+
 class Numerics(Quantizer):
     """Adds the scale rule, the optimizer and the stored formats to a job's Quantizer."""
 
     def __init__(self, spec: JobSpec) -> None:
         super().__init__(spec)
         self._scale_rule = ScaleRule(self)
-        self._optimizer = Optimizer(self)
+        self.optimizer = Optimizer(self)
         self._reference_count = spec.group_count * (spec.config.compression.reference == "diana")
-        self.chunk_sizes = self._optimizer.chunk_sizes
+        self.chunk_sizes = self.optimizer.chunk_sizes
 
     def create_state(self, weights: FloatArray, probe_gradient: FloatArray) -> TrainingState:
         """Return version 0. probe_gradient is the gradient of shard 0 for version 1."""
@@ -70,7 +81,7 @@ class Numerics(Quantizer):
         return TrainingState(
             0,
             require_vector("weights", weights, np.float32, layout.parameter_count),
-            np.zeros(self._optimizer.moment_length, np.uint32),
+            np.zeros(self.optimizer.moment_length, np.uint32),
             self._scale_rule.create_state(probe_gradient),
             (np.zeros(layout.padded_length, np.float32),) * self._reference_count,
         )
@@ -79,9 +90,12 @@ class Numerics(Quantizer):
         """Return the scales of step state.version + 1, given the ratios of state.version - 1."""
         return self._scale_rule.get_scales(state.scale_state, state.version, previous_ratios)
 
-    def compute_group_ratios(self, total: NDArray[np.int32], energies: FloatArray) -> FloatArray:
+    def compute_group_ratios(
+        self, total_energies: NDArray[np.float64], energies: FloatArray
+    ) -> FloatArray:
         """Summarize energies[shard, segment] for the scale rule."""
-        return self._scale_rule.compute_group_ratios(total, np.asarray(energies, np.float32))
+        shard_energies = np.asarray(energies, np.float32)
+        return self._scale_rule.compute_group_ratios(total_energies, shard_energies)
 
     enlarge_scales = staticmethod(enlarge_scales)
 
@@ -91,44 +105,61 @@ class Numerics(Quantizer):
         """Return the integers around which the next sum of group is lifted, if not zeros."""
         return round_reference(self, state.references[group], scales) if state.references else None
 
-    def apply_step(
+    def advance_state(
         self,
         state: TrainingState,
-        total: NDArray[np.int32],
-        scales: FloatArray,
-        group_sums: Sequence[NDArray[np.int32]] | None = None,
-    ) -> tuple[TrainingState, Update]:
-        """Return the next state, and the update that turns state.weights into its weights."""
-        version, scales = state.version + 1, self.check_scales(scales)
-        weights, moments, update, energies = self._optimizer.apply_gradient(
-            state.weights, state.moments, version, total, scales
-        )
+        step: OptimizerStep,
+        group_sums: Sequence[NDArray[np.int32]] | None,
+    ) -> TrainingState:
+        """Return the state after step, whose ranges are all optimized."""
+        scales, energies = step.scales, step.energies
         residuals, references = [], []
         if state.references:
             for reference, group_sum in zip(state.references, group_sums or (), strict=True):
                 residuals.append(group_sum - round_reference(self, reference, scales))
                 references.append(advance_reference(self, reference, group_sum, scales))
         scale_state = self._scale_rule.advance_state(state.scale_state, energies, scales, residuals)
-        return TrainingState(version, weights, moments, scale_state, tuple(references)), update
+        return TrainingState(
+            state.version + 1, step.new_weights, step.new_moments, scale_state, tuple(references)
+        )
 
     def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
-        """Return new weights, with the same bits as those of the state that apply_step returned."""
-        return self._optimizer.apply_update(weights, update)
+        """Return new weights, with the same bits as those of the candidate that has this update."""
+        return self.optimizer.apply_update(weights, update)
+
+    def encode_payload_parts(
+        self,
+        scales: FloatArray,
+        ratios: FloatArray,
+        total_parts: Sequence[Buffer],
+        group_sums: Sequence[NDArray[np.int32]] | None,
+    ) -> list[memoryview]:
+        """Return buffers to be stored back to back. total_parts make up the packed total."""
+        vectors = group_sums or () if self._reference_count else ()
+        sections: list[Sequence[Buffer | NDArray]] = [[scales], [ratios], total_parts]
+        return encode_sections(b"payload", [*sections, *map(pack_integer_parts, vectors)])
 
     def encode_payload(self, payload: Payload) -> bytes:
-        vectors = [payload.total]
-        if self._reference_count:
-            vectors += payload.group_sums or []
-        sections = [[payload.scales], [payload.group_ratios]]
-        return b"".join(encode_sections(b"payload", [*sections, *map(pack_integer_parts, vectors)]))
+        total_parts = pack_integer_parts(payload.total)
+        return b"".join(
+            self.encode_payload_parts(
+                payload.scales, payload.group_ratios, total_parts, payload.group_sums
+            )
+        )
 
-    def decode_payload(self, data: Buffer) -> Payload:
-        """Invert encode_payload. Raise ValueError if data is malformed."""
+    def decode_packed_payload(self, data: Buffer) -> PackedPayload:
+        """Like decode_payload, but leave the total packed and unchecked."""
         layout = self.layout
         sections = decode_sections(b"payload", data, 3 + self._reference_count)
         scales, ratios = (read_array(s, np.float32, layout.segment_count) for s in sections[:2])
-        total, *group_sums = (unpack_integers(s, layout.padded_length) for s in sections[2:])
-        return Payload(self.check_scales(scales), total, ratios, group_sums or None)
+        group_sums = [unpack_integers(s, layout.padded_length) for s in sections[3:]]
+        return PackedPayload(self.check_scales(scales), sections[2], ratios, group_sums or None)
+
+    def decode_payload(self, data: Buffer) -> Payload:
+        """Invert encode_payload. Raise ValueError if data is malformed."""
+        packed = self.decode_packed_payload(data)
+        total = unpack_integers(packed.total, self.layout.padded_length)
+        return Payload(packed.scales, total, packed.group_ratios, packed.group_sums)
 
     def encode_state(self, state: TrainingState) -> list[memoryview]:
         scale_state = state.scale_state
@@ -151,7 +182,7 @@ class Numerics(Quantizer):
         return TrainingState(
             int(read_array(sections[0], np.int64, 1)[0]),
             read_array(sections[1], np.float32, layout.parameter_count),
-            read_array(sections[2], np.uint32, self._optimizer.moment_length),
+            read_array(sections[2], np.uint32, self.optimizer.moment_length),
             ScaleState(
                 read_array(sections[3], np.float32, layout.segment_count),
                 *(read_array(s, np.float64, layout.segment_count) for s in sections[4:7]),

@@ -1,13 +1,16 @@
 """The optimizer and the 4-bit weight update that it publishes."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
+from dataclasses import dataclass
 from math import sqrt
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native import kernels
-from gradcode._native.arrays import allocate_array, require_vector
+from gradcode._native.arrays import require_vector
+from gradcode._native.pool import ArrayPool
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.quantizer import Quantizer
@@ -15,6 +18,8 @@ from gradcode.schema.config import TrainingConfig
 from gradcode.schema.task import FloatArray
 
 Update = list[memoryview]
+# A partial sum of a range of segments: int32 values, or bytes in the format of pack_integers.
+Term = NDArray[np.int32] | Buffer
 
 FIRST_MOMENT_DECAY = 0.9
 SECOND_MOMENT_DECAY = 0.99
@@ -25,6 +30,10 @@ NOISE_ROW_THRESHOLD = 1.4
 MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
 TARGET_CHUNK_SIZE = 896 * 1024
+# Segments per kernel call. Each call needs the GIL once, and room for its largest packed total.
+TILE_SEGMENT_COUNT = 16
+# The packed total of a step fills pages of this size.
+PAGE_SIZE = 16 << 20
 
 
 def _compute_power(base: float, exponent: int) -> float:
@@ -56,6 +65,38 @@ def compute_step_size(config: TrainingConfig, version: int) -> tuple[float, floa
     return learning_rate * second_correction / first_correction, ADAM_EPSILON * second_correction
 
 
+class TermReader:
+    """The terms of a range of length values, and how far the kernel has read each."""
+
+    def __init__(self, terms: Sequence[Term], length: int) -> None:
+        self.length = length
+        self.buffers = tuple(
+            require_vector("term", term, np.int32, length) if isinstance(term, np.ndarray) else term
+            for term in terms
+        )
+        # One row per term: the byte offset of the next segment, and whether the term is packed.
+        self.cursors = np.array([(0, not isinstance(term, np.ndarray)) for term in terms], np.int64)
+
+    def check_end(self) -> None:
+        for index, buffer in enumerate(self.buffers):
+            if self.cursors[index, 0] != memoryview(buffer).nbytes:  # type: ignore[arg-type]
+                raise ValueError(f"term {index} has more than {self.length} integers")
+
+
+@dataclass(frozen=True, eq=False)
+class OptimizerStep:
+    """The inputs of one step, and the arrays that Optimizer.optimize_range fills."""
+
+    settings: tuple[float, ...]
+    scales: FloatArray
+    weights: FloatArray
+    moments: NDArray[np.uint32]
+    new_weights: FloatArray
+    new_moments: NDArray[np.uint32]
+    update: NDArray[np.uint8]
+    energies: NDArray[np.float64]  # Of each segment of the total.
+
+
 class Optimizer:
     def __init__(self, quantizer: Quantizer) -> None:
         self._quantizer = quantizer
@@ -71,55 +112,77 @@ class Optimizer:
             slice(offsets[s.start], offsets[s.stop]) for s in self._chunk_segments
         ]
         self.chunk_sizes: list[int] = [part.stop - part.start for part in self._chunk_slices]
-
-    def apply_gradient(
-        self,
-        weights: FloatArray,
-        moments: NDArray[np.uint32],
-        version: int,
-        total: NDArray[np.int32],
-        scales: FloatArray,
-    ) -> tuple[FloatArray, NDArray[np.uint32], Update, NDArray[np.float64]]:
-        """Return the weights, moments and update of version, and the energies of total."""
-        layout, quantizer = self._layout, self._quantizer
-        total = require_vector("total", total, np.int32, layout.padded_length)
-        new_weights = allocate_array(layout.parameter_count, np.float32)
-        new_moments = allocate_array(self.moment_length, np.uint32)
-        update = allocate_array(self._update_size, np.uint8)
-        energies = np.empty(layout.segment_count)
-        learning_rate, epsilon = compute_step_size(self._config, version)
-        threshold = NOISE_ROW_THRESHOLD * sqrt(quantizer.spec.shard_count / 12)
-        settings = (learning_rate, FIRST_MOMENT_DECAY, SECOND_MOMENT_DECAY, epsilon, threshold)
-
-        def optimize_range(start: int, stop: int) -> None:
-            kernels.optimize_segments(
-                layout.table[start:stop],
-                quantizer.signs,
-                scales[start:stop],
-                total,
-                settings,
-                weights,
-                moments,
-                new_weights,
-                new_moments,
-                update,
-                energies[start:stop],
-            )
-
-        run_in_ranges(optimize_range, layout.segment_count)
-        return (
-            new_weights,
-            new_moments,
-            [update.data[part] for part in self._chunk_slices],
-            energies,
+        self._weight_pool = ArrayPool(layout.parameter_count, np.float32)
+        self._moment_pool = ArrayPool(self.moment_length, np.uint32)
+        self._update_pool = ArrayPool(self._update_size, np.uint8)
+        max_packed_size = self.get_max_packed_size(range(layout.segment_count))
+        self.page_pool = ArrayPool(
+            min(PAGE_SIZE, max_packed_size), np.uint8, 16 + max_packed_size // PAGE_SIZE // 2
         )
+
+    def get_max_packed_size(self, segments: range) -> int:
+        length = self._layout.offsets[segments.stop] - self._layout.offsets[segments.start]
+        return int(length) // kernels.BLOCK_LENGTH * kernels.MAX_PACKED_BLOCK_SIZE
+
+    def split_update(self, update: NDArray[np.uint8]) -> Update:
+        return [update.data[part] for part in self._chunk_slices]
+
+    def find_chunks(self, segments: range) -> list[tuple[int, range]]:
+        """Return the index and the segments of each chunk of the update that overlaps segments."""
+        first, last = (
+            bisect_right(self._chunk_segments, segment, key=lambda chunk: chunk.stop)
+            for segment in (segments[0], segments[-1])
+        )
+        return [(index, self._chunk_segments[index]) for index in range(first, last + 1)]
+
+    def start_step(
+        self, weights: FloatArray, moments: NDArray[np.uint32], version: int, scales: FloatArray
+    ) -> OptimizerStep:
+        """Allocate the results of the step that produces version."""
+        learning_rate, epsilon = compute_step_size(self._config, version)
+        threshold = NOISE_ROW_THRESHOLD * sqrt(self._quantizer.spec.shard_count / 12)
+        settings = (learning_rate, FIRST_MOMENT_DECAY, SECOND_MOMENT_DECAY, epsilon, threshold)
+        return OptimizerStep(
+            settings,
+            scales,
+            weights,
+            moments,
+            self._weight_pool.allocate_array(),
+            self._moment_pool.allocate_array(),
+            self._update_pool.allocate_array(),
+            np.empty(self._layout.segment_count),
+        )
+
+    def optimize_range(
+        self, step: OptimizerStep, segments: range, reader: TermReader, packed_total: memoryview
+    ) -> int:
+        """Apply the sum of the reader's next segments, pack it, and return its packed size."""
+        rows = slice(segments.start, segments.stop)
+        size = kernels.optimize_segments(
+            self._layout.table[rows],
+            self._quantizer.signs,
+            step.scales[rows],
+            reader.buffers,
+            reader.cursors,
+            step.settings,
+            step.weights,
+            step.moments,
+            step.new_weights,
+            step.new_moments,
+            step.update,
+            step.energies[rows],
+            packed_total,
+        )
+        if size < 0:
+            raise ValueError(f"a term is not a packed vector of {reader.length} integers")
+        return size
 
     def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
         layout = self._layout
         weights = require_vector("weights", weights, np.float32, layout.parameter_count)
         if len(update) != len(self.chunk_sizes):
             raise ValueError(f"update has {len(update)} chunks, expected {len(self.chunk_sizes)}")
-        new_weights = allocate_array(layout.parameter_count, np.float32)
+        new_weights = self._weight_pool.allocate_array()
 
         def apply_chunks(start: int, stop: int) -> None:
             for index in range(start, stop):

@@ -10,7 +10,7 @@ A Check belongs to one key, which the leader draws only after it holds the claim
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from msgspec import Struct
@@ -21,7 +21,7 @@ from gradcode.compression.layout import Layout
 from gradcode.pki.credentials import Identity
 from gradcode.schema.job import JobSpec
 from gradcode.training.numerics import QuantizedShard
-from gradcode.verification.fingerprint import add_fingerprints, compute_fingerprints
+from gradcode.verification.fingerprint import add_fingerprints, compute_fingerprints, expand_key
 
 KEY_SIZE = 32
 SUMMARY_BYTES_PER_SEGMENT = 12
@@ -53,6 +53,12 @@ class Claims:
         self._fingerprints = table["fingerprints"]
         # The scales of a later step derive from these before the audit has finished.
         self.energies: NDArray[np.float32] = np.nan_to_num(table["energies"])
+
+    def matches_total(
+        self, fingerprint_total: Callable[[tuple[NDArray, NDArray]], NDArray]
+    ) -> bool:
+        actual = fingerprint_total(expand_key(self._key))
+        return np.array_equal(actual, add_fingerprints(self._fingerprints))
 
     def find_wrong_segments(
         self, values: NDArray[np.int32], groups: Iterable[int], segments: range

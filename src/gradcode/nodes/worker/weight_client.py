@@ -14,7 +14,7 @@ from gradcode.protocol.messages import Message, Plan, SyncReply, SyncRequest, Up
 from gradcode.protocol.timing import LatencyTracker
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.schema.task import FloatArray
-from gradcode.training.chain import compute_weights_id
+from gradcode.training.step_builder import compute_weights_id
 
 logger = logging.getLogger(__name__)
 SYNC_TIMEOUT_SECONDS = 5.0

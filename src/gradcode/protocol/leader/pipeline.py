@@ -204,8 +204,9 @@ class Pipeline:
             previous_ratios = previous_claim.ratios
         candidate = claim.candidate
         scales = numerics.get_scales(candidate.state, previous_ratios)
+        update = UpdateManifest(candidate.parent_id, candidate.chunk_digests)
         return Parent(
-            candidate.state, candidate.weights_id, scales, candidate.update, tuple(candidate.chunks)
+            candidate.state, candidate.weights_id, scales, update, tuple(candidate.chunks)
         )
 
     def _plan_step(self, parent: Parent) -> None:

@@ -6,13 +6,12 @@ from statistics import fmean, median
 
 import numpy as np
 
-from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.common.hashing import Buffer
 from gradcode.protocol.leader.attempt import Attempt
-from gradcode.protocol.leader.candidate import Candidate
 from gradcode.protocol.leader.step import Step
 from gradcode.schema.records import StepMetrics
 from gradcode.schema.task import FloatArray
-from gradcode.training.numerics import Payload
+from gradcode.training.step_builder import Candidate
 
 
 @dataclass
@@ -42,10 +41,9 @@ class EncodedVersion:
 
 def encode_version(attempt: Attempt, candidate: Candidate, ratios: FloatArray) -> EncodedVersion:
     numerics = attempt.job.numerics
-    payload = Payload(attempt.scales, candidate.total, ratios, candidate.group_sums)
     return EncodedVersion(
-        numerics.encode_payload(payload),
-        compute_digest(candidate.state.weights.data),
+        b"".join(candidate.encode_payload(ratios)),
+        candidate.compute_model_digest(),
         float(np.sqrt(np.sum(np.square(numerics.compute_error_bounds(attempt.scales))))),
     )
 

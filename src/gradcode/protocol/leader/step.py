@@ -13,7 +13,7 @@ from gradcode.common.hashing import Buffer, compute_short_digest
 from gradcode.pki.credentials import Identity, verify_signature
 from gradcode.protocol.environment import Executor
 from gradcode.protocol.leader.attempt import Attempt
-from gradcode.protocol.leader.candidate import Candidate, check_candidate, create_candidate
+from gradcode.protocol.leader.candidate import check_candidate, create_candidate
 from gradcode.protocol.leader.collection import Collection, Piece
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.fleet import Member
@@ -35,6 +35,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.schema.task import FloatArray
 from gradcode.training.shard import ShardFailure
+from gradcode.training.step_builder import Candidate
 from gradcode.verification.check import KEY_SIZE, Check, SignedVouch
 
 Result = TypeVar("Result")

@@ -1,0 +1,37 @@
+"""Recycling of large arrays, so that a step causes no page faults."""
+
+import mmap
+import weakref
+from collections import deque
+from contextlib import suppress
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from gradcode._native.arrays import allocate_array
+
+# The C library recycles smaller allocations itself.
+MIN_POOLED_SIZE = 1 << 20
+
+
+class ArrayPool:
+    """Arrays of one length and type. Memory returns when an array and all its views are gone."""
+
+    def __init__(self, length: int, dtype: DTypeLike, max_idle_count: int = 2) -> None:
+        self._length, self._dtype = length, np.dtype(dtype)
+        self._idle: deque[mmap.mmap] = deque(maxlen=max_idle_count)
+
+    def allocate_array(self) -> NDArray:
+        """Return an uninitialized, aligned array. Any thread may call this."""
+        size = self._length * self._dtype.itemsize
+        if size < MIN_POOLED_SIZE:
+            return allocate_array(self._length, self._dtype)
+        try:
+            memory = self._idle.pop()
+        except IndexError:
+            memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+            with suppress(AttributeError, OSError):  # The system has no transparent huge pages.
+                memory.madvise(mmap.MADV_HUGEPAGE)
+        array = np.frombuffer(memory, self._dtype)
+        weakref.finalize(array, self._idle.append, memory).atexit = False
+        return array

@@ -1,0 +1,168 @@
+"""Builds the next version from the sum of a step, one range of segments at a time."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode._native import kernels
+from gradcode.common.hashing import (
+    compute_digest,
+    compute_object_digest,
+    compute_parallel_digest,
+)
+from gradcode.common.parallel import raise_if_cancelled, run_in_ranges
+from gradcode.compression.packing import locate_segments
+from gradcode.schema.task import FloatArray
+from gradcode.training.numerics import Numerics, TrainingState
+from gradcode.training.optimizer import TILE_SEGMENT_COUNT, Term, TermReader, Update
+
+
+class PackedRange(NamedTuple):
+    segments: range
+    data: memoryview  # The total of these segments in the format of pack_integers.
+
+
+def compute_weights_id(parent_id: str, chunk_digests: Sequence[str]) -> str:
+    """Return the identifier of the weights that an update with these chunks makes of its parent."""
+    return compute_object_digest((parent_id, list(chunk_digests)))
+
+
+@dataclass(frozen=True, eq=False)
+class Candidate:
+    """The version that a sum produces. It holds no reference to its parent's state."""
+
+    numerics: Numerics
+    state: TrainingState
+    weights_id: str
+    parent_id: str
+    chunk_digests: tuple[str, ...]
+    chunks: Update
+    total_energies: NDArray[np.float64]  # The sum of squares of each segment of the total.
+    packed_total: list[PackedRange]  # In the order of the segments.
+    group_sums: list[NDArray[np.int32]] | None  # DIANA mode only.
+
+    def compute_fingerprints(self, expanded_key: tuple[NDArray, NDArray]) -> NDArray[np.uint64]:
+        """Return the total's fingerprint for each segment, given the result of expand_key."""
+        table = self.numerics.layout.table
+        fingerprints = np.empty(len(table), np.uint64)
+
+        def fingerprint_ranges(start: int, stop: int) -> None:
+            for segments, data in self.packed_total[start:stop]:
+                rows = slice(segments.start, segments.stop)
+                kernels.fingerprint_packed(table[rows], data, *expanded_key, fingerprints[rows])
+
+        run_in_ranges(fingerprint_ranges, len(self.packed_total))
+        return fingerprints
+
+    def compute_model_digest(self) -> str:
+        return compute_parallel_digest(self.state.weights.data)
+
+    def encode_payload(self, ratios: FloatArray) -> list[memoryview]:
+        """Return buffers whose concatenation is the stored payload. The total is not copied."""
+        total_parts = [part.data for part in self.packed_total]
+        scales = self.state.scale_state.scales
+        return self.numerics.encode_payload_parts(scales, ratios, total_parts, self.group_sums)
+
+
+class StepBuilder:
+    """Threads may apply disjoint ranges concurrently and in any order."""
+
+    def __init__(
+        self, numerics: Numerics, parent_state: TrainingState, parent_id: str, scales: FloatArray
+    ) -> None:
+        self._numerics, self._optimizer = numerics, numerics.optimizer
+        self._parent, self._parent_id = parent_state, parent_id
+        self._step = self._optimizer.start_step(
+            parent_state.weights,
+            parent_state.moments,
+            parent_state.version + 1,
+            numerics.check_scales(scales),
+        )
+        self._chunks = self._optimizer.split_update(self._step.update)
+        self._chunk_digests = [""] * len(self._chunks)
+        self._lock = threading.Lock()  # Guards the members below.
+        self._is_applied = np.zeros(numerics.layout.segment_count, bool)
+        self._packed_total: list[PackedRange] = []
+        self._free_space: list[memoryview] = []  # The unused ends of pages of the packed total.
+
+    def apply_range(self, segments: range, terms: Sequence[Term]) -> list[tuple[int, memoryview]]:
+        """Apply the sum of terms. Return the index and data of each update chunk that it completes.
+
+        Each term holds exactly the given segments. If one does not, raise ValueError and count the
+        range as not applied, so that it may be applied again.
+        """
+        if not (terms and 0 <= segments.start < segments.stop <= len(self._is_applied)):
+            raise ValueError(f"cannot apply {len(terms)} terms to segments {segments}")
+        reader = TermReader(terms, self._numerics.layout.get_length(segments))
+        parts = [self._apply_tile(tile, reader) for tile in _split_tiles(segments)]
+        reader.check_end()
+        with self._lock:
+            if self._is_applied[segments.start : segments.stop].any():
+                raise RuntimeError(f"segments {segments} overlap a range that was applied")
+            self._is_applied[segments.start : segments.stop] = True
+            self._packed_total += parts
+            completed = [
+                index
+                for index, covered in self._optimizer.find_chunks(segments)
+                if self._is_applied[covered.start : covered.stop].all()
+            ]
+        for index in completed:
+            self._chunk_digests[index] = compute_digest(self._chunks[index])
+        return [(index, self._chunks[index]) for index in completed]
+
+    def get_chunk_digest(self, index: int) -> str:
+        """Return the digest of a chunk that apply_range has returned."""
+        return self._chunk_digests[index]
+
+    def apply_total(self, total: Term) -> None:
+        """Apply all segments, in parallel."""
+        layout = self._numerics.layout
+        offsets = (
+            layout.offsets if isinstance(total, np.ndarray) else locate_segments(total, layout)
+        )
+        if len(total) != offsets[-1]:
+            raise ValueError(f"total has length {len(total)}, expected {offsets[-1]}")
+        vector = total if isinstance(total, np.ndarray) else memoryview(total)
+        run_in_ranges(
+            lambda start, stop: self.apply_range(
+                range(start, stop), [vector[offsets[start] : offsets[stop]]]
+            ),
+            layout.segment_count,
+        )
+
+    def finish(self, group_sums: Sequence[NDArray[np.int32]] | None = None) -> Candidate:
+        """Return the candidate once every call of apply_range has returned."""
+        if not all(self._chunk_digests):
+            raise RuntimeError(f"segment {self._is_applied.argmin()} has not been applied")
+        return Candidate(
+            self._numerics,
+            self._numerics.advance_state(self._parent, self._step, group_sums),
+            compute_weights_id(self._parent_id, self._chunk_digests),
+            self._parent_id,
+            tuple(self._chunk_digests),
+            self._chunks,
+            self._step.energies,
+            sorted(self._packed_total, key=lambda part: part.segments.start),
+            list(group_sums) if group_sums else None,
+        )
+
+    def _apply_tile(self, segments: range, reader: TermReader) -> PackedRange:
+        raise_if_cancelled()
+        required_size = self._optimizer.get_max_packed_size(segments)
+        with self._lock:
+            space = self._free_space.pop() if self._free_space else None
+        if space is None or len(space) < required_size:
+            space = self._optimizer.page_pool.allocate_array().data
+        size = self._optimizer.optimize_range(self._step, segments, reader, space)
+        with self._lock:
+            self._free_space.append(space[size:])
+        return PackedRange(segments, space[:size])
+
+
+def _split_tiles(segments: range) -> Iterator[range]:
+    for start in range(0, len(segments), TILE_SEGMENT_COUNT):
+        yield segments[start : start + TILE_SEGMENT_COUNT]
