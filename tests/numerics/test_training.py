@@ -50,6 +50,38 @@ def test_weights_follow_a_float64_optimizer(rng, name):
         assert np.abs(state.weights - expected).max() < np.abs(change).max() / 12 + drift
 
 
+def apply_sgd_step(weights, total, **training):
+    """Return the change of weights in one step at a learning rate of 1, and the gradient."""
+    options = {"optimizer": "sgd", "learning_rate": 1, "warmup_steps": 1, **training}
+    numerics = Numerics(create_spec([Region("dense", len(weights))], **options))
+    scales = np.full(numerics.layout.segment_count, 0.01, np.float32)
+    state, update = numerics.apply_step(numerics.create_state(weights, weights), total, scales)
+    assert numerics.apply_update(weights, update).tobytes() == state.weights.tobytes()
+    return state.weights - weights, numerics.dequantize(total, 1, scales)
+
+
+def test_weight_decay_shrinks_every_weight_without_a_gradient(rng):
+    weights = rng.choice(np.float32([-2, 2]), 4096 + 300)
+    change, _ = apply_sgd_step(weights, np.zeros(8192, np.int32), weight_decay=0.25)
+    np.testing.assert_allclose(change, -0.25 * weights, rtol=1e-5)
+
+
+def test_clipping_limits_each_segment_to_its_share_of_the_norm(rng):
+    total = np.append(rng.integers(-1000, 1001, 8192), rng.integers(-10, 11, 4096)).astype(np.int32)
+    change, gradient = apply_sgd_step(np.ones(12288, np.float32), total, max_gradient_norm=30)
+    share = 30 * np.sqrt(8192 / 12288)
+    assert np.linalg.norm(gradient[8192:]) < 15 < 10 * share < np.linalg.norm(gradient[:8192])
+    assert np.linalg.norm(change[:8192]) == pytest.approx(share, rel=0.02)
+    assert np.linalg.norm(change[8192:] + gradient[8192:]) < 0.2 * np.linalg.norm(gradient[8192:])
+
+
+def test_cosine_schedule_follows_the_cosine_and_then_stays_at_a_tenth():
+    config = TrainingConfig(learning_rate=1, decay_schedule="cosine")
+    rates = [optimizer.compute_learning_rate(config, version) for version in range(20, 220)]
+    expected = 0.55 + 0.45 * np.cos(np.pi * np.minimum(np.arange(200) / 180, 1))
+    np.testing.assert_allclose(rates, expected, atol=1e-14)
+
+
 def test_embedding_rows_with_only_noise_stay_unchanged(rng):
     numerics, _, checkpoint = create_job(regions=[Region("table", 48 * 3000, 48)])
     gradient = np.zeros((3000, 48), np.float32)

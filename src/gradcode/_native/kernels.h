@@ -52,6 +52,8 @@ typedef struct {
 
 typedef struct {
   float learning_rate, first_decay, second_decay, epsilon, noise_threshold;
+  float decay_fraction;   /* Of each weight, subtracted in this step. */
+  float max_gradient_rms; /* Of a segment; infinite without clipping. */
   const float *weights;
   float *new_weights;
   const uint32_t *moments;

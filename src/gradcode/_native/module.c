@@ -310,10 +310,11 @@ static int prepare_terms(Resources* resources, PyObject* buffers, const Py_buffe
 BINDING(optimize_segments) {
   Optimizer optimizer;
   PyObject* terms;
-  PARSE("y*y*y*O!w*(fffff)y*y*w*w*w*w*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &terms,
+  PARSE("y*y*y*O!w*(fffffff)y*y*w*w*w*w*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &terms,
         &views[3], &optimizer.learning_rate, &optimizer.first_decay, &optimizer.second_decay,
-        &optimizer.epsilon, &optimizer.noise_threshold, &views[4], &views[5], &views[6], &views[7],
-        &views[8], &views[9], &views[10]);
+        &optimizer.epsilon, &optimizer.noise_threshold, &optimizer.decay_fraction,
+        &optimizer.max_gradient_rms, &views[4], &views[5], &views[6], &views[7], &views[8],
+        &views[9], &views[10]);
   long padded_length = views[8].len / UPDATE_BLOCK_SIZE * BLOCK_LENGTH, block_count = 0, size = 0;
   PARSE_ROTATION(padded_length, views[4].len / 4);
   REQUIRE(prepare_terms(&resources, terms, &views[3]));

@@ -49,6 +49,7 @@ INLINE uint32_t round_to_half(float value) { return (get_bits(value) + 0x8000) &
    error feedback (low half) and Adam's first moment (high half), the next 256 its second moment. */
 INLINE void optimize_block(Optimizer optimizer, const float *restrict gradient,
                            const uint32_t *restrict moments, uint32_t *restrict new_moments,
+                           const float *restrict weights, long weight_count,
                            uint8_t *restrict block) {
   float changes[BLOCK_LENGTH] ALIGNED;
   uint32_t words[2 * BLOCK_LENGTH] ALIGNED;
@@ -66,6 +67,8 @@ INLINE void optimize_block(Optimizer optimizer, const float *restrict gradient,
       changes[i] = get_float(moments[i] << 16) -
                    optimizer.learning_rate * first / (sqrtf(second) + optimizer.epsilon);
     }
+  if (optimizer.decay_fraction != 0)
+    for (long i = 0; i < weight_count; i++) changes[i] -= optimizer.decay_fraction * weights[i];
 
   uint32_t peak = 0, levels[BLOCK_LENGTH] ALIGNED;
   for (int i = 0; i < BLOCK_LENGTH; i++) peak = MAX(peak, get_bits(changes[i]) & 0x7fffffff);
@@ -86,6 +89,8 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
                                const Optimizer *optimizer, void *scratch) {
   long count = segment->weight_count;
   double energy = measure_energy(scratch, segment->length);
+  double rms = scale * sqrt(energy / count);
+  if (rms > optimizer->max_gradient_rms) scale *= optimizer->max_gradient_rms / rms;
   float *gradient = scratch;
   unrotate_segment(&(Segment){.length = segment->length}, scratch, signs, scale, gradient);
   memset(gradient + count, 0, (segment->length - count) * sizeof(float));
@@ -96,7 +101,9 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
     prefetch_ahead(optimizer->moments + moment_offset,
                    optimizer->moment_count * BLOCK_LENGTH * sizeof(float));
     optimize_block(*optimizer, gradient + i, optimizer->moments + moment_offset,
-                   optimizer->new_moments + moment_offset, block);
+                   optimizer->new_moments + moment_offset,
+                   optimizer->weights + segment->weight_offset + MIN(i, count),
+                   MIN(BLOCK_LENGTH, count - i), block);
     if (i < count)
       update_block(block, MIN(BLOCK_LENGTH, count - i),
                    optimizer->weights + segment->weight_offset + i,

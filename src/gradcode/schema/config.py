@@ -34,14 +34,19 @@ class TrainingConfig(Section, frozen=True):
     # The learning rate never depends on `steps`, so a longer run extends a shorter one.
     warmup_steps: Count = 20
     decay_steps: PositiveCount = 180
+    decay_schedule: Literal["linear", "cosine"] = "linear"
+    # Decoupled, as in AdamW.
+    weight_decay: Annotated[float, Meta(ge=0, le=1e6)] | None = None
+    max_gradient_norm: PositiveFloat | None = None
     # Repeats each shard's first batch in every step, which the DIANA reference needs. It is off
     # because the model then sees only one batch of the data (journal/diana-reference.md).
     fixed_batches: bool = False
     # An ISO 8601 time, a local time of day ("06:00") or a duration ("6h").
     deadline: str | None = None
-    # Fail a model that is worse than seasonal naive. None: only from version 200, because the
+    # Fail a model that is worse than a baseline. None: only from version 200, because the
     # model of a short trial run is not expected to pass.
     quality_gate: bool | None = None
+    quality_margin: Annotated[float, Meta(ge=0, le=1e6)] = 0.05
 
 
 class CodingConfig(Section, frozen=True):

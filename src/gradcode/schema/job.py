@@ -66,6 +66,10 @@ class JobSpec(Struct, frozen=True):
         return self.group_count * self.shards_per_group
 
     @property
+    def weight_decay(self) -> float:
+        return self.config.training.weight_decay or 0.0
+
+    @property
     def min_group_size(self) -> int:
         """The number of workers below which a group waits."""
         return max(self.code.stripe_count, self.config.coding.max_liars + 1)

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass
-from math import sqrt
+from math import inf, pi, sqrt
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.quantizer import Quantizer
 from gradcode.schema.config import TrainingConfig
+from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 
 Update = list[memoryview]
@@ -44,14 +45,24 @@ def _compute_power(base: float, exponent: int) -> float:
     return result
 
 
+def _compute_cosine(angle: float) -> float:
+    """Return cos(angle) for angle in [0, pi] by its series; cos differs between C libraries."""
+    result = 1.0
+    for order in range(30, 0, -2):
+        result = 1 - result * angle * angle / (order * (order - 1))
+    return result
+
+
 def compute_learning_rate(config: TrainingConfig, version: int) -> float:
     """Return the rate of the step that produces version.
 
-    It rises linearly for warmup_steps, falls linearly for decay_steps, and then stays constant.
+    It rises linearly for warmup_steps, falls for decay_steps, and then stays constant.
     """
     if version < config.warmup_steps:
         return config.learning_rate * version / config.warmup_steps
     progress = min((version - config.warmup_steps) / config.decay_steps, 1)
+    if config.decay_schedule == "cosine":
+        progress = (1 - _compute_cosine(pi * progress)) / 2
     return config.learning_rate * (1 - (1 - FINAL_RATE_FRACTION) * progress)
 
 
@@ -63,6 +74,16 @@ def compute_step_size(config: TrainingConfig, version: int) -> tuple[float, floa
     first_correction = 1 - _compute_power(FIRST_MOMENT_DECAY, version)
     second_correction = sqrt(1 - _compute_power(SECOND_MOMENT_DECAY, version))
     return learning_rate * second_correction / first_correction, ADAM_EPSILON * second_correction
+
+
+def compute_regularization(spec: JobSpec, version: int) -> tuple[float, float]:
+    """Return the fraction by which weights decay, and the RMS at which a segment is clipped.
+
+    Segments are clipped separately, so that none waits for the norm of the whole gradient.
+    """
+    config = spec.config.training
+    decay_fraction = min(compute_learning_rate(config, version) * spec.weight_decay, 1)
+    return decay_fraction, (config.max_gradient_norm or inf) / sqrt(spec.inputs.parameter_count)
 
 
 class TermReader:
@@ -143,7 +164,7 @@ class Optimizer:
         threshold = NOISE_ROW_THRESHOLD * sqrt(self._quantizer.spec.shard_count / 12)
         settings = (learning_rate, FIRST_MOMENT_DECAY, SECOND_MOMENT_DECAY, epsilon, threshold)
         return OptimizerStep(
-            settings,
+            settings + compute_regularization(self._quantizer.spec, version),
             scales,
             weights,
             moments,
