@@ -123,7 +123,7 @@ def test_changed_job_is_not_resumed(job_file, copied_run, tmp_path, option, mess
 def test_quality_gate_exits_3_and_still_exports(job_file, copied_run):
     shutil.rmtree(copied_run / "model")
     summary = read_json(copied_run / "summary.json")
-    is_worse = summary["validation_wape"] > summary["seasonal_naive_wape"]
+    is_worse = summary["validation_wape"] > 1.05 * summary["seasonal_naive_wape"]
     arguments = list_arguments(job_file, copied_run, STEP_COUNT, "--set=training.quality_gate=true")
     run_command(*arguments, expected_status=3 if is_worse else 0)
     assert read_json(copied_run / "model" / "provenance.json")["version"] == STEP_COUNT

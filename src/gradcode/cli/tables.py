@@ -46,6 +46,8 @@ def _list_status_rows(status: ClusterStatus) -> list[tuple[str, str]]:
     if (job := status.job) is not None:
         rows["job"] = f"{job.spec.job_id} ({job.state})"
         rows["saved version"] = f"{status.saved_version} of {job.target_version}"
+    if verdict := status.quality_gate:
+        rows["quality gate"] = f"{verdict.result}: {verdict.reason}"
     numbers = {
         "loss": status.loss,
         "steps per hour": status.steps_per_hour,

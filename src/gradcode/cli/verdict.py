@@ -12,12 +12,10 @@ from gradcode.client.results import collect_results
 from gradcode.common.formatting import format_duration, format_number
 from gradcode.errors import GradcodeError
 from gradcode.schema.ledger import Ledger
+from gradcode.schema.quality import BASELINES, judge_quality
 from gradcode.schema.records import JobRecord
 from gradcode.schema.status import ClusterStatus
 from gradcode.storage.run_directory import RunDirectory
-
-# The version from which the quality gate applies when training.quality_gate is unset.
-QUALITY_GATE_VERSION = 200
 
 
 def conclude_job(
@@ -58,15 +56,13 @@ def judge_results(job: JobRecord, summary: dict[str, Any]) -> ExitStatus:
     if job.state != "finished":
         _print_notice(f"the job was stopped {progress}")
         return ExitStatus.FAILED
-    wape, baseline = summary["validation_wape"], summary["seasonal_naive_wape"]
-    if wape is None or baseline is None or wape <= baseline:
-        return ExitStatus.DONE
-    shortfall = f"validation WAPE {wape:.4g} is worse than seasonal naive's {baseline:.4g}"
-    is_automatic = training.quality_gate is None and version >= QUALITY_GATE_VERSION
-    if training.quality_gate or is_automatic:
-        _print_notice(f"training.quality_gate was missed: {shortfall}")
+    metrics = {key: value for key, value in summary.items() if isinstance(value, float)}
+    verdict = judge_quality(training, version, metrics)
+    if verdict.result == "failed":
+        _print_notice(f"training.quality_gate was missed: {verdict.reason}")
         return ExitStatus.MISSED
-    _print_notice(f"warning: {shortfall}")
+    if verdict.is_deficient:
+        _print_notice(f"warning: {verdict.reason}")
     return ExitStatus.DONE
 
 
@@ -92,8 +88,8 @@ def _print_summary(summary: dict[str, Any], output: RunDirectory | None) -> None
     rows["refused steps"] = summary["refused_steps"]
     rows["excluded"] = ", ".join(summary["excluded_workers"]) or "none"
     rows |= {key.replace("_", " "): numbers[key] for key in numbers if key.startswith("valid")}
-    if "seasonal_naive_wape" in numbers:
-        rows["seasonal naive wape"] = numbers["seasonal_naive_wape"]
+    rows |= {key.replace("_", " "): numbers[key] for key in BASELINES if key in numbers}
+    rows["quality gate"] = summary["quality_gate"]
     if output is not None:
         rows["model"] = output.model if summary["saved_version"] else "none: no version was saved"
         rows["report"] = output.report_file

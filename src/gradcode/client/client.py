@@ -123,6 +123,7 @@ class Client:
         """Write the model of version (default: the latest) and return the version's record."""
         from gradcode.client.export import check_export_directory, export_model
         from gradcode.tasks.registry import create_task
+        from gradcode.tasks.validation import compute_validation_metrics
 
         check_export_directory(Path(output_directory))
         ledger = self.get_ledger(job_id)
@@ -130,7 +131,8 @@ class Client:
         (record,) = self.list_versions(version, version, spec.job_id)
         task = create_task(spec, self.open_input_reader(spec))
         weights = self.restore_weights(spec, version)
-        export_model(self, task, weights, ledger, record, Path(output_directory))
+        validation = compute_validation_metrics(spec, task, weights)
+        export_model(self, task, weights, ledger, record, validation, Path(output_directory))
         return record
 
     def read_evidence(self, exclusion: Exclusion) -> Any:

@@ -10,6 +10,7 @@ from fsspec.core import url_to_fs
 
 from gradcode.errors import InputError
 from gradcode.schema.ledger import Ledger
+from gradcode.schema.quality import QualityVerdict, judge_quality
 from gradcode.schema.records import Exclusion, VersionRecord
 from gradcode.schema.task import FloatArray, Task
 from gradcode.storage.files import sync_directory
@@ -30,6 +31,8 @@ class Provenance(msgspec.Struct, frozen=True):
     model_digest: str
     exclusions: tuple[Exclusion, ...]
     evidence: dict[str, str]  # The text of each evidence blob, by digest.
+    quality_gate: QualityVerdict | None = None  # None in an export that predates this field.
+    validation: dict[str, float | None] = {}  # None: not finite.
     format: int = PROVENANCE_FORMAT
 
 
@@ -62,6 +65,7 @@ def export_model(
     weights: FloatArray,
     ledger: Ledger,
     record: VersionRecord,
+    validation: dict[str, float],
     output_directory: Path,
 ) -> None:
     """Write the model so that output_directory never holds a partial or mixed export."""
@@ -69,12 +73,15 @@ def export_model(
     check_export_directory(output_directory)
     create_output_directory(output_directory.parent)
     digests = [exclusion.evidence for exclusion in ledger.exclusions]
+    spec = ledger.get_job().spec
     provenance = Provenance(
-        ledger.get_job().spec.job_id,
+        spec.job_id,
         record.version,
         record.model_digest,
         ledger.exclusions,
         evidence={digest: bytes(client.read_blob(digest)).decode() for digest in digests},
+        quality_gate=judge_quality(spec.config.training, record.version, validation),
+        validation=dict(validation),
     )
     work_directory = Path(tempfile.mkdtemp(prefix=".export-", dir=output_directory.parent))
     try:

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
 
+from gradcode.client.export import read_provenance
 from gradcode.common.hashing import Buffer
 from gradcode.history import reader
 from gradcode.history.blobs import read_job_blob
@@ -70,6 +71,10 @@ class StoredCluster:
             outcome = "The job was interrupted and can be resumed."
         else:
             outcome = job.message
+        provenance = read_provenance(str(self._run.model))
+        verdict = job.quality_gate if job else None
+        if provenance and head and provenance.model_digest == head.model_digest:
+            verdict = provenance.quality_gate
         return ClusterStatus(
             leader="",
             term=head.term if head else 0,
@@ -78,6 +83,7 @@ class StoredCluster:
             activity=f"The cluster is not running. {outcome}".strip(),
             loss=head.metrics.loss if head else None,
             bits_per_parameter=head.metrics.bits_mean if head else None,
+            quality_gate=verdict,
             exclusions=list(ledger.exclusions),
         )
 

@@ -26,6 +26,7 @@ MUTABLE_KEYS = (
     "training.steps",
     "training.deadline",
     "training.quality_gate",
+    "training.quality_margin",
     "storage.snapshot_interval",
     "storage.keep_versions",
     *PATH_KEYS,

@@ -8,6 +8,7 @@ import numpy as np
 
 from gradcode.monitoring.history import History
 from gradcode.schema.ledger import Ledger
+from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import VersionRecord
 
 SUMMARY_FORMAT = 1
@@ -29,6 +30,7 @@ def compute_summary(
     seconds = float(np.nansum(history.get_column("interval")))
     # The byte counts of the first version include the start of the job.
     steady_metrics = metrics[1:] or metrics
+    verdict = judge_quality(job.spec.config.training, ledger.saved_version, validation)
     return {
         "format": SUMMARY_FORMAT,
         "job_id": job.spec.job_id,
@@ -57,6 +59,8 @@ def compute_summary(
             name: float(history.get_column(f"phase:{name}").mean()) for name in history.phase_names
         },
         "event_counts": dict(history.event_counts),
+        "quality_gate": verdict.result,
+        "quality_gate_reason": verdict.reason,
         "validation_wape": None,
         "seasonal_naive_wape": None,
         **validation,

@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from gradcode.schema.job import JobSpec
+from gradcode.schema.quality import QualityVerdict
 
 RECORD_FORMAT = 1
 # Each entry of this stream is a whole ControlState. Each job has a stream named by its job_id,
@@ -59,6 +60,7 @@ class JobRecord(Struct, frozen=True):
     probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
     invalid_version: int | None = None  # A saved version that late dissent proved wrong.
     data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
+    quality_gate: QualityVerdict | None = None  # Set by the leader soon after the job has ended.
 
 
 class ControlState(Struct, frozen=True):

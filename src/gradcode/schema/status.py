@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from gradcode.schema.quality import QualityVerdict
 from gradcode.schema.records import Exclusion, JobRecord
 
 NodeState = Literal[
@@ -41,6 +42,7 @@ class ClusterStatus(Struct):
     bits_per_parameter: float | None = None
     validation_version: int | None = None
     validation: dict[str, float] = field(default_factory=dict)
+    quality_gate: QualityVerdict | None = None  # Of saved_version, once the job has ended.
     nodes: list[NodeStatus] = field(default_factory=list)
     exclusions: list[Exclusion] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)  # The most recent, oldest first.

@@ -30,6 +30,7 @@ from gradcode.protocol.messages import (
     SyncRequest,
     WorkerStepMessage,
 )
+from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import ControlState, JobRecord, VersionRecord
 from gradcode.schema.status import ClusterStatus, NodeStatus
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
@@ -154,6 +155,7 @@ class Leader:
         if state.job and self._validation.job_id == state.job.spec.job_id:
             status.validation_version = self._validation.validation_version
             status.validation = self._validation.validation or {}
+        status.quality_gate = state.job.quality_gate if state.job else None
         status.events = list(self._events.recent)
         return status
 
@@ -177,6 +179,7 @@ class Leader:
             if isinstance(message, FollowerReport):
                 self._meter.add_bytes(message.received_bytes, message.sent_bytes)
                 self._validation = message if message.validation else self._validation
+                self._store_verdict(message)
             elif isinstance(message, StatusRequest):
                 session.connection.send(StatusReply(), msgspec.msgpack.encode(self.get_status()))
         elif self._core and isinstance(message, CoreMessage):
@@ -193,6 +196,15 @@ class Leader:
         job = self.control.saved.job
         head = job and self._replica.get_local_head(job.spec.job_id)
         return head.index if head else 0
+
+    def _store_verdict(self, report: FollowerReport) -> None:
+        """Store the quality gate's verdict if report validates the last version of an ended job."""
+        job, version = self.control.latest.job, self._get_saved_version()
+        if job is None or job.state in ("running", "failed") or job.quality_gate or self._core:
+            return
+        if (report.job_id, report.validation_version) == (job.spec.job_id, version):
+            verdict = judge_quality(job.spec.config.training, version, report.validation or {})
+            self.control.update(job=replace(job, quality_gate=verdict))
 
     def _list_idle_nodes(self, final: ClusterStatus) -> list[NodeStatus]:
         nodes = {n.name: n for n in final.nodes if n.state in ("excluded", "incompatible")}

@@ -19,6 +19,7 @@ from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.storage.replica import Replica
 from gradcode.tasks.registry import create_task
+from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.chain import (
     Checkpoint,
     advance_checkpoint,
@@ -145,11 +146,13 @@ class Standby:
 
     async def _validate_model(self, is_validator: Callable[[], bool], record: JobRecord) -> None:
         job = self._find_loaded_job(record)
-        if job is None or record.state != "running" or not is_validator():
+        if job is None or record.state == "failed" or record.quality_gate or not is_validator():
             return
         state, started_at = job.checkpoint.state, time.monotonic()
         if state.version > 0:
-            metrics = await asyncio.to_thread(job.resources.task.evaluate, state.weights)
+            metrics = await asyncio.to_thread(
+                compute_validation_metrics, record.spec, job.resources.task, state.weights
+            )
             self.validation = (record.spec.job_id, state.version, metrics)
             seconds = (time.monotonic() - started_at) / VALIDATION_DUTY_CYCLE
             await asyncio.sleep(max(seconds, MIN_VALIDATION_INTERVAL_SECONDS))
