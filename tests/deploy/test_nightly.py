@@ -1,0 +1,70 @@
+"""deploy/nightly.py against a LocalCluster."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import psutil
+import pytest
+from cli.cli_fixtures import SMALL_JOB, WORKER_COUNT, read_json, run_command, wait_until
+
+from gradcode.enrollment.messages import Token
+from gradcode.nodes.local_cluster import LocalCluster
+
+pytestmark = pytest.mark.long
+SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"
+
+
+def test_nights_append_resume_predict_and_keep_the_last_good_model(tmp_path):
+    history, dataset, state = tmp_path / "history.csv", tmp_path / "dataset", tmp_path / "state"
+    run_command("generate", history, "--series=8", "--days=200")
+    header, *rows = history.read_text().splitlines(keepends=True)
+    last_date = max(row.split(",")[1] for row in rows)
+    history.write_text(header + "".join(row for row in rows if last_date not in row))
+    run_command("prepare", history, dataset)
+    (tmp_path / "job.toml").write_text(SMALL_JOB)
+    (state / "incoming").mkdir(parents=True)
+
+    with LocalCluster(tmp_path / "cluster", WORKER_COUNT) as cluster:
+
+        def start_night(day, *options):
+            command = [sys.executable, SCRIPT, tmp_path / "job.toml", f"--night=2030-01-0{day}"]
+            command += [f"--cluster={cluster.run.credentials}", f"--dataset={dataset}"]
+            command += [f"--state-dir={state}", f"--workers={WORKER_COUNT}", "--deadline=1h"]
+            command += ["--token", "east", "--server 127.0.0.1 --site east --count 2"]
+            command += ["--retry-seconds=0", "--keep-nights=1", "--set=training.steps=3"]
+            return subprocess.Popen([*command, "--set=training.quality_gate=false", *options])
+
+        def read_secret():
+            return Token.decode((state / "tokens" / "east.token").read_text().strip()).secret
+
+        # Night 1: `submit` is killed, and the retry resumes the same job.
+        night = start_night(1, "--set=training.steps=40")
+        job_id = wait_until(lambda: cluster.client.get_ledger().job).spec.job_id
+        (submit,) = psutil.Process(night.pid).children()
+        assert "submit" in submit.cmdline()
+        submit.kill()
+        assert night.wait() == 0
+        summary = read_json(state / "nights" / "2030-01-01" / "summary.json")
+        assert (summary["job_id"], summary["saved_version"]) == (job_id, 40)
+        first_secret, first_forecast = read_secret(), (state / "forecast.csv").read_text()
+        assert last_date in first_forecast
+
+        # Night 2: one table is refused, and the other one is appended and trained on.
+        (state / "incoming" / "1-invalid.csv").write_text("unknown_column\n1\n")
+        new_rows = "".join(row for row in rows if last_date in row)
+        (state / "incoming" / "2-day.csv").write_text(header + new_rows)
+        assert start_night(2).wait() == 2
+        assert (state / "rejected" / "2030-01-02" / "1-invalid.csv").exists()
+        assert (state / "appended" / "2030-01-02" / "2-day.csv").exists()
+        assert last_date not in (state / "forecast.csv").read_text()
+        assert read_secret() != first_secret
+        warm_start = cluster.client.get_ledger().get_job().spec.config.model.warm_start
+        assert Path(warm_start) == state / "nights" / "2030-01-01" / "model"
+
+        # Night 3 misses its deadline, so the forecast is made with the model of night 2.
+        assert start_night(3, "--set=training.steps=100000", "--deadline=8s").wait() == 3
+    assert (state / "current").resolve() == state / "nights" / "2030-01-02" / "model"
+    assert (state / "forecast.csv").resolve().parent.name == "2030-01-03"
+    nights = sorted(path.name for path in (state / "nights").iterdir())
+    assert nights == ["2030-01-02", "2030-01-03"]
