@@ -55,8 +55,7 @@ def apply_sgd_step(weights, total, **training):
     options = {"optimizer": "sgd", "learning_rate": 1, "warmup_steps": 1, **training}
     numerics = Numerics(create_spec([Region("dense", len(weights))], **options))
     scales = np.full(numerics.layout.segment_count, 0.01, np.float32)
-    state, update = numerics.apply_step(numerics.create_state(weights, weights), total, scales)
-    assert numerics.apply_update(weights, update).tobytes() == state.weights.tobytes()
+    state = apply_total(numerics, numerics.create_state(weights, weights), total, scales).state
     return state.weights - weights, numerics.dequantize(total, 1, scales)
 
 
