@@ -1,9 +1,25 @@
 """Exceptions that the command line maps to exit statuses."""
 
+from gradcode.redaction import redact_text
+
 
 class GradcodeError(Exception):
-    """An operation failed (exit status 1)."""
+    """An operation failed (exit status 1). The message never contains the secrets of a URL."""
+
+    def __init__(self, message: str = "") -> None:
+        super().__init__(redact_text(message))
 
 
 class InputError(GradcodeError):
     """An option, configuration or file is invalid (exit status 2)."""
+
+
+class StoreUnavailable(GradcodeError, OSError):
+    """An input of a job cannot be read now. No node is at fault, and a retry may succeed."""
+
+
+def find_store_error(error: BaseException | None) -> StoreUnavailable | None:
+    """Return the StoreUnavailable that caused error, which a user's code may have wrapped."""
+    while error is not None and not isinstance(error, StoreUnavailable):
+        error = error.__cause__ or error.__context__
+    return error

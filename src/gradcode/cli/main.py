@@ -3,6 +3,7 @@
 import argparse
 import os
 import sys
+import traceback
 from collections.abc import Sequence
 from typing import NoReturn
 
@@ -16,6 +17,7 @@ from gradcode.cli import (
 )
 from gradcode.cli.options import ExitStatus
 from gradcode.errors import GradcodeError, InputError
+from gradcode.redaction import redact_text
 
 COMMAND_MODULES = (
     job_commands,
@@ -29,7 +31,8 @@ COMMAND_MODULES = (
 
 class _Parser(argparse.ArgumentParser):
     def error(self, message: str) -> NoReturn:
-        self.exit(ExitStatus.BAD_INPUT, f"{self.prog}: error: {message} (see --help)\n")
+        text = f"{self.prog}: error: {redact_text(message)} (see --help)\n"
+        self.exit(ExitStatus.BAD_INPUT, text)
 
 
 class _PrintVersion(argparse.Action):
@@ -64,8 +67,11 @@ def main(arguments: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return ExitStatus.FAILED
     except (GradcodeError, OSError) as error:
-        print(f"gradcode: error: {error}", file=sys.stderr)
+        print(f"gradcode: error: {redact_text(str(error))}", file=sys.stderr)
         return ExitStatus.BAD_INPUT if isinstance(error, InputError) else ExitStatus.FAILED
     except KeyboardInterrupt:
         print("gradcode: interrupted", file=sys.stderr)
         return ExitStatus.INTERRUPTED
+    except Exception:
+        print(redact_text(traceback.format_exc()), end="", file=sys.stderr)
+        return ExitStatus.FAILED

@@ -9,13 +9,14 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote
 
 import msgspec
+from msgspec.structs import replace
 
 from gradcode.client.remote import TRANSFER_TIMEOUT_SECONDS, ClusterUnavailable, RemoteCluster
 from gradcode.client.upload import upload_missing_blobs
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.credentials import CERTIFICATE_FILE, read_cluster_config
-from gradcode.schema.job import JobSpec
+from gradcode.schema.job import JobSpec, redact_source_paths
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import Exclusion, JobRecord, VersionRecord
 from gradcode.schema.status import ClusterStatus
@@ -159,6 +160,7 @@ class Client:
             from gradcode.client.submission import prepare_remote_job
 
             job = prepare_remote_job(self, job, worker_count)
+        job = replace(job, spec=redact_source_paths(job.spec))
         self._send_write("/v1/jobs", msgspec.msgpack.encode(job))
         return job
 

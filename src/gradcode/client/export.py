@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
-from fsspec.core import url_to_fs
 
+from gradcode.data.blobs import read_file
 from gradcode.errors import InputError
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import QualityVerdict, judge_quality
@@ -38,17 +38,15 @@ class Provenance(msgspec.Struct, frozen=True):
 
 def read_provenance(location: str) -> Provenance | None:
     """Return the provenance of the model at location, if it has one."""
-    filesystem, root = url_to_fs(location)
-    path = f"{root.rstrip('/')}/{PROVENANCE_FILE}"
-    if not filesystem.isfile(path):
+    if (data := read_file(location, PROVENANCE_FILE)) is None:
         return None
     try:
-        document = msgspec.json.decode(filesystem.cat_file(path), type=dict)
+        document = msgspec.json.decode(data, type=dict)
         if document.get("format") != PROVENANCE_FORMAT:
             raise ValueError(f"format = {document.get('format')} is not {PROVENANCE_FORMAT}")
         return msgspec.convert(document, Provenance)
     except ValueError as error:
-        raise InputError(f"cannot read {path}: {error}") from error
+        raise InputError(f"cannot read {location}/{PROVENANCE_FILE}: {error}") from error
 
 
 def check_export_directory(path: Path) -> None:

@@ -13,7 +13,7 @@ from gradcode.history.blobs import read_job_blob
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import VersionRecord
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus, redact_status
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.storage.entry import Entry
 from gradcode.storage.offline import OfflineLog
@@ -75,7 +75,7 @@ class StoredCluster:
         verdict = job.quality_gate if job else None
         if provenance and head and provenance.model_digest == head.model_digest:
             verdict = provenance.quality_gate
-        return ClusterStatus(
+        status = ClusterStatus(
             leader="",
             term=head.term if head else 0,
             job=job,
@@ -86,6 +86,7 @@ class StoredCluster:
             quality_gate=verdict,
             exclusions=list(ledger.exclusions),
         )
+        return redact_status(status)
 
     def read_ledger(self, job_id: str | None) -> Ledger:
         return run_coroutine(reader.read_ledger(self.log, job_id))

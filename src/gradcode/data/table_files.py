@@ -18,7 +18,12 @@ from fsspec.compression import compr
 from fsspec.utils import infer_compression
 from msgspec import Struct
 
-from gradcode.data.blobs import convert_to_os_error, is_http_url, open_location
+from gradcode.data.blobs import (
+    convert_to_os_error,
+    is_http_url,
+    is_listable_directory,
+    open_location,
+)
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 
@@ -167,7 +172,8 @@ def convert_to_text(column: pa.Array) -> pa.Array:
 
 def _list_files(filesystem: Any, root: str, location: str) -> list[str]:
     # An HTTP file system reports every URL as a directory.
-    if not (location.endswith("/") if is_http_url(location) else filesystem.isdir(root)):
+    is_http = is_http_url(location)
+    if not (location.endswith("/") if is_http else is_listable_directory(filesystem, root)):
         return [root]
     paths = [
         path

@@ -3,14 +3,9 @@
 from contextlib import suppress
 
 from gradcode.common.hashing import Buffer
-from gradcode.data.blobs import open_input_reader
-from gradcode.errors import GradcodeError
+from gradcode.data.blobs import create_store_error, open_input_reader
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader
-
-
-class UnreadableInputs(GradcodeError, OSError):
-    """A blob of the job is neither readable at its locations nor stored on the coordinators."""
 
 
 def read_job_blob(read_cluster_blob: BlobReader, inputs: JobInputs, digest: str) -> Buffer:
@@ -20,7 +15,4 @@ def read_job_blob(read_cluster_blob: BlobReader, inputs: JobInputs, digest: str)
     except OSError as error:
         with suppress(KeyError):
             return read_cluster_blob(digest)
-        location = inputs.dataset_location or inputs.location
-        raise UnreadableInputs(
-            f"cannot read the job's inputs at {location}: {type(error).__name__}: {error}"
-        ) from error
+        raise create_store_error(inputs, error) from error

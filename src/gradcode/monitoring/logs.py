@@ -5,6 +5,8 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from gradcode.redaction import redact_text, redact_values
+
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
@@ -33,7 +35,9 @@ class JsonFormatter(logging.Formatter):
         for key, value in vars(record).items():
             if key not in _STANDARD_ATTRIBUTES:
                 fields[f"extra_{key}" if key in fields else key] = value
-        return msgspec.json.encode(fields, enc_hook=str).decode()
+        return msgspec.json.encode(
+            redact_values(fields), enc_hook=lambda value: redact_text(str(value))
+        ).decode()
 
 
 def configure_logging(node_name: str, level: int = logging.INFO) -> None:

@@ -15,7 +15,7 @@ from gradcode.common import formatting
 from gradcode.monitoring import charts
 from gradcode.monitoring.history import History
 from gradcode.schema.records import VersionRecord
-from gradcode.schema.status import ClusterStatus, NodeState, NodeStatus
+from gradcode.schema.status import ClusterStatus, NodeState, NodeStatus, redact_status
 
 
 @cache
@@ -94,5 +94,5 @@ def write_report(
     numbers = {key: value for key, value in summary.items() if isinstance(value, int | float)}
     validation = {name: numbers[name] for name in status.validation if name in numbers}
     status = replace(status, validation=validation, validation_version=summary.get("saved_version"))
-    page = render_page(status, History(records), summary=summary, examples=examples)
+    page = render_page(redact_status(status), History(records), summary=summary, examples=examples)
     path.write_text(page, encoding="utf-8")

@@ -151,7 +151,7 @@ class Objection(Message, frozen=True):
 
     step_id: bytes
     shard: int
-    kind: Literal["overflow", "non_finite", "error"]
+    kind: Literal["overflow", "non_finite", "unavailable", "error"]
     detail: str
     signature: bytes
 

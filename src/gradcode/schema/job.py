@@ -4,8 +4,10 @@ from collections.abc import Iterator
 from math import isqrt
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradcode.errors import InputError
+from gradcode.redaction import redact_struct
 from gradcode.schema.config import JobConfig
 
 JOB_REVISION = 2
@@ -90,6 +92,19 @@ class JobSpec(Struct, frozen=True):
         """Return the number of samples that shard contributes to each global batch."""
         quotient, remainder = divmod(self.config.training.batch_size, self.shard_count)
         return quotient + (shard < remainder)
+
+
+def redact_job_spec(spec: JobSpec) -> JobSpec:
+    """Return spec without the secrets of its URLs, for every receiver that reads no input."""
+    return redact_struct(spec)
+
+
+def redact_source_paths(spec: JobSpec) -> JobSpec:
+    """Return spec without the secrets of the URLs that only the submitting machine reads."""
+    config, redacted = spec.config, redact_job_spec(spec).config
+    model = replace(redacted.model, arguments=config.model.arguments)
+    data = replace(config.data, path=redacted.data.path)
+    return replace(spec, config=replace(config, model=model, data=data))
 
 
 def is_prime(number: int) -> bool:

@@ -3,7 +3,9 @@
 from typing import Literal
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from gradcode.redaction import redact_struct, redact_text
 from gradcode.schema.quality import QualityVerdict
 from gradcode.schema.records import Exclusion, JobRecord
 
@@ -46,3 +48,14 @@ class ClusterStatus(Struct):
     nodes: list[NodeStatus] = field(default_factory=list)
     exclusions: list[Exclusion] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)  # The most recent, oldest first.
+
+
+def redact_status(status: ClusterStatus) -> ClusterStatus:
+    """Return status without the secrets of URLs."""
+    return replace(
+        status,
+        job=status.job and redact_struct(status.job),
+        activity=redact_text(status.activity),
+        nodes=[replace(node, detail=redact_text(node.detail)) for node in status.nodes],
+        events=[replace(event, message=redact_text(event.message)) for event in status.events],
+    )

@@ -9,6 +9,8 @@ import numpy as np
 
 from gradcode._native.arrays import allocate_array
 from gradcode.common.hashing import compute_digest
+from gradcode.errors import find_store_error
+from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray, Task
 from gradcode.training.numerics import (
@@ -21,7 +23,8 @@ from gradcode.training.numerics import (
 
 @dataclass(frozen=True)
 class ShardFailure:
-    kind: Literal["overflow", "non_finite", "error"]
+    # "unavailable": the batch cannot be read now. No node is at fault, and a retry may succeed.
+    kind: Literal["overflow", "non_finite", "unavailable", "error"]
     detail: str
     overflow_segments: tuple[int, ...] = ()
 
@@ -63,8 +66,10 @@ class JobResources:
             return ShardFailure("overflow", "a quantized value exceeds 16 bits", segments)
         except NonFiniteGradient:
             return ShardFailure("non_finite", "the gradient is not finite")
-        except Exception:
-            return ShardFailure("error", traceback.format_exc())
+        except Exception as error:
+            if store_error := find_store_error(error):
+                return ShardFailure("unavailable", str(store_error))
+            return ShardFailure("error", redact_text(traceback.format_exc()))
 
     def compute_probe(self, initial_weights: FloatArray, scales: FloatArray) -> str | ShardFailure:
         """Return the digest of the known gradient that every compatible machine reproduces."""

@@ -30,7 +30,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import CONTROL_STREAM, ControlState, JobRecord
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus, redact_status
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 from gradcode.transport.connection import listen
 
@@ -52,7 +52,7 @@ def _apply_ledger(status: ClusterStatus, ledger: Ledger) -> ClusterStatus:
     status.exclusions = list(ledger.exclusions)
     status.loss = ledger.head.metrics.loss if ledger.head else None
     status.bits_per_parameter = ledger.head.metrics.bits_mean if ledger.head else None
-    return status
+    return redact_status(status)
 
 
 class Coordinator:

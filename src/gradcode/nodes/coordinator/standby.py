@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
-from gradcode.errors import GradcodeError
+from gradcode.errors import GradcodeError, StoreUnavailable
 from gradcode.history.reader import read_input_blob, read_payload, restore_checkpoint
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
@@ -55,7 +55,8 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
     scales = resources.numerics.get_scales(checkpoint.state, None)
     probe = resources.compute_probe(checkpoint.state.weights, scales)
     if isinstance(probe, ShardFailure):
-        raise GradcodeError(f"shard 0 of version 1: {probe.detail}")
+        error_type = StoreUnavailable if probe.kind == "unavailable" else GradcodeError
+        raise error_type(f"shard 0 of version 1: {probe.detail}")
     return LoadedJob(resources, scales, probe, checkpoint)
 
 

@@ -11,11 +11,11 @@ import numpy as np
 from gradcode._native import get_instruction_set
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.parallel import get_core_count, set_thread_count
-from gradcode.data.blobs import open_input_reader
-from gradcode.errors import GradcodeError
-from gradcode.nodes.downloads import BlobCache, BlobNotFound, Downloader
+from gradcode.errors import GradcodeError, StoreUnavailable
+from gradcode.nodes.downloads import Downloader
 from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.runtime import NodeEnvironment
+from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
@@ -36,6 +36,7 @@ from gradcode.protocol.messages import (
     SyncReply,
 )
 from gradcode.protocol.worker.core import WorkerCore
+from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.registry import create_task
@@ -44,8 +45,6 @@ from gradcode.transport.connection import FrameLimits
 
 logger = logging.getLogger(__name__)
 RELAY_LIMITS = FrameLimits(max_header_size=1024, max_payload_size=16 << 20)
-INPUT_CACHE_BYTES = 512 << 20  # Only for inputs that come from the coordinators.
-INPUT_TIMEOUT_SECONDS = 1.0
 
 
 class Worker:
@@ -55,7 +54,7 @@ class Worker:
         self._relays: list[Link] = []
         self._relay_links: dict[str, Link] = {}
         self._downloader = Downloader(self._list_sources, self._charge_request)
-        self._input_cache = BlobCache(INPUT_CACHE_BYTES)
+        self._inputs = InputSource(self._downloader)
         self._spec: JobSpec | None = None
         self._job_task: asyncio.Task[None] | None = None
         self._core: WorkerCore | None = None
@@ -184,48 +183,26 @@ class Worker:
             weights = job.task.create_weights()
             started_at = time.monotonic()
             result = job.compute_probe(weights, probe_scales)
+            if isinstance(result, ShardFailure) and result.kind == "unavailable":
+                raise StoreUnavailable(result.detail)
             digest, error = (
                 ("", result.detail) if isinstance(result, ShardFailure) else (result, "")
             )
             probe = Probe(spec.job_id, digest, time.monotonic() - started_at, description, error)
             return job, compute_digest(weights.data), weights, probe
 
+        loop, executor = asyncio.get_running_loop(), self._environment.executors["gradient"]
         try:
-            (
-                job,
-                weights_id,
-                weights,
-                self._probe,
-            ) = await asyncio.get_running_loop().run_in_executor(
-                self._environment.executors["gradient"], compute_probe
+            job, weights_id, weights, self._probe = await retry_during_outage(
+                lambda: loop.run_in_executor(executor, compute_probe)
             )
         except Exception:
-            self._probe = Probe(spec.job_id, "", 0.0, description, traceback.format_exc())
+            error = redact_text(traceback.format_exc())
+            self._probe = Probe(spec.job_id, "", 0.0, description, error)
             return
         self._core = self.create_core(self._environment, job)
         self._core.handle_weights(weights_id, weights)
         logger.info("joined job %s", spec.job_id)
 
     def _open_input_reader(self, spec: JobSpec) -> BlobReader:
-        loop, read_from_location = asyncio.get_running_loop(), open_input_reader(spec.inputs)
-
-        async def download_input(digest: str) -> Buffer:
-            while self._spec == spec:
-                if (data := self._input_cache.get_blob(digest)) is not None:
-                    return data
-                try:
-                    blobs = await self._downloader.download(
-                        [digest], INPUT_TIMEOUT_SECONDS, int(digest[:8], 16)
-                    )
-                    self._input_cache.add_blob(digest, blobs[0])
-                except (TimeoutError, BlobNotFound):
-                    await asyncio.sleep(INPUT_TIMEOUT_SECONDS)
-            raise FileNotFoundError(f"job {spec.job_id} ended before blob {digest} arrived")
-
-        def read_blob(digest: str) -> Buffer:
-            try:
-                return read_from_location(digest)
-            except (FileNotFoundError, PermissionError):
-                return asyncio.run_coroutine_threadsafe(download_input(digest), loop).result()
-
-        return read_blob
+        return self._inputs.open_reader(spec.inputs)

@@ -1,0 +1,80 @@
+"""A loopback server of a directory, which acts as an HTTP file server and as an S3 endpoint."""
+
+import base64
+import os
+import re
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import unquote, urlsplit
+
+USER, PASSWORD = "reader", "s3cr3t-Passw0rd"
+
+
+class _Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def log_message(self, *_):
+        pass
+
+    def do_GET(self):
+        store = self.server
+        store.request_paths.append(self.path)
+        path = store.directory / unquote(urlsplit(self.path).path).lstrip("/")
+        expected_header = "Basic " + base64.b64encode(f"{USER}:{PASSWORD}".encode()).decode()
+        if store.outage_status:
+            self._respond(store.outage_status)
+        elif store.requires_password and self.headers["Authorization"] != expected_header:
+            self._respond(401)
+        elif not path.is_file():
+            self._respond(store.missing_status)
+        elif match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"] or ""):
+            self._respond(206, path.read_bytes()[int(match[1]) : int(match[2]) + 1])
+        else:
+            self._respond(200, path.read_bytes())
+
+    do_HEAD = do_GET
+
+    def _respond(self, status, body=None):
+        if body is None:
+            code = {403: "AccessDenied", 404: "NoSuchKey"}.get(status, "ServiceUnavailable")
+            body = f"<Error><Code>{code}</Code><Message>{code}</Message></Error>".encode()
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        if self.command == "GET":
+            self.wfile.write(body)
+
+
+class MockStore(ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def __init__(self, directory, requires_password, missing_status):
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.directory, self.requires_password = directory, requires_password
+        self.missing_status = missing_status  # Also the answer to a listing.
+        self.outage_status = None
+        self.request_paths = []
+        user_information = f"{USER}:{PASSWORD}@" * requires_password
+        self.url = f"http://{user_information}127.0.0.1:{self.server_address[1]}"
+
+    def get_s3_environment(self):
+        return {
+            "AWS_ENDPOINT_URL": self.url,
+            "AWS_ACCESS_KEY_ID": "test-access-key",
+            "AWS_SECRET_ACCESS_KEY": "test-secret-key",
+            "AWS_DEFAULT_REGION": "us-east-1",
+            "AWS_CONFIG_FILE": os.devnull,
+            "AWS_EC2_METADATA_DISABLED": "true",
+        }
+
+
+@contextmanager
+def serve_directory(directory, requires_password=False, missing_status=404):
+    with MockStore(directory, requires_password, missing_status) as store:
+        threading.Thread(target=store.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield store
+        finally:
+            store.shutdown()
