@@ -1,9 +1,9 @@
 """Compares gradcode with PyTorch DDP and torchft on one machine.
 
 Every system trains the same model on the same batches, with one single-threaded worker per core.
-The defaults take about ten minutes. The last line is JSON: speedup_over_best_peer is gradcode's
-steps per hour over those of the fastest stock peer with compute stragglers, at the batch size
-where that ratio is lowest. Needs `pip install -e '.[peers]'`.
+The defaults take about a quarter of an hour. The last line is JSON: speedup_over_best_peer is
+gradcode's steps per hour over those of the fastest stock peer with compute stragglers, at the batch
+size where that ratio is lowest. Needs `pip install -e '.[peers]'`.
 """
 
 import argparse
@@ -18,6 +18,7 @@ from typing import Any
 
 from peers.launch import Run, run_gradcode, run_peer
 from peers.roofline import compute_roofline_seconds, measure_gradient_seconds
+from peers.variant import has_bfloat16_kernels, parse_variant
 from peers.workload import DEFAULT_PARAMETER_COUNT, prepare_job
 
 from gradcode.common.parallel import get_core_count
@@ -28,8 +29,9 @@ GRADCODE_SETTINGS = {
     "gradcode-static": ["coding.schedule=static"],
     "gradcode-unprotected": ["coding.max_liars=0", "coding.audits=0"],
 }
-STOCK_PEERS = ["ddp", "ddp-fp16", "torchft"]
-SAME_KERNEL_PEERS = ["ddp-kernel", "ddp-kernel-fp16"]
+DEFAULT_PEERS = ["ddp", "ddp-fp16", "torchft", "ddp-kernel"]
+# Also run by default if the CPU has bfloat16 kernels.
+AUTOCAST_PEERS = ["ddp-autocast", "ddp-autocast-fp16", "ddp-autocast-bf16"]
 STRAGGLER_KIND_BY_CASE = {
     "clean": None,
     "slow_compute": "slow_compute",
@@ -48,8 +50,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--systems",
         nargs="+",
-        choices=[*GRADCODE_SETTINGS, *STOCK_PEERS, *SAME_KERNEL_PEERS],
-        default=["gradcode", *STOCK_PEERS, "ddp-kernel"],
+        type=lambda name: name if name in GRADCODE_SETTINGS else parse_variant(name).name,
+        default=["gradcode", *DEFAULT_PEERS, *(AUTOCAST_PEERS if has_bfloat16_kernels() else [])],
+        help=f"{', '.join(GRADCODE_SETTINGS)}, or peers as named in peers/variant.py",
     )
     parser.add_argument(
         "--cases",
@@ -158,9 +161,12 @@ def compute_speedups(results: list[Result], system: str, peers: list[str]) -> di
 
 def summarize_results(results: list[Result]) -> dict[str, Any]:
     """Return the speedups; each is None if its systems or the slow_compute case did not run."""
-    stock = compute_speedups(results, "gradcode", STOCK_PEERS)
-    same_kernel = compute_speedups(results, "gradcode", SAME_KERNEL_PEERS)
-    unprotected = compute_speedups(results, "gradcode-unprotected", SAME_KERNEL_PEERS)
+    peers = {result["system"] for result in results} - GRADCODE_SETTINGS.keys()
+    stock_peers = [peer for peer in peers if parse_variant(peer).is_stock]
+    same_kernel_peers = list(peers.difference(stock_peers))
+    stock = compute_speedups(results, "gradcode", stock_peers)
+    same_kernel = compute_speedups(results, "gradcode", same_kernel_peers)
+    unprotected = compute_speedups(results, "gradcode-unprotected", same_kernel_peers)
     return {
         "by_samples_per_worker": {
             "best_peer": stock,

@@ -1,5 +1,6 @@
 """Two ways to compute a rank's gradient and average it over all ranks."""
 
+import weakref
 from collections.abc import Callable
 from typing import Any
 from unittest.mock import patch
@@ -25,15 +26,18 @@ class AutogradGradient:
         workload: Workload,
         straggler: Straggler,
         wrap_module: Callable[[torch.nn.Module], torch.nn.Module],
+        use_autocast: bool,
     ) -> None:
-        self._workload, self._straggler = workload, straggler
+        self._workload, self._straggler, self._use_autocast = workload, straggler, use_autocast
         module = Forecaster(workload.network, workload.task.create_weights())
         self.parameters = list(module.parameters())
+        # A strong reference would keep the parameters of a finished peer in memory.
+        this = weakref.proxy(self)
         for parameter in self.parameters:
-            parameter.register_hook(self._finish_layer)
+            parameter.register_hook(lambda _: this._finish_layer())
         self._module = wrap_module(module)
 
-    def _finish_layer(self, gradient: torch.Tensor) -> None:
+    def _finish_layer(self) -> None:
         self._remaining_count -= 1
         self._straggler.finish_layer(is_last=not self._remaining_count)
 
@@ -42,7 +46,8 @@ class AutogradGradient:
         self._module.zero_grad()
         self._remaining_count = len(self.parameters)
         self._straggler.start_step(version)
-        loss = self._module(batch)
+        with torch.autocast("cpu", torch.bfloat16, enabled=self._use_autocast):
+            loss = self._module(batch)
         loss.backward()
         return loss.item()
 

@@ -16,6 +16,7 @@ import tomli_w
 
 from .step_log import StepLog
 from .stragglers import STRAGGLER_FACTOR, STRAGGLER_FRACTION
+from .variant import parse_variant
 
 RESTART_DELAY_SECONDS = 5
 TIMEOUT_MARGIN_SECONDS = 300
@@ -88,6 +89,7 @@ def _kill_rank(agent: subprocess.Popen[bytes], rank: int) -> None:
 
 def run_peer(run: Run, system: str, spec_path: Path, bucket_mb: float | None) -> dict[str, Any]:
     log_path, preemptions = run.directory / "steps.jsonl", run.list_preemptions()
+    is_torchft = parse_variant(system).base == "torchft"
     trainer: list[object] = ["-m", "peers.trainer", "--system", system, "--spec", spec_path]
     trainer += ["--duration", run.duration, "--step-log", log_path]
     trainer += ["--stragglers", run.straggler_kind] if run.straggler_kind else []
@@ -100,7 +102,7 @@ def run_peer(run: Run, system: str, spec_path: Path, bucket_mb: float | None) ->
         def start_process(*arguments: object) -> subprocess.Popen[bytes]:
             return stack.enter_context(_start_python(run, arguments))
 
-        if system == "torchft":
+        if is_torchft:
             trainer += ["--world-size", run.worker_count]
             processes = [start_process(*trainer, "--rank", i) for i in range(run.worker_count)]
         else:
@@ -115,7 +117,7 @@ def run_peer(run: Run, system: str, spec_path: Path, bucket_mb: float | None) ->
                 raise RunFailed(run, "timed out")
             if preemptions and StepLog(log_path).get_measured_seconds() > preemptions[0][0]:
                 _, rank = preemptions.pop(0)
-                if system == "torchft":
+                if is_torchft:
                     processes[rank].kill()
                     restarts.append((time.monotonic() + RESTART_DELAY_SECONDS, rank))
                 else:

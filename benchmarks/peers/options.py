@@ -5,19 +5,25 @@ import os
 from pathlib import Path
 
 from .stragglers import STRAGGLER_KINDS
+from .variant import parse_variant
 from .workload import DEFAULT_PARAMETER_COUNT
-
-SYSTEMS = ("ddp", "ddp-fp16", "torchft", "ddp-kernel", "ddp-kernel-fp16")
-# One bucket for the whole gradient. Buckets of 3 MiB overlap the allreduce with the backward pass,
-# but were slower on one machine (journal/peer-tuning.md); try them on a slow network.
-DEFAULT_BUCKET_MEGABYTES = 100
 
 
 def parse_options(description: str | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--system", choices=SYSTEMS, default="ddp")
+    parser.add_argument(
+        "--system",
+        dest="variants",
+        metavar="PEER",
+        nargs="+",
+        type=parse_variant,
+        default=[parse_variant("ddp")],
+        help="the peers to run, one after another (default: ddp)",
+    )
+    parser.add_argument("--site", default="main", help="this rank's site (default: main)")
+    parser.add_argument("--threads", type=int, default=1, help="compute threads (default: 1)")
     for option, variable, value_type, default in (
         ("--rank", "RANK", int, "0"),
         ("--world-size", "WORLD_SIZE", int, "1"),
@@ -35,7 +41,8 @@ def parse_options(description: str | None) -> argparse.Namespace:
     parser.add_argument("--spec", type=Path, help="a prepared job, in place of the two above")
     parser.add_argument("--stragglers", choices=STRAGGLER_KINDS, help="2%% of the ranks at 5x")
     parser.add_argument("--duration", type=float, default=30, help="seconds after the warm-up")
-    parser.add_argument("--bucket-mb", type=float, default=DEFAULT_BUCKET_MEGABYTES)
+    parser.add_argument("--min-steps", type=int, default=3, help="steps after the warm-up")
+    parser.add_argument("--bucket-mb", type=float, help="replaces every peer's bucket size")
     parser.add_argument("--checkpoint", type=Path, help="DDP: a shared file to restart from")
     parser.add_argument("--step-log", type=Path, help="rank 0 appends one JSON line per step")
     parser.add_argument(
@@ -44,4 +51,15 @@ def parse_options(description: str | None) -> argparse.Namespace:
         default=30,
         help="torchft: seconds until an allreduce fails; must exceed a straggler's step",
     )
-    return parser.parse_args()
+    options = parser.parse_args()
+    if len(options.variants) > 1 and (options.checkpoint or options.step_log):
+        parser.error("--checkpoint and --step-log take one --system")
+    if any(variant.base == "torchft" for variant in options.variants[:-1]):
+        parser.error(
+            "torchft keeps its ports until the process exits; give it as the last --system"
+        )
+    if options.bucket_mb:
+        options.variants = [
+            variant._replace(bucket_megabytes=options.bucket_mb) for variant in options.variants
+        ]
+    return options

@@ -32,6 +32,7 @@ class StepLog:
         """Return the figures after the warm-up, named as in gradcode's summary.json."""
         intervals = np.diff([step["time"] for step in self.steps[WARMUP_STEPS - 1 :]])
         return {
+            "seconds_per_step": intervals.mean(),
             "saved_version": self.steps[-1]["version"],
             "steps_per_hour": 3600 / intervals.mean(),
             "step_seconds_p50": np.quantile(intervals, 0.5),

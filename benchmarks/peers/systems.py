@@ -8,13 +8,15 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
-from torch.distributed.algorithms.ddp_comm_hooks.default_hooks import fp16_compress_hook
+from torch.distributed.algorithms.ddp_comm_hooks import default_hooks
 from torch.nn.parallel import DistributedDataParallel
 
 from gradcode.training.optimizer import compute_learning_rate
 
 from .gradients import AutogradGradient, KernelGradient
+from .site_hook import SiteReducer, create_levels, reduce_by_site
 from .stragglers import Straggler
+from .variant import Variant
 from .workload import Workload
 
 # Minimizes the sum of checkpoint time and repeated steps at one preemption a minute.
@@ -22,6 +24,25 @@ CHECKPOINT_INTERVAL_SECONDS = 2.5
 HEARTBEAT_TIMEOUT_MILLISECONDS = 1000
 # A quorum waits this long only for ranks that still send heartbeats.
 JOIN_TIMEOUT_MILLISECONDS = 60_000
+
+
+def register_hook(module: DistributedDataParallel, variant: Variant, site: str) -> None:
+    dtype, hook = torch.float32, None
+    if "fp16" in variant.options:
+        dtype, hook = torch.float16, default_hooks.fp16_compress_hook
+    elif "bf16" in variant.options:
+        # DDP refuses a hook named bf16_compress_hook without NCCL, although gloo reduces bfloat16.
+        dtype = torch.bfloat16
+
+        def hook(state: None, bucket: dist.GradBucket) -> torch.futures.Future[torch.Tensor]:
+            return default_hooks.bf16_compress_hook(state, bucket)
+
+    if "sites" in variant.options:
+        sites = [""] * dist.get_world_size()
+        dist.all_gather_object(sites, site)
+        module.register_comm_hook(SiteReducer(create_levels(sites), dtype), reduce_by_site)
+    elif hook:
+        module.register_comm_hook(None, hook)
 
 
 class System:
@@ -56,6 +77,7 @@ class DdpSystem(System):
     def __init__(
         self,
         options: argparse.Namespace,
+        variant: Variant,
         workload: Workload,
         straggler: Straggler,
         store: dist.Store,
@@ -63,24 +85,25 @@ class DdpSystem(System):
         dist.init_process_group(
             "gloo", store=store, rank=options.rank, world_size=options.world_size
         )
-        use_fp16 = options.system.endswith("-fp16")
 
         def wrap_module(module: torch.nn.Module) -> torch.nn.Module:
             module = DistributedDataParallel(
                 module,
                 init_sync=False,
-                bucket_cap_mb=options.bucket_mb,
+                bucket_cap_mb=variant.bucket_megabytes,
                 gradient_as_bucket_view=True,
+                static_graph="static" in variant.options,
             )
-            if use_fp16:
-                module.register_comm_hook(None, fp16_compress_hook)
+            register_hook(module, variant, options.site)
             return module
 
         gradient: AutogradGradient | KernelGradient
-        if options.system.startswith("ddp-kernel"):
-            gradient = KernelGradient(workload, straggler, options.bucket_mb * 2**20, use_fp16)
+        if variant.is_stock:
+            use_autocast = "autocast" in variant.options
+            gradient = AutogradGradient(workload, straggler, wrap_module, use_autocast)
         else:
-            gradient = AutogradGradient(workload, straggler, wrap_module)
+            bucket_bytes, use_fp16 = variant.bucket_megabytes * 2**20, "fp16" in variant.options
+            gradient = KernelGradient(workload, straggler, bucket_bytes, use_fp16)
         super().__init__(workload, straggler, gradient)
         if options.checkpoint and options.checkpoint.exists():
             self.load_state(torch.load(options.checkpoint))
@@ -111,7 +134,11 @@ class TorchftSystem(System):
     """
 
     def __init__(
-        self, options: argparse.Namespace, workload: Workload, straggler: Straggler
+        self,
+        options: argparse.Namespace,
+        variant: Variant,
+        workload: Workload,
+        straggler: Straggler,
     ) -> None:
         import torchft
         from torchft.coordination import LighthouseServer
@@ -160,10 +187,14 @@ class TorchftSystem(System):
                 init_sync=False,
             )
             return OverlappedDataParallel(
-                self._manager, module, bucket_cap_mb=options.bucket_mb, gradient_as_bucket_view=True
+                self._manager,
+                module,
+                bucket_cap_mb=variant.bucket_megabytes,
+                gradient_as_bucket_view=True,
             )
 
-        super().__init__(workload, straggler, AutogradGradient(workload, straggler, wrap_module))
+        gradient = AutogradGradient(workload, straggler, wrap_module, "autocast" in variant.options)
+        super().__init__(workload, straggler, gradient)
 
     def run_step(self) -> float:
         self._manager.start_quorum()

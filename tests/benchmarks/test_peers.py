@@ -1,11 +1,18 @@
 """The peers must train the same model on the same batches, or the comparison means nothing."""
 
 import importlib
+import json
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+
+from gradcode.nodes.ports import reserve_ports
 
 BENCHMARKS_DIRECTORY = Path(__file__).parents[2] / "benchmarks"
 WORKER_COUNT, SAMPLES_PER_WORKER = 3, 50
@@ -41,7 +48,12 @@ def test_ranks_partition_the_global_batch(workloads):
 def test_speedup_is_the_lowest_over_batch_sizes_against_the_best_stock_peer(import_benchmark):
     rates = {
         (64, "slow_compute"): {"gradcode": 90, "ddp": 20, "torchft": 30, "ddp-kernel": 60},
-        (1024, "slow_compute"): {"gradcode": 20, "ddp": 10, "torchft": 8, "ddp-kernel": 10},
+        (1024, "slow_compute"): {
+            "gradcode": 20,
+            "ddp": 5,
+            "ddp-autocast-bf16": 10,
+            "ddp-kernel": 10,
+        },
         (1024, "clean"): {"gradcode": 20, "ddp": 80},
     }
     results = [
@@ -122,3 +134,47 @@ def test_peer_follows_the_reference_and_survives_a_preemption(
     assert [step["version"] for step in steps] == list(range(1, statistics["saved_version"] + 1))
     output = (tmp_path / "output.log").read_text()
     assert ("healing is required" if system == "torchft" else "exitcode: -9") in output
+
+
+def run_ranks(arguments, sites):
+    """Run Python once for each item of sites, and return the output of rank 0."""
+    with reserve_ports() as ports, ExitStack() as stack:
+        environment = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(ports[0])}
+        environment |= {"WORLD_SIZE": str(len(sites)), "GLOO_SOCKET_IFNAME": "lo"}
+        processes = []
+        for rank, site in enumerate(sites):
+            process = subprocess.Popen(
+                [sys.executable, *arguments, "--site", site],
+                cwd=BENCHMARKS_DIRECTORY.parent,
+                env=environment | {"RANK": str(rank)},
+                stdout=subprocess.PIPE,
+            )
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        outputs = [process.communicate()[0] for process in processes]
+        assert [process.returncode for process in processes] == [0] * len(sites)
+    return outputs[0].decode()
+
+
+@pytest.mark.long
+def test_site_hook_computes_the_mean_for_any_assignment_of_sites():
+    assert run_ranks(["-m", "tests.benchmarks.check_site_hook"], "aaaaa") == "checked 48 means\n"
+
+
+@pytest.mark.long
+def test_variants_of_one_invocation_each_follow_the_reference(spec_path, workloads):
+    tolerances = {
+        "ddp-sites-0.1mb": 1e-4,
+        "ddp-static": 1e-4,
+        "ddp-sites-fp16": 1e-2,
+        "ddp-autocast-bf16": 2e-2,
+        "ddp-autocast-sites-bf16-static": 2e-2,
+    }
+    arguments = ["-m", "benchmarks.peers.trainer", f"--spec={spec_path}", "--duration=0"]
+    output = run_ranks([*arguments, "--system", *tolerances], "aba")
+    results = [json.loads(line) for line in output.splitlines()]
+    assert [result["system"] for result in results] == list(tolerances)
+    expected = compute_reference_losses(workloads, 6, "float32")[-1]
+    for result in results:
+        if "autocast" not in result["system"] or "skipped" not in result:
+            assert result["last_loss"] == pytest.approx(expected, rel=tolerances[result["system"]])
