@@ -2,18 +2,22 @@
 
 import asyncio
 import os
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 from typing import Literal
 
+from gradcode.common.atomic_files import write_atomically
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.files import FileStore, create_directory
 
 ETCD_DIRECTORY = "etcd"
 MAX_LOG_SIZE = 16 << 20
+MAX_CAUSE_LENGTH = 400
+_FATAL_LINE = re.compile(r'"level":"(fatal|panic)"|^panic:|^fatal error:|^flag provided')
 # prctl(PR_SET_PDEATHSIG, SIGKILL) survives execv. It fires when the starting thread ends.
 _LAUNCHER = """
 import ctypes, os, sys
@@ -72,14 +76,33 @@ class EtcdProcess:
         self._data_directory = data_directory
         self._directory = data_directory / ETCD_DIRECTORY
         self._listen_ip = listen_ip
+        self._initial_cluster = ",".join(
+            f"{member.name}={get_peer_url(member)}" for member in credentials.cluster.coordinators
+        )
+        self._peers_path = self._directory / "peers"
+        self._log_offset = 0  # Where the output of the latest process starts.
         self._process: subprocess.Popen[bytes] | None = None
 
     @property
     def is_running(self) -> bool:
         return self._process is not None and self._process.poll() is None
 
-    def has_write_ahead_log(self) -> bool:
+    def can_resume(self) -> bool:
+        """Return whether a member exists, and was created for the current peer addresses."""
+        if self._peers_path.exists() and self._peers_path.read_text() != self._initial_cluster:
+            return False
         return any((self._directory / "data" / "member" / "wal").glob("*.wal"))
+
+    def describe_exit(self) -> str:
+        """Return the exit status of the process and its last error, or "" unless it has exited."""
+        if self._process is None or (status := self._process.poll()) is None:
+            return ""
+        output = self.log_path.read_bytes()[self._log_offset :] if self.log_path.exists() else b""
+        lines = output.decode(errors="replace").strip().splitlines()
+        errors = [line for line in lines if _FATAL_LINE.search(line)] or lines[-1:]
+        cause = re.sub(r'"(ts|caller|stacktrace)":"(\\.|[^"])*",?', "", errors[0]) if errors else ""
+        ending = f"signal {-status}" if status < 0 else f"status {status}"
+        return f"etcd exited with {ending}: {cause[:MAX_CAUSE_LENGTH] or 'no output'}"
 
     def create_member_directory(self) -> None:
         create_directory(self._directory)
@@ -93,6 +116,7 @@ class EtcdProcess:
     def limit_log_size(self) -> None:
         if self.log_path.exists() and self.log_path.stat().st_size > MAX_LOG_SIZE:
             os.truncate(self.log_path, 0)
+            self._log_offset = 0
 
     def start(self, generation: str, cluster_state: Literal["new", "existing"]) -> None:
         credentials = self._credentials
@@ -104,10 +128,7 @@ class EtcdProcess:
             "advertise-client-urls": format_url(address.host, address.etcd_client_port),
             "listen-peer-urls": format_url(self._listen_ip, address.etcd_peer_port),
             "initial-advertise-peer-urls": get_peer_url(address),
-            "initial-cluster": ",".join(
-                f"{member.name}={get_peer_url(member)}"
-                for member in credentials.cluster.coordinators
-            ),
+            "initial-cluster": self._initial_cluster,
             "initial-cluster-token": generation,
             "initial-cluster-state": cluster_state,
         }
@@ -117,7 +138,10 @@ class EtcdProcess:
             options[prefix + "key-file"] = credentials.etcd_key_path
         command = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
         command += [str(self._executable), *(f"--{key}={value}" for key, value in options.items())]
+        if not self._peers_path.exists():
+            write_atomically(self._peers_path, self._initial_cluster.encode())
         with self.log_path.open("ab") as log_file:
+            self._log_offset = log_file.tell()
             self._process = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,

@@ -60,6 +60,7 @@ class Membership:
         self._stuck_s = 0.0
         self._restart_count = 0
         self._restarted_at = 0.0
+        self._etcd_failure = ""  # Explains every reason until etcd has a quorum again.
 
     @property
     def is_ready(self) -> bool:
@@ -94,13 +95,14 @@ class Membership:
 
     async def start(self) -> None:
         """Resume the etcd member or discard it. Peers must not see a status before this."""
-        if self._store.state.generation and self._process.has_write_ahead_log():
+        if self._store.state.generation and self._process.can_resume():
             self._process.start(self._store.state.generation, "existing")
             self._open_ledger()
         else:
             await self._discard_member()
 
     def _set_reason(self, reason: str) -> None:
+        reason += self._etcd_failure
         if reason != self.reason:
             logger.info("replica: %s", reason)
         self.reason = reason
@@ -163,7 +165,7 @@ class Membership:
         while True:
             try:
                 await ledger.refresh()
-                ledger.has_quorum = True
+                ledger.has_quorum, self._etcd_failure = True, ""
                 self.bootstrap = self.accept_data_loss = False  # Each applies at most once.
                 self._copier.leader_name = ledger.leader.name
             except Unavailable as error:
@@ -174,6 +176,9 @@ class Membership:
             await asyncio.sleep(RENEWAL_INTERVAL_S)
 
     async def stop_member(self) -> None:
+        if description := self._process.describe_exit():
+            self._etcd_failure = f" {description}; see {self._process.log_path}."
+            logger.warning("%s", self._etcd_failure.strip())
         ledger, self.ledger = self.ledger, None
         if ledger is not None and self._renewal_task is not None:
             self._renewal_task.cancel()
@@ -189,14 +194,13 @@ class Membership:
         self._stuck_s = self._restart_count = 0
 
     async def _restart_member(self) -> None:
-        logger.warning("etcd has exited; see %s", self._process.log_path)
         if time.monotonic() - self._restarted_at > STABLE_UPTIME_S:
             self._restart_count = 0
         self._restart_count += 1
         self._restarted_at = time.monotonic()
         if self._restart_count > MAX_RESTART_COUNT:
             await self._discard_member()
-            raise Unavailable(f"etcd exits repeatedly; see {self._process.log_path}")
+            raise Unavailable("etcd exits repeatedly")
         await self.stop_member()
         await self.start()
 
@@ -265,8 +269,9 @@ class Membership:
 
     async def _replace_member(self, client: EtcdClient) -> str:
         url = get_peer_url(self._credentials.cluster.get_coordinator(self._name))
+        peer_urls = {get_peer_url(peer.address) for peer in self._peers}
         for member in (await client.call("cluster/member/list", {}))["members"]:
-            if url in member["peerURLs"]:
+            if peer_urls.isdisjoint(member["peerURLs"]):  # This replica, at any earlier address.
                 await client.call("cluster/member/remove", {"ID": member["ID"]})
         reply = await client.call("cluster/member/add", {"peerURLs": [url], "isLearner": True})
         return reply["member"]["ID"]
