@@ -126,15 +126,34 @@ def test_api_refuses_a_revoked_operator(cluster, call_main):
     call_main("revoke", "analyst", cluster.option)
     with pytest.raises(GradcodeError, match="revoked"):
         analyst.get_status()
+    enroll = ["enroll", "analyst", "--role=operator", cluster.option]
+    assert "is revoked" in call_main(*enroll, expected_status=2).err
+    (cluster.directory / "authority" / "revoked" / "analyst").unlink()
+    assert "is revoked" in call_main(*enroll, expected_status=2).err
 
 
 def test_machine_enrolls_with_a_token_until_it_is_revoked(cluster, tmp_path, call_main):
     options = [f"--server={LOOPBACK}:{cluster.port}", "--site=east", "--count=1", cluster.option]
     (tmp_path / "token").write_text(call_main("token", *options).out)
+    shared_options = ["--count=2", "--per-address=2"]
+    cluster_config = (cluster.directory / "operator" / "cluster.toml").read_text()
     enroll = ["enroll", "--token", tmp_path / "token", "--output-dir"]
     with start_command("enroll-server", cluster.option, LISTEN_OPTION, f"--port={cluster.port}"):
         wait_until(lambda: is_listening(cluster.port))
         assert "worker-127-0-0-1" in call_main(*enroll, tmp_path / "first").out
+        assert (tmp_path / "first").stat().st_mode & 0o777 == 0o700
+        (tmp_path / "first").chmod(0o755)
+        (tmp_path / "first" / "cluster.toml").write_text(cluster_config.replace("east", "old"))
+        call_main(*enroll, tmp_path / "first")
+        assert (tmp_path / "first").stat().st_mode & 0o777 == 0o700
+        assert (tmp_path / "first" / "cluster.toml").read_text() == cluster_config
+
+        (tmp_path / "shared").write_text(call_main("token", *options, *shared_options).out)
+        for name in ("a", "b"):
+            call_main("enroll", "--token", tmp_path / "shared", "--output-dir", tmp_path / name)
+        first, second = (Credentials.load(tmp_path / name).identity for name in ("a", "b"))
+        assert first.name != second.name and first.host == second.host
+
         with start_command("worker", tmp_path / "first"):
             wait_until(lambda: count_workers(cluster.client) == WORKER_COUNT + 1)
             call_main("revoke", "worker-127-0-0-1", cluster.option)

@@ -5,6 +5,7 @@ import time
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from gradcode.enrollment.issuer import create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
@@ -21,8 +22,9 @@ def authority(tmp_path, call_main):
     return Authority.load(tmp_path)
 
 
-def create_request(authority, role="worker", site="a", count=2, lifetime=3600):
-    token = create_token(authority, ("127.0.0.1", 1), role, site, count, time.time() + lifetime)
+def create_request(authority, role="worker", site="a", count=2, lifetime=3600, per_address=1):
+    expires_at = time.time() + lifetime
+    token = create_token(authority, ("127.0.0.1", 1), role, site, count, expires_at, per_address)
     return EnrollmentRequest(token.secret, PUBLIC_KEY)
 
 
@@ -61,3 +63,57 @@ def test_barred_host_cannot_enroll_again(authority, tmp_path, barred_name):
     with pytest.raises(InputError, match=f"excluded or revoked as {barred_name}"):
         redeem_identity(authority, request, "127.0.0.2", [barred_name])
     assert redeem_identity(authority, request, "127.0.0.3", [barred_name]).host == "127.0.0.3"
+
+
+def redeem_node(authority, request, machine, node, address="127.0.0.2", barred_names=()):
+    request = replace(request, machine_id=f"{machine:08x}", node_id=f"{node:08x}")
+    return redeem_identity(authority, request, address, barred_names)
+
+
+@pytest.mark.parametrize("address", ["127.0.0.2", "::1"])
+def test_nodes_behind_one_address_get_their_own_names_and_their_machines_host(authority, address):
+    request = create_request(authority, count=9, per_address=3)
+    nodes = [redeem_node(authority, request, *ids, address) for ids in [(1, 1), (1, 2), (2, 1)]]
+    assert len({node.name for node in nodes}) == 3
+    assert nodes[0].host == nodes[1].host != nodes[2].host
+    assert redeem_node(authority, request, 1, 2, address) == nodes[1]
+    with pytest.raises(InputError, match="--per-address 3"):
+        redeem_node(authority, request, 3, 1, address)
+    assert redeem_node(authority, request, 1, 1, "127.0.0.3").host != nodes[0].host
+
+
+def test_barred_node_bars_its_machine_and_keeps_a_vote_of_its_address(authority):
+    barred = [redeem_node(authority, create_request(authority, per_address=2), 1, 1).name]
+    request = create_request(authority, count=9, per_address=2)
+    with pytest.raises(InputError, match="excluded or revoked as"):
+        redeem_node(authority, request, 1, 2, barred_names=barred)
+    redeem_node(authority, request, 2, 1, barred_names=barred)
+    with pytest.raises(InputError, match="--per-address 2"):
+        redeem_node(authority, request, 3, 1, barred_names=barred)
+
+
+def test_default_token_gives_an_address_one_name_and_not_while_it_is_connected(authority):
+    request = create_request(authority)
+    (name,) = {redeem_node(authority, request, index, index).name for index in range(3)}
+    with pytest.raises(InputError, match="--per-address"):
+        redeem_token(authority, request, "127.0.0.2", (), connected_names=[name])
+
+
+def test_credentials_directories_have_mode_0700_even_if_they_existed(tmp_path, call_main):
+    for name in ("operator", "coordinator-0", "worker-0", "explicit"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name).chmod(0o755)
+    call_main("init", tmp_path, *[f"--coordinator={site}=127.0.0.1" for site in "abc"])
+    options = ["--site=a", f"--cluster={tmp_path}"]
+    call_main("enroll", "worker-0", "worker-1", *options)
+    call_main("enroll", "worker-2", *options, "--output-dir", tmp_path / "explicit")
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.iterdir()] == [0o700] * 8
+
+
+def test_shared_directory_is_refused_and_keeps_its_mode(authority, tmp_path):
+    directory = tmp_path / "shared"
+    directory.mkdir()
+    directory.chmod(0o1777)
+    with pytest.raises(InputError, match="mode 1777"):
+        authority.enroll("worker-0", "worker", "a", "h", directory)
+    assert (directory.stat().st_mode & 0o7777, list(directory.iterdir())) == (0o1777, [])

@@ -1,9 +1,11 @@
-"""The commands that manage a cluster's identities: init, enroll, revoke, token, enroll-server."""
+"""The commands that create a cluster and manage its identities."""
 
 import argparse
 import re
+import sys
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from gradcode.cli.options import (
     ExitStatus,
@@ -13,7 +15,11 @@ from gradcode.cli.options import (
     create_integer_type,
     parse_positive_integer,
 )
-from gradcode.errors import InputError
+from gradcode.errors import GradcodeError, InputError
+
+if TYPE_CHECKING:
+    from gradcode.pki.authority import Authority
+    from gradcode.schema.cluster import CoordinatorAddress
 
 DEFAULT_COORDINATOR_PORT = 7400
 DEFAULT_ENROLLMENT_PORT = 7430
@@ -57,7 +63,9 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--role", choices=["worker", "relay", "operator"], help="default: worker")
     parser.add_argument("--site", help="required for workers and relays")
     parser.add_argument(
-        "--host", help="the machine's address, shared by all nodes on it (default: NAME)"
+        "--host",
+        help="the machine's address, shared by all nodes on it (default: NAME, or with --token "
+        "the host name)",
     )
     parser.add_argument(
         "--output-dir",
@@ -77,6 +85,21 @@ def add_commands(subparsers: Subparsers) -> None:
     add_cluster_option(parser)
 
     parser = add_command(
+        subparsers,
+        "replace-coordinator",
+        run_replace_coordinator,
+        "revoke a coordinator's keys and issue new ones, optionally for a new address",
+    )
+    parser.add_argument("name", metavar="NAME")
+    add_cluster_option(parser)
+    parser.add_argument(
+        "--address",
+        metavar="SITE=HOST[:PORT]",
+        type=parse_coordinator,
+        help="as for `init` (default: unchanged)",
+    )
+
+    parser = add_command(
         subparsers, "token", run_token, "print a token with which new machines enroll themselves"
     )
     add_cluster_option(parser)
@@ -94,7 +117,15 @@ def add_commands(subparsers: Subparsers) -> None:
         metavar="N",
         type=parse_positive_integer,
         required=True,
-        help="the number of machines that it admits",
+        help="the number of nodes that it admits",
+    )
+    parser.add_argument(
+        "--per-address",
+        metavar="N",
+        type=parse_positive_integer,
+        default=1,
+        help="the number of those that may share a source address, behind NAT or on one machine; "
+        "each is one vote (default: 1)",
     )
     parser.add_argument(
         "--expires", metavar="TIME", default="24h", help="a duration or a time (default: 24h)"
@@ -112,21 +143,48 @@ def add_commands(subparsers: Subparsers) -> None:
     )
 
 
+def _create_address(
+    name: str, site: str, host: str, port: int | None, others: list["CoordinatorAddress"]
+) -> "CoordinatorAddress":
+    from gradcode.schema.cluster import CoordinatorAddress
+
+    used_ports = [address.node_port for address in others if address.host == host]
+    port = port or DEFAULT_COORDINATOR_PORT + COORDINATOR_PORT_COUNT * len(used_ports)
+    if any(abs(port - used_port) < COORDINATOR_PORT_COUNT for used_port in used_ports):
+        raise InputError(f"{site}={host}:{port} overlaps another coordinator's ports")
+    return CoordinatorAddress(name, site, host, *range(port, port + COORDINATOR_PORT_COUNT))
+
+
+def run_replace_coordinator(args: argparse.Namespace) -> int:
+    from gradcode.pki.authority import Authority
+    from gradcode.pki.replacement import replace_coordinator
+
+    authority = Authority.load(args.cluster)
+    addresses = {address.name: address for address in authority.cluster.coordinators}
+    if args.name not in addresses:
+        raise InputError(f"NAME {args.name!r} is not one of {', '.join(addresses)}")
+    if args.address:
+        site, host, port = args.address
+        others = [address for name, address in addresses.items() if name != args.name]
+        addresses[args.name] = _create_address(args.name, site, host, port, others)
+    replace_coordinator(authority, addresses[args.name])
+    print(f"Replaced the keys of {args.name}. Stop all three coordinators, then:")
+    for name, address in addresses.items():
+        print(f"Copy {authority.directory.parent / name} to {address.host}.")
+    print("Start them, restart `enroll-server`, and give every other node the new ca.pem and")
+    print("cluster.toml, as `enroll --token` does. Until then a node accepts the old key.")
+    return ExitStatus.DONE
+
+
 def run_init(args: argparse.Namespace) -> int:
     from gradcode.pki.authority import create_cluster
-    from gradcode.schema.cluster import CoordinatorAddress
     from gradcode.storage.run_directory import COORDINATOR_NAMES
 
     if len(args.coordinator) != len(COORDINATOR_NAMES):
         raise InputError(f"--coordinator is given {len(args.coordinator)} times; expected 3")
     addresses: list[CoordinatorAddress] = []
     for name, (site, host, port) in zip(COORDINATOR_NAMES, args.coordinator, strict=True):
-        used_ports = [address.node_port for address in addresses if address.host == host]
-        port = port or DEFAULT_COORDINATOR_PORT + COORDINATOR_PORT_COUNT * len(used_ports)
-        if any(abs(port - used_port) < COORDINATOR_PORT_COUNT for used_port in used_ports):
-            raise InputError(f"--coordinator {site}={host}:{port} overlaps another one's ports")
-        ports = range(port, port + COORDINATOR_PORT_COUNT)
-        addresses.append(CoordinatorAddress(name, site, host, *ports))
+        addresses.append(_create_address(name, site, host, port, addresses))
     authority = create_cluster(args.directory, addresses)
     print(f"Created cluster {authority.cluster.cluster_id}. Keep {authority.directory} secret.")
     for address in addresses:
@@ -147,6 +205,8 @@ def run_enroll(args: argparse.Namespace) -> int:
     if args.site is None and role != "operator":
         raise InputError(f"--site is required for the role {role}")
     authority = Authority.load(args.cluster)
+    if known_names := [name for name in args.names if authority.is_enrolled_node(name)]:
+        _check_not_barred(authority, known_names)
     for name in args.names:
         directory = args.output_dir or authority.directory.parent / name
         if directory.resolve() == authority.directory.resolve():
@@ -156,31 +216,50 @@ def run_enroll(args: argparse.Namespace) -> int:
     return ExitStatus.DONE
 
 
+def _check_not_barred(authority: "Authority", names: list[str]) -> None:
+    """Raise InputError if the cluster would refuse one of names."""
+    from gradcode.client import Client
+
+    states = dict.fromkeys(authority.list_revoked_names(), "revoked")
+    try:
+        ledger = Client(authority.directory.parent, timeout=0).get_ledger()
+        states |= {exclusion.name: "excluded" for exclusion in ledger.exclusions}
+        states |= dict.fromkeys(ledger.revoked, "revoked")
+    except GradcodeError as error:
+        print(f"gradcode: warning: exclusions were not checked: {error}", file=sys.stderr)
+    for name in names:
+        if name in states:
+            raise InputError(f"name {name!r} is {states[name]}, so the cluster would refuse it")
+
+
 def _enroll_with_token(args: argparse.Namespace) -> int:
     from gradcode.enrollment.request import request_credentials
 
-    if args.names or args.role or args.site or args.host:
-        raise InputError("with --token, the server chooses NAME, --role, --site and --host")
+    if args.names or args.role or args.site:
+        raise InputError("with --token, the server chooses NAME, --role and --site")
     if args.output_dir is None:
         raise InputError("--token requires --output-dir")
-    identity = request_credentials(args.token, args.output_dir)
+    identity = request_credentials(args.token, args.output_dir, args.host)
     print(f"Enrolled {identity.name} in {args.output_dir}")
     return ExitStatus.DONE
 
 
 def run_revoke(args: argparse.Namespace) -> int:
     from gradcode.client import Client
-    from gradcode.pki.authority import AUTHORITY_DIRECTORY, get_issued_host
+    from gradcode.pki.authority import AUTHORITY_DIRECTORY, Authority
     from gradcode.storage.run_directory import COORDINATOR_NAMES
 
     client, authority_directory = Client(args.cluster), args.cluster / AUTHORITY_DIRECTORY
+    authority = Authority(authority_directory) if authority_directory.is_dir() else None
     for name in args.names:
         if name in COORDINATOR_NAMES:
-            raise InputError(f"{name} is a coordinator; only a new cluster replaces its key")
-        if authority_directory.is_dir() and get_issued_host(authority_directory, name) is None:
+            raise InputError(f"{name} is a coordinator; use `replace-coordinator`")
+        if authority and not authority.is_enrolled_node(name):
             raise InputError(f"no identity named {name!r} is enrolled in {args.cluster}")
     for name in args.names:
         client.revoke(name)
+        if authority:
+            authority.record_revocation(name)
         print(f"Revoked {name}")
     return ExitStatus.DONE
 
@@ -194,7 +273,10 @@ def run_token(args: argparse.Namespace) -> int:
     expires_at = parse_future_time(args.expires, "--expires")
     server = (host, port or DEFAULT_ENROLLMENT_PORT)
     authority = Authority.load(args.cluster)
-    print(create_token(authority, server, args.role, args.site, args.count, expires_at).encode())
+    token = create_token(
+        authority, server, args.role, args.site, args.count, expires_at, args.per_address
+    )
+    print(token.encode())
     return ExitStatus.DONE
 
 

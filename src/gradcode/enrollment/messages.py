@@ -1,12 +1,16 @@
 """The token, and the request and response of an enrollment."""
 
 import base64
+from typing import Annotated
 
 import msgspec
 
 TOKEN_FORMAT = 1
 SERVER_NAME = "enroll-server"  # In the server's certificate.
 ENROLL_PATH = "/v1/enroll"
+PUBLIC_FILES_PATH = "/v1/public-files"
+SHORT_DIGEST_LENGTH = 8
+ShortDigest = Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{SHORT_DIGEST_LENGTH}}}\Z")]
 
 
 class Token(msgspec.Struct, frozen=True):
@@ -31,8 +35,17 @@ class Token(msgspec.Struct, frozen=True):
 class EnrollmentRequest(msgspec.Struct, frozen=True):
     secret: str
     public_key: bytes  # Raw Ed25519.
+    # Digests that the machine chooses. They count only if the token admits several nodes per
+    # address: nodes with one machine_id share a host, and node_id tells them apart.
+    machine_id: ShortDigest = "0" * SHORT_DIGEST_LENGTH
+    node_id: ShortDigest = "0" * SHORT_DIGEST_LENGTH
+
+
+class PublicFiles(msgspec.Struct, frozen=True):
+    ca_certificate: str
+    cluster_config: str
 
 
 class EnrollmentResponse(msgspec.Struct, frozen=True):
     certificate: str
-    cluster_config: str
+    public_files: PublicFiles

@@ -1,25 +1,30 @@
 """Enrollment as the new machine runs it. Its private key is never sent."""
 
-import os
+import logging
+import socket
 import ssl
 from http import HTTPStatus
 from http.client import HTTPException
 from pathlib import Path
 
 import msgspec
+from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from gradcode.client.https import HttpsServer
 from gradcode.common.atomic_files import write_atomically
+from gradcode.common.hashing import compute_digest
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
+    PUBLIC_FILES_PATH,
     SERVER_NAME,
+    SHORT_DIGEST_LENGTH,
     EnrollmentRequest,
     EnrollmentResponse,
+    PublicFiles,
     Token,
 )
 from gradcode.errors import GradcodeError, InputError
-from gradcode.pki.authority import write_key
 from gradcode.pki.credentials import (
     CA_FILE,
     CERTIFICATE_FILE,
@@ -28,44 +33,77 @@ from gradcode.pki.credentials import (
     Credentials,
     Identity,
 )
-from gradcode.storage.run_directory import create_output_directory
+from gradcode.pki.files import create_private_directory, write_key
 
+logger = logging.getLogger(__name__)
 TIMEOUT_SECONDS = 60.0
 
 
-def request_credentials(token_file: Path, directory: Path) -> Identity:
-    """Write credentials to directory, unless it already has some of the token's cluster."""
+def request_credentials(token_file: Path, directory: Path, machine: str | None = None) -> Identity:
+    """Write credentials to directory. If it has some of the token's cluster, update them.
+
+    machine is the same for all nodes of one machine; the default is the host name.
+    """
     try:
         token = Token.decode(token_file.read_text().strip())
         context = ssl.create_default_context(cadata=token.ca_certificate)
     except (OSError, ValueError) as error:
         raise InputError(f"--token {token_file} is not a readable token: {error}") from error
     if (directory / CLUSTER_FILE).exists():
-        if (directory / CA_FILE).read_text() != token.ca_certificate:
-            raise InputError(f"{directory} holds the credentials of another cluster")
-        return Credentials.load(directory).identity
-    create_output_directory(directory)
-    key = Ed25519PrivateKey.generate()
-    response = _send_request(token, context, key.public_key().public_bytes_raw())
+        return _update_credentials(token, Credentials.load(directory))
+    create_private_directory(directory)
+    key, host_name = Ed25519PrivateKey.generate(), socket.gethostname()
+    request = EnrollmentRequest(
+        token.secret,
+        key.public_key().public_bytes_raw(),
+        machine_id=_compute_short_digest(machine or host_name),
+        node_id=_compute_short_digest(f"{host_name}:{directory.resolve()}"),
+    )
+    data = _send_request(token, context, ENROLL_PATH, msgspec.json.encode(request))
+    response = msgspec.json.decode(data, type=EnrollmentResponse)
     write_key(directory / KEY_FILE, key)
-    with (directory / KEY_FILE).open("rb") as key_file:
-        os.fsync(key_file.fileno())
-    write_atomically(directory / CA_FILE, token.ca_certificate.encode())
     write_atomically(directory / CERTIFICATE_FILE, response.certificate.encode())
-    # Written last, because it marks the credentials as complete.
-    write_atomically(directory / CLUSTER_FILE, response.cluster_config.encode())
+    _write_public_files(directory, response.public_files)
     return Credentials.load(directory).identity
 
 
-def _send_request(token: Token, context: ssl.SSLContext, public_key: bytes) -> EnrollmentResponse:
-    body = msgspec.json.encode(EnrollmentRequest(token.secret, public_key))
+def _compute_short_digest(text: str) -> str:
+    return compute_digest(text.encode(errors="replace"))[:SHORT_DIGEST_LENGTH]
+
+
+def _write_public_files(directory: Path, files: PublicFiles) -> None:
+    write_atomically(directory / CA_FILE, files.ca_certificate.encode())
+    # Written last, because it marks the credentials as complete.
+    write_atomically(directory / CLUSTER_FILE, files.cluster_config.encode())
+
+
+def _update_credentials(token: Token, credentials: Credentials) -> Identity:
+    """Fetch the coordinators' addresses and revoked certificates, if the server is reachable."""
+    directory = credentials.directory
+    own_root = x509.load_pem_x509_certificate((directory / CA_FILE).read_bytes())
+    token_root = x509.load_pem_x509_certificate(token.ca_certificate.encode())
+    if own_root.public_key() != token_root.public_key():
+        raise InputError(f"{directory} holds the credentials of another cluster")
+    try:
+        create_private_directory(directory)
+        data = _send_request(token, credentials.client_context, PUBLIC_FILES_PATH)
+        _write_public_files(directory, msgspec.json.decode(data, type=PublicFiles))
+    except (GradcodeError, OSError) as error:
+        logger.warning("%s and %s were not updated: %s", CA_FILE, CLUSTER_FILE, error)
+    return credentials.identity
+
+
+def _send_request(
+    token: Token, context: ssl.SSLContext, path: str, body: bytes | None = None
+) -> bytes:
     server = f"the enrollment server at {token.host}:{token.port}"
     try:
         endpoint = HttpsServer((token.host, token.port), context, SERVER_NAME)
-        response, data = endpoint.send_request("POST", ENROLL_PATH, body, TIMEOUT_SECONDS)
+        method = "GET" if body is None else "POST"
+        response, data = endpoint.send_request(method, path, body, TIMEOUT_SECONDS)
     except (OSError, HTTPException) as error:
         raise GradcodeError(f"cannot reach {server}: {error}") from error
     if response.status != HTTPStatus.OK:
         error_type = InputError if response.status == HTTPStatus.FORBIDDEN else GradcodeError
         raise error_type(f"{server} refused: {data.decode(errors='replace')}")
-    return msgspec.json.decode(data, type=EnrollmentResponse)
+    return data

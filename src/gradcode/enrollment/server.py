@@ -8,8 +8,14 @@ import msgspec
 from aiohttp import web
 
 from gradcode.client import Client
-from gradcode.enrollment.issuer import read_grant, redeem_token
-from gradcode.enrollment.messages import ENROLL_PATH, SERVER_NAME, EnrollmentRequest
+from gradcode.client.submission import READY_STATES
+from gradcode.enrollment.issuer import read_grant, read_public_files, redeem_token
+from gradcode.enrollment.messages import (
+    ENROLL_PATH,
+    PUBLIC_FILES_PATH,
+    SERVER_NAME,
+    EnrollmentRequest,
+)
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials
@@ -28,22 +34,30 @@ class EnrollmentServer:
         # Of the roles whose certificates authenticate a server, relay has the fewest rights.
         self._authority.enroll(SERVER_NAME, "relay", "none", SERVER_NAME, directory)
         context = Credentials.load(directory).create_server_context()
-        context.verify_mode = ssl.CERT_NONE  # The token authenticates the new machine.
+        context.verify_mode = ssl.CERT_OPTIONAL  # The token authenticates a new machine.
         return context
 
     def create_application(self) -> web.Application:
         application = web.Application(client_max_size=MAX_REQUEST_SIZE)
         application.router.add_post(ENROLL_PATH, self._enroll_machine)
+        application.router.add_get(PUBLIC_FILES_PATH, self._get_public_files)
         return application
+
+    async def _get_public_files(self, request: web.Request) -> web.Response:
+        if not request.get_extra_info("peercert"):
+            raise web.HTTPForbidden(text="a certificate of the cluster is required")
+        return web.json_response(msgspec.to_builtins(read_public_files(self._authority)))
 
     async def _enroll_machine(self, request: web.Request) -> web.Response:
         address = request.remote or ""
         try:
             message = msgspec.json.decode(await request.read(), type=EnrollmentRequest)
-            read_grant(self._authority, message.secret, address)  # Before loading the cluster.
+            read_grant(self._authority, message.secret)  # Before loading the cluster.
             ledger = await asyncio.to_thread(self._client.get_ledger)
             barred_names = {*ledger.revoked, *(exclusion.name for exclusion in ledger.exclusions)}
-            response = redeem_token(self._authority, message, address, barred_names)
+            status = await asyncio.to_thread(self._client.get_status)
+            connected = {node.name for node in status.nodes if node.state in READY_STATES}
+            response = redeem_token(self._authority, message, address, barred_names, connected)
         except (InputError, ValueError) as error:
             logger.warning("refused an enrollment: %s", error, extra={"address": address})
             raise web.HTTPForbidden(text=str(error)) from error

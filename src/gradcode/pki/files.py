@@ -1,0 +1,57 @@
+"""Writes the files of a credentials directory. Every private key is written by write_key."""
+
+import os
+import stat
+from pathlib import Path
+
+import msgspec
+import tomli_w
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from gradcode.common.atomic_files import open_atomically, write_atomically
+from gradcode.errors import InputError
+from gradcode.pki.credentials import CLUSTER_FILE
+from gradcode.schema.cluster import ClusterConfig
+
+PrivateKey = Ed25519PrivateKey | EllipticCurvePrivateKey
+
+
+def create_private_directory(path: Path) -> None:
+    """Give path the mode 0700, unless it is a directory that others need, such as /tmp."""
+    try:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        mode = path.stat().st_mode
+        if mode & 0o077 and (mode & stat.S_ISVTX or any(path.glob("*/*/"))):
+            raise InputError(
+                f"{path} has mode {stat.S_IMODE(mode):04o} and is shared or holds other data; "
+                "give the credentials a directory of their own"
+            )
+        path.chmod(0o700)
+    except OSError as error:
+        raise InputError(f"cannot create {path} with mode 0700: {error.strerror}") from error
+
+
+def write_key(path: Path, key: PrivateKey) -> None:
+    """Write key with mode 0600, into a directory with mode 0700."""
+    create_private_directory(path.parent)
+    with open_atomically(path) as file:
+        os.fchmod(file.fileno(), 0o600)
+        file.write(
+            key.private_bytes(
+                serialization.Encoding.PEM,
+                serialization.PrivateFormat.PKCS8,
+                serialization.NoEncryption(),
+            )
+        )
+
+
+def write_pem(path: Path, *items: x509.Certificate | x509.CertificateRevocationList) -> None:
+    encoding = serialization.Encoding.PEM
+    write_atomically(path, b"".join(item.public_bytes(encoding) for item in items))
+
+
+def write_cluster_config(directory: Path, cluster: ClusterConfig) -> None:
+    write_atomically(directory / CLUSTER_FILE, tomli_w.dumps(msgspec.to_builtins(cluster)).encode())

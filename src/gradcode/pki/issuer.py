@@ -1,0 +1,142 @@
+"""Signs certificates and revocation lists with the key of one certificate authority."""
+
+from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta
+from ipaddress import ip_address
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from gradcode.common.atomic_files import write_atomically
+from gradcode.pki.credentials import CA_FILE, CERTIFICATE_FILE, KEY_FILE
+from gradcode.pki.files import PrivateKey, write_key, write_pem
+
+PublicKey = Ed25519PublicKey | ec.EllipticCurvePublicKey
+
+VALIDITY = timedelta(days=3650)
+CLOCK_SKEW = timedelta(days=1)
+REVOCATION_LIST_HEADER = b"-----BEGIN X509 CRL-----"
+
+
+def is_ip_address(host: str) -> bool:
+    try:
+        ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+def generate_key(prefix: str) -> PrivateKey:
+    return ec.generate_private_key(ec.SECP256R1()) if prefix else Ed25519PrivateKey.generate()
+
+
+def _select_hash(key: PrivateKey) -> hashes.SHA256 | None:
+    return None if isinstance(key, Ed25519PrivateKey) else hashes.SHA256()
+
+
+def _sign_certificate(
+    subject: x509.Name,
+    public_key: PublicKey,
+    issuer: x509.Name,
+    issuer_key: PrivateKey,
+    extensions: Sequence[x509.ExtensionType] = (),
+) -> x509.Certificate:
+    is_ca, now = subject == issuer, datetime.now(UTC)
+    key_usage = x509.KeyUsage(
+        digital_signature=not is_ca,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_ca,
+        crl_sign=is_ca,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(public_key)
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - CLOCK_SKEW)
+        .not_valid_after(now + VALIDITY)
+        .add_extension(x509.BasicConstraints(is_ca, 0 if is_ca else None), critical=True)
+        .add_extension(key_usage, critical=True)
+    )
+    for extension in [
+        x509.SubjectKeyIdentifier.from_public_key(public_key),
+        x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()),
+        *extensions,
+    ]:
+        builder = builder.add_extension(extension, critical=False)
+    return builder.sign(issuer_key, _select_hash(issuer_key))
+
+
+class Issuer:
+    """One certificate authority. prefix starts the name of each file that it reads or writes."""
+
+    def __init__(self, directory: Path, prefix: str) -> None:
+        self._prefix = prefix
+        self._ca_path = directory / (prefix + CA_FILE)
+        self._certificate = x509.load_pem_x509_certificate(self._ca_path.read_bytes())
+        key = serialization.load_pem_private_key(
+            (directory / f"{prefix}ca-{KEY_FILE}").read_bytes(), password=None
+        )
+        if not isinstance(key, PrivateKey):
+            raise ValueError(f"{prefix}ca-{KEY_FILE} holds an unsupported type of key")
+        self._key = key
+
+    @staticmethod
+    def write_root(directory: Path, prefix: str, cluster_id: str) -> None:
+        key = generate_key(prefix)
+        name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"{prefix}ca {cluster_id}")])
+        write_key(directory / f"{prefix}ca-{KEY_FILE}", key)
+        certificate = _sign_certificate(name, key.public_key(), name, key)
+        write_pem(directory / (prefix + CA_FILE), certificate)
+
+    def sign_leaf(
+        self, public_key: PublicKey, subject: x509.Name, hosts: Sequence[str], is_server: bool
+    ) -> x509.Certificate:
+        names = [
+            x509.IPAddress(ip_address(host)) if is_ip_address(host) else x509.DNSName(host)
+            for host in dict.fromkeys(hosts)
+        ]
+        usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if is_server:
+            usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+        extensions = [x509.SubjectAlternativeName(names), x509.ExtendedKeyUsage(usages)]
+        issuer = self._certificate.subject
+        return _sign_certificate(subject, public_key, issuer, self._key, extensions)
+
+    def write_leaf(self, directory: Path, key: PrivateKey, leaf: x509.Certificate) -> None:
+        write_key(directory / (self._prefix + KEY_FILE), key)
+        write_pem(directory / (self._prefix + CERTIFICATE_FILE), leaf)
+        self.write_ca_file(directory)
+
+    def write_ca_file(self, directory: Path) -> None:
+        write_atomically(directory / self._ca_path.name, self._ca_path.read_bytes())
+
+    def revoke_certificate(self, certificate: x509.Certificate) -> None:
+        """Add certificate to the revocation list, which follows the root in the CA file."""
+        data, now = self._ca_path.read_bytes(), datetime.now(UTC)
+        entries = list(x509.load_pem_x509_crl(data)) if REVOCATION_LIST_HEADER in data else []
+        entries.append(x509.RevokedCertificateBuilder(certificate.serial_number, now).build())
+        name, public_key = self._certificate.subject, self._key.public_key()
+        builder = (
+            x509.CertificateRevocationListBuilder()
+            .issuer_name(name)
+            .last_update(now - CLOCK_SKEW)
+            .next_update(now + VALIDITY)
+            .add_extension(x509.CRLNumber(len(entries)), critical=False)
+            .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(public_key), False)
+        )
+        for entry in entries:
+            builder = builder.add_revoked_certificate(entry)
+        # The root is signed anew, because that of release 0.1.0 may not sign revocation lists.
+        root = _sign_certificate(name, public_key, name, self._key)
+        write_pem(self._ca_path, root, builder.sign(self._key, _select_hash(self._key)))

@@ -1,0 +1,59 @@
+"""Replacement of a coordinator's keys and address, on the machine that holds the authority."""
+
+from pathlib import Path
+
+from cryptography import x509
+from msgspec.structs import replace
+
+from gradcode.errors import InputError
+from gradcode.pki.authority import Authority, check_identity
+from gradcode.pki.credentials import (
+    CERTIFICATE_FILE,
+    CLUSTER_FILE,
+    ETCD_PREFIX,
+    parse_identity,
+    read_cluster_config,
+)
+from gradcode.pki.files import write_cluster_config
+from gradcode.pki.issuer import Issuer
+from gradcode.schema.cluster import CoordinatorAddress
+
+
+def _read_old_certificate(directory: Path, name: str) -> x509.Certificate:
+    path = directory / name / CERTIFICATE_FILE
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        if parse_identity(certificate).name != name:
+            raise ValueError(f"it does not belong to {name}")
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path} must be the certificate to revoke: {error}") from error
+    return certificate
+
+
+def replace_coordinator(authority: Authority, address: CoordinatorAddress) -> None:
+    """Revoke the keys of the coordinator address.name, and issue new ones for address.
+
+    This updates every credentials directory beside the authority's. etcd gets a new authority,
+    so the other coordinators get new etcd keys too. After an interruption, call it again.
+    """
+    directory, cluster = authority.directory.parent, authority.cluster
+    check_identity(address.name, "coordinator", address.site, address.host)
+    if authority.is_enrolled_node(address.host.lower()):
+        raise InputError(f"host {address.host!r} is the name of an enrolled node")
+    certificate = _read_old_certificate(directory, address.name)
+    Issuer(authority.directory, "").revoke_certificate(certificate)
+    Issuer.write_root(authority.directory, ETCD_PREFIX, cluster.cluster_id)
+    addresses = [address if item.name == address.name else item for item in cluster.coordinators]
+    write_cluster_config(authority.directory, replace(cluster, coordinators=tuple(addresses)))
+    (authority.directory / "issued" / address.name).unlink(missing_ok=True)
+
+    authority = Authority(authority.directory)
+    for item in addresses:
+        if item is address:
+            authority.enroll(item.name, "coordinator", item.site, item.host, directory / item.name)
+        else:
+            authority.write_etcd_credentials(item.name, item.host, directory / item.name)
+            authority.write_public_files(directory / item.name)
+    for path in directory.glob(f"*/{CLUSTER_FILE}"):
+        if read_cluster_config(path.parent).cluster_id == cluster.cluster_id:
+            authority.write_public_files(path.parent)
