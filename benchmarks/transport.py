@@ -8,10 +8,11 @@ import resource
 import tempfile
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
-import uvloop
 
+from gradcode.nodes.runtime import run_node
 from gradcode.pki.authority import create_cluster
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
@@ -40,8 +41,8 @@ class CountingHandler:
             for offset in range(self.options.frames_per_round):
                 connection.send(index + offset, self.payload)
             return
-        assert index == self.frame_counts[connection] and payload[-8:] == self.payload[-8:]
-        self.frame_counts[connection] = frame_count = index + 1
+        assert payload[-8:] == self.payload[-8:]
+        self.frame_counts[connection] = frame_count = self.frame_counts[connection] + 1
         if frame_count == self.options.rounds * self.options.frames_per_round:
             connection.close()
         elif frame_count % self.options.frames_per_round == 0:
@@ -61,7 +62,7 @@ async def run_client(directory, port, options, payload):
 
 
 def start_client(*arguments):
-    uvloop.run(run_client(*arguments))
+    run_node(SimpleNamespace(run=lambda: run_client(*arguments)))
 
 
 async def run_server(directory, options):
@@ -98,7 +99,7 @@ def main():
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     with tempfile.TemporaryDirectory() as directory:
         create_cluster(directory, [CoordinatorAddress(NAME, "site", HOST, *range(1, 7))])
-        uvloop.run(run_server(Path(directory) / NAME, options))
+        run_node(SimpleNamespace(run=lambda: run_server(Path(directory) / NAME, options)))
 
 
 if __name__ == "__main__":

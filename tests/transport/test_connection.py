@@ -5,6 +5,7 @@ import random
 import socket
 import ssl
 import struct
+import threading
 
 import msgspec
 import numpy as np
@@ -13,7 +14,16 @@ import uvloop
 
 from gradcode.transport import handshake
 from gradcode.transport.connection import FrameLimits, connect, get_wire_size, listen, traffic
-from gradcode.transport.frames import CHUNK_SIZE, PREFIX, RECORD_SIZE
+from gradcode.transport.frames import (
+    ANNOUNCEMENT,
+    MAX_INLINE_SIZE,
+    PREFIX,
+    RECORD_SIZE,
+    SECRET,
+    add_prefix,
+    encode_header,
+)
+from gradcode.transport.openssl import TlsStream
 
 HOST = "127.0.0.1"
 LIMITS = FrameLimits()
@@ -61,13 +71,14 @@ async def open_pair(credentials, limits=LIMITS):
     async with await listen_locally(credentials["coordinator"], recorder, limits) as listener:
         client = await connect_locally(credentials["worker"], listener.port)
         server = await recorder.connections.get()
-    with contextlib.closing(client), contextlib.closing(server):
-        yield client, server, recorder
+        with contextlib.closing(client), contextlib.closing(server):
+            yield client, server, recorder
 
 
 def get_kernel_received_bytes(connection):
-    info = connection._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)
-    return struct.unpack_from("Q", info, TCP_INFO_BYTES_RECEIVED_OFFSET)[0]
+    sockets = [connection._socket, *(s.socket for s in connection._streams._streams.values())]
+    infos = [item.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256) for item in sockets]
+    return sum(struct.unpack_from("Q", info, TCP_INFO_BYTES_RECEIVED_OFFSET)[0] for info in infos)
 
 
 @run_on_uvloop
@@ -80,14 +91,18 @@ async def test_both_sides_learn_the_identity_of_the_peer(credentials):
 
 @run_on_uvloop
 async def test_wire_size_equals_the_kernel_counter(credentials):
-    sizes = [0, 1, 16_350, RECORD_SIZE, CHUNK_SIZE, CHUNK_SIZE + 1, 2 * CHUNK_SIZE, 5_000_000]
+    sizes = [0, 1, 16_350, RECORD_SIZE, MAX_INLINE_SIZE, MAX_INLINE_SIZE + 1, 2**20, 5_000_000]
     async with open_pair(credentials) as (client, server, recorder):
+        client.send(Note(0), bytes(700_000))  # The handshake of its stream is not counted.
+        await client.flush()
+        await recorder.frames.get()
         for message in [Note(1), Note(2, "x" * 40_000)]:
             for size in sizes:
                 payload = random.Random(size).randbytes(size)
                 before = get_kernel_received_bytes(server)
                 sent_bytes, received_bytes = traffic.sent_bytes, traffic.received_bytes
                 client.send(message, payload)
+                await client.flush()
                 wire_size = get_wire_size(message, size)
                 assert await recorder.frames.get() == (message, payload, wire_size)
                 assert get_kernel_received_bytes(server) - before == wire_size
@@ -108,7 +123,7 @@ async def test_small_frames_share_one_record(credentials):
 @run_on_uvloop
 async def test_mixed_frames_keep_their_documented_order(credentials):
     generator = random.Random(1)
-    sizes = [generator.choice([0, 0, 5, 9000, 20_000, 600_000]) for _ in range(300)]
+    sizes = [generator.choice([0, 0, 5, 9000, 20_000, 600_000, 700_000]) for _ in range(300)]
     payloads = [generator.randbytes(size) for size in sizes]
     async with open_pair(credentials) as (client, _, recorder):
         for index, payload in enumerate(payloads):
@@ -116,25 +131,56 @@ async def test_mixed_frames_keep_their_documented_order(credentials):
             if generator.random() < 0.3:
                 await asyncio.sleep(0)
         frames = [await recorder.frames.get() for _ in payloads]
+        await client.flush()
         assert client.queued_bytes == 0
     pending_indices = list(range(len(sizes)))
     for message, payload, _ in frames:
         assert payload == payloads[message.index]
         overtaken = pending_indices[: pending_indices.index(message.index)]
-        assert not overtaken or (not payload and all(sizes[index] for index in overtaken))
+        assert all(sizes[index] for index in overtaken)
         pending_indices.remove(message.index)
 
 
 @run_on_uvloop
-async def test_frame_without_payload_overtakes_a_partly_sent_payload(credentials):
+async def test_small_frame_overtakes_a_large_payload(credentials):
     values = np.arange(4_000_000, dtype=np.int32)
     async with open_pair(credentials) as (client, _, recorder):
         client.send(Note(0), values)
-        await asyncio.sleep(0)
-        assert 0 < client.queued_bytes < values.nbytes
-        client.send(Note(1))
+        client.send(Note(1), b"small")
         assert (await recorder.frames.get())[0] == Note(1)
         assert np.array_equal(np.frombuffer((await recorder.frames.get())[1], np.int32), values)
+
+
+@run_on_uvloop
+async def test_server_sends_on_several_streams_whose_threads_end_on_close(credentials, monkeypatch):
+    monkeypatch.setattr("gradcode.transport.streams.get_core_count", lambda: 8)
+    payloads = [random.Random(index).randbytes(5_000_000) for index in range(5)]
+    previous_threads = set(threading.enumerate())
+    async with open_pair(credentials) as (client, server, _):
+        for index, payload in enumerate(payloads):
+            server.send(Note(index), payload)
+        frames = [await client._handler.frames.get() for _ in payloads]
+        threads = [t for t in set(threading.enumerate()) - previous_threads if t.name == "stream"]
+    assert {note.index: payload for note, payload, _ in frames} == dict(enumerate(payloads))
+    assert len(threads) == 8
+    for thread in threads:
+        await asyncio.to_thread(thread.join)
+
+
+@run_on_uvloop
+async def test_stream_with_another_key_closes_the_connection(credentials, monkeypatch):
+    perform_handshake = TlsStream.perform_handshake
+
+    def use_wrong_client_key(stream, key, is_client):
+        perform_handshake(stream, key[::-1] if is_client else key, is_client)
+
+    monkeypatch.setattr(TlsStream, "perform_handshake", use_wrong_client_key)
+    async with open_pair(credentials) as (client, server, recorder):
+        client.send(Note(0), bytes(700_000))
+        await server.wait_closed()
+        await client.wait_closed()
+        assert "pre-shared key" in server.close_reason + client.close_reason
+        assert recorder.frames.empty()
 
 
 @run_on_uvloop
@@ -179,12 +225,16 @@ async def test_full_send_queue_closes_the_connection(credentials):
         (PREFIX.pack(2**32 - 1, 0), "header size"),
         (PREFIX.pack(1, 2**32 - 1), "payload size"),
         (PREFIX.pack(1, 0) + b"\xc1", "malformed header"),
+        (add_prefix(b"short", 0, SECRET), "unexpected secret"),
+        (add_prefix(encode_header(Note(0)), 700_000, ANNOUNCEMENT | 1), "other direction"),
+        (add_prefix(encode_header(Note(0, "x" * 2**19)), 700_000, ANNOUNCEMENT) * 8, "await"),
     ],
+    ids=lambda value: value if isinstance(value, str) else len(value),
 )
 @run_on_uvloop
 async def test_invalid_frame_closes_the_connection(credentials, data, reason):
     async with open_pair(credentials) as (client, server, recorder):
-        client._socket.write(data)
+        client._queue_frame(data)
         await server.wait_closed()
         await client.wait_closed()
         assert reason in server.close_reason

@@ -6,18 +6,20 @@ import msgspec
 import pytest
 
 from gradcode.transport.frames import (
-    CHUNK_SIZE,
+    ANNOUNCEMENT,
+    MAX_INLINE_SIZE,
     PREFIX,
+    SECRET,
+    Announcement,
     FrameError,
     FrameLimits,
     FrameParser,
-    count_stream_bytes,
+    add_prefix,
     encode_header,
     get_wire_size,
-    split_frame,
 )
 
-LIMITS = FrameLimits(max_header_size=50_000, max_payload_size=4 * CHUNK_SIZE)
+LIMITS = FrameLimits(max_header_size=50_000, max_payload_size=4 * MAX_INLINE_SIZE)
 
 
 class Report(msgspec.Struct, tag=True):
@@ -29,18 +31,26 @@ class Ping(msgspec.Struct, tag=True):
     pass
 
 
-def create_parser(frames):
-    decoder = msgspec.msgpack.Decoder(Report | Ping)
-    return FrameParser(decoder.decode, LIMITS, lambda *frame: frames.append(frame))
+class Receiver:
+    def __init__(self):
+        self.frames, self.announcements, self.secrets = [], [], []
+        self._parser = FrameParser(msgspec.msgpack.Decoder(Report | Ping).decode, LIMITS)
+
+    def feed(self, data):
+        self._parser.feed(data, self)
+
+    def handle_frame(self, *frame):
+        self.frames.append(frame)
+
+    def handle_announcement(self, announcement):
+        self.announcements.append(announcement)
+
+    def handle_secret(self, *secret):
+        self.secrets.append(secret)
 
 
 def encode_frame(message, payload=b""):
-    header = encode_header(message)
-    if not payload:
-        return PREFIX.pack(len(header), 0) + header
-    data = b"".join(b"".join(fragment) for fragment in split_frame(header, memoryview(payload)))
-    assert len(data) == count_stream_bytes(len(header), len(payload))
-    return data
+    return add_prefix(encode_header(message), len(payload)) + payload
 
 
 def generate_frames(generator, payload_sizes):
@@ -53,46 +63,44 @@ def generate_frames(generator, payload_sizes):
     ]
 
 
-def feed_in_pieces(parser, data, generator):
+def feed_in_pieces(receiver, data, generator):
     offset = 0
     while offset < len(data):
         piece = data[offset : offset + generator.choice([1, 3, 8, 100, 16_384, 700_000])]
-        if len(parser.window) >= len(piece) and generator.random() < 0.5:
-            parser.window[: len(piece)] = piece
-            parser.advance(len(piece))
-        else:
-            parser.feed(piece)
+        receiver.feed(piece)
         offset += len(piece)
 
 
 def test_frames_survive_any_segmentation():
-    generator = random.Random(0)
-    sizes = [0, 1, 100, CHUNK_SIZE - 1, CHUNK_SIZE, CHUNK_SIZE + 1, 3 * CHUNK_SIZE]
+    generator, header = random.Random(0), encode_header(Ping())
+    sizes = [0, 1, 100, MAX_INLINE_SIZE - 1, MAX_INLINE_SIZE]
     for _ in range(100):
-        frames, parsed = generate_frames(generator, sizes), []
-        data = b"".join(encode_frame(*frame) for frame in frames)
-        feed_in_pieces(create_parser(parsed), data, generator)
-        assert parsed == [(m, p, get_wire_size(m, len(p))) for m, p in frames]
+        frames, receiver = generate_frames(generator, sizes), Receiver()
+        data = add_prefix(b"key", 0, SECRET | 2) + add_prefix(header, 700_000, ANNOUNCEMENT | 7)
+        data += b"".join(encode_frame(*frame) for frame in frames)
+        feed_in_pieces(receiver, data, generator)
+        assert receiver.frames == [(m, p, get_wire_size(m, len(p))) for m, p in frames]
+        assert receiver.secrets == [(2, b"key")]
+        assert receiver.announcements == [Announcement(Ping(), 7, len(header), 700_000)]
 
 
 def test_mutated_streams_give_valid_frames_or_frame_error():
     generator, error_count = random.Random(1), 0
     for _ in range(5000):
-        frames, parsed = generate_frames(generator, [0, 0, 3, 30]), []
+        frames, receiver = generate_frames(generator, [0, 0, 3, 30]), Receiver()
         data = bytearray(b"".join(encode_frame(*frame) for frame in frames))
         for _ in range(generator.randint(1, 3)):
             start, size = generator.randrange(len(data)), generator.randint(1, 4)
             data[start : start + generator.choice([0, size])] = generator.randbytes(size)
         try:
-            feed_in_pieces(create_parser(parsed), bytes(data), generator)
+            feed_in_pieces(receiver, bytes(data), generator)
         except FrameError:
             error_count += 1
-        assert all(isinstance(message, Report | Ping) for message, _, _ in parsed)
-        assert sum(len(payload) for _, payload, _ in parsed) <= len(data)
+        assert all(isinstance(message, Report | Ping) for message, _, _ in receiver.frames)
+        assert sum(len(payload) for _, payload, _ in receiver.frames) <= len(data)
     assert 0 < error_count < 5000
 
 
-START_OF_LARGE_FRAME = encode_frame(Ping(), bytes(CHUNK_SIZE + 5))[: -PREFIX.size - 5]
 NESTED_HEADER = encode_header(Ping()).replace(b"\x81", b"\x82", 1) + b"\xa1x" + b"\x91" * 40_000
 
 
@@ -101,10 +109,11 @@ NESTED_HEADER = encode_header(Ping()).replace(b"\x81", b"\x82", 1) + b"\xa1x" + 
     [
         (PREFIX.pack(LIMITS.max_header_size + 1, 0), "header size"),
         (PREFIX.pack(1, LIMITS.max_payload_size + 1), "payload size"),
-        (PREFIX.pack(0, 0), "unexpected chunk"),
-        (PREFIX.pack(0, 5), "unexpected chunk"),
-        (START_OF_LARGE_FRAME + PREFIX.pack(0, 6), "unexpected chunk"),
-        (START_OF_LARGE_FRAME + encode_frame(Ping(), b"x"), "previous one"),
+        (PREFIX.pack(0, 0), "malformed header"),
+        (PREFIX.pack(1, MAX_INLINE_SIZE + 1), "kind 0 is invalid"),
+        (add_prefix(b"x", MAX_INLINE_SIZE, ANNOUNCEMENT), "kind 16 is invalid"),
+        (add_prefix(b"x", MAX_INLINE_SIZE + 1, ANNOUNCEMENT | 8), "kind 24 is invalid"),
+        (add_prefix(b"x", LIMITS.max_payload_size + 1, ANNOUNCEMENT), "payload size"),
         (encode_frame({"type": "Unknown"}), "malformed header"),
         (PREFIX.pack(len(NESTED_HEADER), 0) + NESTED_HEADER, "malformed header"),
     ],
@@ -112,7 +121,7 @@ NESTED_HEADER = encode_header(Ping()).replace(b"\x81", b"\x82", 1) + b"\xa1x" + 
 )
 def test_invalid_frame_is_rejected(data, reason):
     with pytest.raises(FrameError, match=reason):
-        create_parser([]).feed(data)
+        Receiver().feed(data)
 
 
 HUGE_LIST_HEADER = encode_header(Report([], "")).replace(b"\x90", b"\xdd\x7f\xff\xff\xff")
@@ -131,5 +140,5 @@ def test_huge_claimed_length_is_rejected_before_allocation(data):
         tracemalloc.start()
         cleanup.callback(tracemalloc.stop)
         with pytest.raises(FrameError):
-            create_parser([]).feed(data)
+            Receiver().feed(data)
         assert tracemalloc.get_traced_memory()[1] < 1_000_000

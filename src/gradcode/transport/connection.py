@@ -2,13 +2,13 @@
 
 A connection drives its TLS socket from the event loop's readiness callbacks, because the
 loop's own TLS transport keeps about 20 times more memory for each (journal/transport.md).
+Large payloads bypass the loop, on the connection's streams.
 """
 
 import asyncio
 import logging
 import ssl
 from collections import deque
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, Protocol
@@ -18,18 +18,23 @@ import msgspec
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Credentials, Identity
 from gradcode.transport.frames import (
-    PREFIX,
+    ANNOUNCEMENT,
+    MAX_INLINE_SIZE,
     RECORD_OVERHEAD,
     RECORD_SIZE,
+    SECRET,
+    Announcement,
     FrameError,
     FrameLimits,
     FrameParser,
-    count_stream_bytes,
+    add_prefix,
+    add_record_overhead,
+    compute_wire_size,
     encode_header,
     get_wire_size,
-    split_frame,
 )
-from gradcode.transport.handshake import Listener, connect_socket, perform_handshake
+from gradcode.transport.handshake import Listener, connect_socket, connect_stream, perform_handshake
+from gradcode.transport.streams import SocketSource, Streams
 
 __all__ = [
     "Connection",
@@ -87,6 +92,7 @@ class Connection:
         decoder: msgspec.msgpack.Decoder[Any],
         handler: Handler,
         limits: FrameLimits,
+        open_stream_socket: SocketSource,
     ) -> None:
         self.peer = peer
         self.remote_host = remote_host
@@ -100,15 +106,17 @@ class Connection:
         self._loop = asyncio.get_running_loop()
         self._closed = asyncio.Event()
 
-        self._decoder = decoder
-        self._parser = FrameParser(decoder.decode, limits, self._deliver_frame)
+        self._streams = Streams(self, not tls_socket.server_side, open_stream_socket)
+
+        self._parser = FrameParser(decoder.decode, limits)
+        self._has_peer_closed = False
         self._frame_debt = 0.0  # The frames that the token bucket lacks to be full.
         self._refill_time = self._loop.time()
         self._is_read_scheduled = False
 
         self._small_frames = bytearray()
-        self._large_frames: deque[Iterator[list[Buffer]]] = deque()
-        self._output: deque[memoryview] = deque()  # Must be written before anything else.
+        self._large_frames: deque[tuple[bytes, Buffer]] = deque()
+        self._output = memoryview(b"")  # Must be written before anything else.
         self._is_write_scheduled = False
         self._has_writer = False
         self._flushed = asyncio.Event()
@@ -124,7 +132,7 @@ class Connection:
     def send(self, message: object, payload: Buffer = b"") -> None:
         """Queue a frame. payload must be contiguous and must not change afterwards.
 
-        Frames arrive in order, except that one without a payload overtakes queued payloads.
+        No frame overtakes one without a payload. Any frame may overtake one with a payload.
         """
         if self.is_closed:
             return
@@ -133,16 +141,16 @@ class Connection:
             payload = memoryview(payload)
             payload = payload.cast("B") if payload.nbytes else b""
         payload_size = len(payload)
-        if not payload_size or (payload_size < RECORD_SIZE and not self._large_frames):
-            self._small_frames += PREFIX.pack(len(header), payload_size) + header + payload
+        if payload_size > MAX_INLINE_SIZE:
+            self.queued_bytes += payload_size
+            kind = ANNOUNCEMENT | self._streams.send_payload(payload)
+            self._queue_frame(add_prefix(header, payload_size, kind))
+        elif payload_size < RECORD_SIZE:
+            self._queue_frame(add_prefix(header, payload_size) + payload)
         else:
-            self._large_frames.append(split_frame(header, memoryview(payload)))
-        self.queued_bytes += count_stream_bytes(len(header), payload_size)
-        if self.queued_bytes > self.max_queued_bytes:
-            self.close(f"the send queue exceeds max_queued_bytes = {self.max_queued_bytes}")
-        elif not self._is_write_scheduled:
-            self._is_write_scheduled = True
-            self._loop.call_soon(self._write_records)
+            head = add_prefix(header, payload_size)
+            self._large_frames.append((head, payload))
+            self._schedule_write(len(head) + payload_size)
 
     def close(self, reason: str = "closed locally") -> None:
         """Close at once and drop the queued frames. Await flush first to send them."""
@@ -152,11 +160,9 @@ class Connection:
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
-        # The parser refers to this object, so its partial payload would await garbage collection.
-        self._parser = FrameParser(self._decoder.decode, self.limits, self._deliver_frame)
-        self._small_frames = bytearray()
+        self._streams.close()
+        self._small_frames, self._output = bytearray(), memoryview(b"")
         self._large_frames.clear()
-        self._output.clear()
         self.queued_bytes = 0
         self._flushed.set()
         self._loop.call_soon(self._handler.handle_close, self)
@@ -172,18 +178,53 @@ class Connection:
         """Return after handle_close has been called."""
         await self._closed.wait()
 
-    def _open(self) -> None:
+    # The callbacks of the parser and of the streams.
+
+    def handle_frame(self, message: object, payload: bytes | memoryview, wire_size: int) -> None:
+        self._frame_debt += 1
+        self._deliver_frame(message, payload, wire_size)
+
+    def handle_announcement(self, announcement: Announcement) -> None:
+        self._frame_debt += 1
+        self._streams.handle_announcement(announcement)
+
+    def handle_secret(self, stream_id: int, secret: bytes) -> None:
+        self._streams.handle_secret(stream_id, secret)
+
+    def send_stream_secret(self, stream_id: int, secret: bytes) -> None:
+        self._queue_frame(add_prefix(secret, 0, SECRET | stream_id))
+
+    def handle_payload_sent(self, payload_size: int) -> None:
+        traffic.sent_bytes += add_record_overhead(payload_size)
+        self._release_bytes(payload_size)
+
+    def handle_payload(self, announcement: Announcement, payload: memoryview) -> None:
+        traffic.received_bytes += add_record_overhead(len(payload))
+        wire_size = compute_wire_size(announcement.header_size, len(payload))
+        self._deliver_frame(announcement.message, payload, wire_size)
+        if self._has_peer_closed:
+            self._handle_end_of_file()
+
+    def _open(self) -> "Connection":
         self._loop.add_reader(self._descriptor, self._handle_readable)
         try:
             self._handler.handle_open(self)
         except BaseException:
             self.close("handle_open raised an exception")
             raise
+        return self
+
+    def _handle_end_of_file(self) -> None:
+        """Close once the payloads that the peer flushed before it closed have arrived."""
+        if not self._streams.is_receiving:
+            self.close("closed by the peer")
+        elif not self._has_peer_closed:
+            self._has_peer_closed = True
+            self._loop.remove_reader(self._descriptor)
 
     def _deliver_frame(self, message: object, payload: bytes | memoryview, wire_size: int) -> None:
         if self.is_closed:
             return
-        self._frame_debt += 1
         try:
             self._handler.handle_frame(self, message, payload, wire_size)
         except Exception as error:
@@ -219,13 +260,13 @@ class Connection:
                 # Each call returns one whole record, so OpenSSL never holds unread plaintext.
                 if len(parser.window) >= RECORD_SIZE:
                     size = self._socket.recv_into(parser.window, RECORD_SIZE)
-                    parser.advance(size)
+                    parser.advance(size, self)
                 else:
                     data = self._socket.read(RECORD_SIZE)
                     size = len(data)
-                    parser.feed(data)
+                    parser.feed(data, self)
                 if not size:
-                    self.close("closed by the peer")
+                    self._handle_end_of_file()
                     return
                 traffic.received_bytes += size + RECORD_OVERHEAD
         except _WOULD_BLOCK:
@@ -240,31 +281,38 @@ class Connection:
             self._is_read_scheduled = True
             self._loop.call_soon(self._read_records)
 
-    def _refill_output(self) -> None:
-        if self._small_frames:
-            self._output.append(memoryview(self._small_frames))
-            self._small_frames = bytearray()
-            return
-        while (fragment := next(self._large_frames[0], None)) is None:
-            self._large_frames.popleft()
-        self._output.extend(map(memoryview, fragment))
+    def _queue_frame(self, frame: bytes) -> None:
+        if not self.is_closed:
+            self._small_frames += frame
+            self._schedule_write(len(frame))
+
+    def _schedule_write(self, added_bytes: int) -> None:
+        self.queued_bytes += added_bytes
+        if self.queued_bytes > self.max_queued_bytes:
+            self.close(f"the send queue exceeds max_queued_bytes = {self.max_queued_bytes}")
+        elif not self._is_write_scheduled:
+            self._is_write_scheduled = True
+            self._loop.call_soon(self._write_records)
+
+    def _release_bytes(self, size: int) -> None:
+        self.queued_bytes -= size
+        if not self.queued_bytes:
+            self._flushed.set()
 
     def _write_records(self) -> None:
         if self.is_closed:
             return
-        output = self._output
         try:
             for _ in range(RECORDS_PER_CALLBACK):
-                if not output:
-                    self._refill_output()
-                size = self._socket.write(output[0][:RECORD_SIZE])
-                if size == len(output[0]):
-                    output.popleft()
-                else:
-                    output[0] = output[0][size:]
+                if not self._output and self._small_frames:
+                    self._output, self._small_frames = memoryview(self._small_frames), bytearray()
+                elif not self._output:
+                    self._output = memoryview(b"".join(self._large_frames.popleft()))
+                size = self._socket.write(self._output[:RECORD_SIZE])
+                self._output = self._output[size:]
                 traffic.sent_bytes += size + RECORD_OVERHEAD
-                self.queued_bytes -= size
-                if not self.queued_bytes:
+                self._release_bytes(size)
+                if not (self._output or self._small_frames or self._large_frames):
                     self._finish_writing()
                     return
         except _WOULD_BLOCK:
@@ -278,24 +326,10 @@ class Connection:
 
     def _finish_writing(self) -> None:
         self._is_write_scheduled = False
-        self._large_frames.clear()
+        self._output = memoryview(b"")  # An empty slice keeps its buffer.
         if self._has_writer:
             self._has_writer = False
             self._loop.remove_writer(self._descriptor)
-        self._flushed.set()
-
-
-def _open_connection(
-    decoder: msgspec.msgpack.Decoder[Any],
-    handler: Handler,
-    limits: FrameLimits,
-    tls_socket: ssl.SSLSocket,
-    peer: Identity,
-    remote_host: str,
-) -> Connection:
-    connection = Connection(tls_socket, peer, remote_host, decoder, handler, limits)
-    connection._open()
-    return connection
 
 
 async def listen(
@@ -307,7 +341,14 @@ async def listen(
     limits: FrameLimits,
 ) -> Listener:
     """Accept every identity of the cluster. handler.handle_open must check the peer's role."""
-    handle_peer = partial(_open_connection, msgspec.msgpack.Decoder(message_type), handler, limits)
+    decoder = msgspec.msgpack.Decoder(message_type)
+
+    def handle_peer(
+        listener: Listener, tls_socket: ssl.SSLSocket, peer: Identity, remote_host: str
+    ) -> None:
+        accept_stream = listener.accept_stream
+        Connection(tls_socket, peer, remote_host, decoder, handler, limits, accept_stream)._open()
+
     return Listener(credentials.create_server_context(), host, port, handle_peer)
 
 
@@ -325,7 +366,8 @@ async def connect(
     decoder = msgspec.msgpack.Decoder(message_type)
     async with asyncio.timeout(timeout):
         tcp_socket = await connect_socket(host, port)
+        open_stream_socket = partial(connect_stream, tcp_socket.getpeername()[0], port)
         tls_socket, peer = await perform_handshake(
             tcp_socket, credentials.client_context, peer_name
         )
-    return _open_connection(decoder, handler, limits, tls_socket, peer, host)
+    return Connection(tls_socket, peer, host, decoder, handler, limits, open_stream_socket)._open()

@@ -7,7 +7,7 @@ import logging
 import os
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from gradcode.pki.credentials import Identity, get_peer_identity
 
@@ -15,6 +15,9 @@ BACKLOG = 4096
 HANDSHAKE_TIMEOUT = 30.0
 MAX_PENDING_HANDSHAKES = 4096
 ACCEPT_RETRY_DELAY = 0.5
+TOKEN_SIZE = 16
+# Precedes the token of a payload stream. A TLS handshake starts with the byte 22.
+STREAM_MARKER = b"S"
 _SOCKET_OPTIONS = [
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     # An idle connection to a machine that has vanished closes after 30 s.
@@ -36,13 +39,29 @@ async def _wait_for_socket(descriptor: int, is_write: bool) -> None:
         (loop.remove_writer if is_write else loop.remove_reader)(descriptor)
 
 
+def _configure_socket(tcp_socket: socket.socket) -> None:
+    tcp_socket.setblocking(False)
+    for option in _SOCKET_OPTIONS:
+        tcp_socket.setsockopt(*option)
+
+
+async def _receive_bytes(tcp_socket: socket.socket, size: int, flags: int = 0) -> bytes:
+    data = b""
+    while len(data) < size:
+        try:
+            if not (received := tcp_socket.recv(size - len(data), flags)):
+                raise ConnectionError("closed by the peer")
+            data += received
+        except BlockingIOError:
+            await _wait_for_socket(tcp_socket.fileno(), is_write=False)
+    return data
+
+
 async def perform_handshake(
     tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None
 ) -> tuple[ssl.SSLSocket, Identity]:
     """Authenticate the peer, as the server if server_name is None. Takes over tcp_socket."""
     with tcp_socket:
-        for option in _SOCKET_OPTIONS:
-            tcp_socket.setsockopt(*option)
         tls_socket = context.wrap_socket(
             tcp_socket,
             server_side=server_name is None,
@@ -73,7 +92,7 @@ async def connect_socket(host: str, port: int) -> socket.socket:
     for family, _, _, _, address in addresses:
         with contextlib.ExitStack() as cleanup:
             tcp_socket = cleanup.enter_context(socket.socket(family))
-            tcp_socket.setblocking(False)
+            _configure_socket(tcp_socket)
             error_number = tcp_socket.connect_ex(address)
             if error_number == errno.EINPROGRESS:
                 await _wait_for_socket(tcp_socket.fileno(), is_write=True)
@@ -84,15 +103,24 @@ async def connect_socket(host: str, port: int) -> socket.socket:
     raise OSError(error_number, f"cannot connect to {host}:{port}: {os.strerror(error_number)}")
 
 
+async def connect_stream(host: str, port: int, token: bytes) -> socket.socket:
+    """Return a TCP socket that the listener passes to accept_stream(token)."""
+    with contextlib.ExitStack() as cleanup:
+        tcp_socket = cleanup.enter_context(await connect_socket(host, port))
+        tcp_socket.sendall(STREAM_MARKER + token)
+        cleanup.pop_all()
+    return tcp_socket
+
+
 class Listener:
-    """Calls handle_peer(socket, identity, remote_host) for each authenticated client."""
+    """Calls handle_peer(listener, socket, identity, remote_host) for each authenticated client."""
 
     def __init__(
         self,
         context: ssl.SSLContext,
         host: str,
         port: int,
-        handle_peer: Callable[[ssl.SSLSocket, Identity, str], object],
+        handle_peer: Callable[["Listener", ssl.SSLSocket, Identity, str], object],
     ) -> None:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
@@ -103,6 +131,7 @@ class Listener:
         self._handle_peer = handle_peer
         self._loop = asyncio.get_running_loop()
         self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._stream_queues: dict[bytes, asyncio.Queue[socket.socket]] = {}  # By token.
         self._closed = asyncio.Event()
         self._start_accepting()
 
@@ -114,7 +143,7 @@ class Listener:
         await self.wait_closed()
 
     def close(self) -> None:
-        """Stop accepting. Established connections stay open."""
+        """Stop accepting. Established connections stay open, but cannot open further streams."""
         if self.is_serving():
             self._closed.set()
             self._loop.remove_reader(self._socket.fileno())
@@ -128,6 +157,20 @@ class Listener:
 
     def is_serving(self) -> bool:
         return not self._closed.is_set()
+
+    async def accept_stream(self, token: bytes) -> socket.socket:
+        """Return the socket that presents token, before or after this call."""
+        with self._open_stream_queue(token) as queue:
+            tcp_socket = await queue.get()
+            queue.task_done()
+            return tcp_socket
+
+    @contextlib.contextmanager
+    def _open_stream_queue(self, token: bytes) -> Iterator[asyncio.Queue[socket.socket]]:
+        try:
+            yield self._stream_queues.setdefault(token, asyncio.Queue())
+        finally:
+            self._stream_queues.pop(token, None)
 
     def _start_accepting(self) -> None:
         if self.is_serving():
@@ -144,7 +187,6 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(ACCEPT_RETRY_DELAY, self._start_accepting)
                 return
-            tcp_socket.setblocking(False)
             if len(self._handshakes) >= MAX_PENDING_HANDSHAKES:
                 oldest_task = next(iter(self._handshakes))
                 del self._handshakes[oldest_task]
@@ -155,9 +197,23 @@ class Listener:
 
     async def _authenticate_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
         try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT):
-                tls_socket, peer = await perform_handshake(tcp_socket, self._context, None)
+            with tcp_socket:
+                _configure_socket(tcp_socket)
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT):
+                    if await _receive_bytes(tcp_socket, 1, socket.MSG_PEEK) == STREAM_MARKER:
+                        return await self._hand_over_stream(tcp_socket)
+                    tls_socket, peer = await perform_handshake(tcp_socket, self._context, None)
         except OSError as error:
             logger.debug("handshake with %s failed: %r", remote_host, error)
         else:
-            self._handle_peer(tls_socket, peer, remote_host)
+            self._handle_peer(self, tls_socket, peer, remote_host)
+
+    async def _hand_over_stream(self, tcp_socket: socket.socket) -> None:
+        token = (await _receive_bytes(tcp_socket, 1 + TOKEN_SIZE))[1:]
+        with self._open_stream_queue(token) as queue:
+            queue.put_nowait(tcp_socket.dup())
+            try:
+                await queue.join()
+            finally:
+                while not queue.empty():
+                    queue.get_nowait().close()
