@@ -112,7 +112,7 @@ def parse_arguments():
     parser.add_argument("--training", type=json.loads, default={}, help="[training] keys as JSON")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--threads", type=int, default=1)
-    parser.add_argument("--precision", choices=["int16", "float32"], default="int16")
+    parser.add_argument("--precision", choices=["mixed", "int16", "float32"], default="mixed")
     arguments = parser.parse_args()
     if not arguments.prime:
         arguments.precision = "float32"

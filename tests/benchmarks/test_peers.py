@@ -129,7 +129,7 @@ def test_peer_follows_the_reference_and_survives_a_preemption(
     statistics = launch.run_peer(run, system, spec_path, bucket_mb=0.1)
     steps = import_benchmark("peers.step_log").StepLog(tmp_path / "steps.jsonl").steps
     tolerance = 1e-2 if system.endswith("fp16") else 1e-4
-    expected = compute_reference_losses(workloads, 6, "int16" if "kernel" in system else "float32")
+    expected = compute_reference_losses(workloads, 6, "mixed" if "kernel" in system else "float32")
     assert [step["loss"] for step in steps[:6]] == pytest.approx(expected, rel=tolerance)
     assert [step["version"] for step in steps] == list(range(1, statistics["saved_version"] + 1))
     output = (tmp_path / "output.log").read_text()

@@ -143,3 +143,19 @@ def test_replay_starts_after_the_pruned_payloads(spec, tmp_path, call_main):
     report = json.loads(call_main("replay", tmp_path, "--json").out)
     assert (report["first_version"], report["last_version"]) == (SNAPSHOT_VERSION + 1, STEP_COUNT)
     assert "version 9" in call_main("replay", tmp_path, "--versions=3:9", expected_status=2).err
+
+
+@pytest.mark.parametrize(
+    ("precision", "revision", "expected_status", "exceeds_true_bound"),
+    [("mixed", 2, 0, False), ("int16", 2, 0, True), ("int16", 1, 1, True)],
+)
+def test_bound_is_checked_against_the_gradient_for_which_it_was_stated(
+    job_file, tmp_path, call_main, precision, revision, expected_status, exceeds_true_bound
+):
+    settings = ["compression.prime=4093", "training.batch_size=512", f"model.precision={precision}"]
+    config = load_job_config(job_file, settings)
+    spec = create_job_spec("job", config, prepare_inputs(config, tmp_path / "inputs"), 6)
+    write_history(tmp_path, replace(spec, revision=revision))
+    output = call_main("replay", tmp_path, "--json", expected_status=expected_status)
+    assert (json.loads(output.out)["max_reference_error_ratio"] > 1) == exceeds_true_bound
+    assert ("reproduced exactly" in output.err) == (expected_status == 1)

@@ -59,11 +59,12 @@ def test_wraparound_is_repaired(start_job, options):
     assert count_events(job.finish()[7:8])["repair"] > 0
 
 
-def test_overflow_enlarges_the_scales(start_job):
+def test_spike_enlarges_the_scales_and_the_next_step_refines_them(start_job):
     job = start_job(workers=8, arguments={"version": 4, "factor": 1e5})
     events = job.wait_for_version(8).events
     assert any("needs larger scales" in event.message for event in events)
-    assert job.finish()[3].metrics.refused_count > 0
+    assert any("needs finer scales" in event.message for event in events)
+    assert all(record.metrics.refused_count > 0 for record in job.finish()[3:5])
 
 
 @pytest.mark.parametrize(

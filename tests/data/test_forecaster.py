@@ -60,7 +60,7 @@ def compute_reference_loss(network, weights, batch, batch_size):
 # along a random direction is about the relative error of the layer's gradient.
 @pytest.mark.parametrize(
     ("precision", "loss_tolerance", "gradient_tolerance"),
-    [("float32", 1e-6, 1e-4), ("int16", 1e-4, 5e-2)],
+    [("float32", 1e-6, 1e-4), ("mixed", 1e-6, 3e-3), ("int16", 1e-4, 5e-2)],
 )
 def test_gradient_matches_finite_differences_of_an_independent_loss(
     table, tmp_path, precision, loss_tolerance, gradient_tolerance
@@ -101,6 +101,18 @@ def test_int16_gradient_has_no_systematic_error_in_any_layer(table, tmp_path):
         assert np.vdot(actual[name], layer) == pytest.approx(np.vdot(layer, layer), rel=3e-3)
 
 
+def test_reference_gradient_agrees_with_the_float32_gradient(table, tmp_path):
+    model = {"parameters": 120_000, "precision": "float32"}
+    task = open_task(create_spec(tmp_path, table, model=model, **COVARIATES))
+    weights, batch = task.create_weights(), task.load_batch(1, 0)
+    gradient, reference = np.empty_like(weights), np.zeros(len(weights))
+    task.compute_gradient(weights, batch, gradient)
+    task.add_reference_gradient(weights, batch, reference)
+    for name, errors in task.network.split_weights(gradient - reference).items():
+        expected = task.network.split_weights(reference)[name]
+        assert np.linalg.norm(errors) <= 1e-5 * np.linalg.norm(expected)
+
+
 GRADIENT_SCRIPT = """
 import sys, msgspec
 from gradcode.data.blobs import open_input_reader
@@ -119,7 +131,7 @@ print(compute_digest(gradient.data), loss)
 """
 
 
-@pytest.mark.parametrize("precision", ["float32", "int16"])
+@pytest.mark.parametrize("precision", ["mixed", "int16"])
 def test_gradient_bits_are_the_same_for_every_instruction_set_and_thread_count(
     table, tmp_path, precision
 ):

@@ -1,6 +1,7 @@
 """Native kernels whose results are the same for every instruction set and thread count."""
 
 from collections.abc import Callable
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,15 +10,21 @@ from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array
 from gradcode._native.kernels import get_instruction_set
 from gradcode.common.parallel import get_thread_count, raise_if_cancelled, run_in_ranges
-from gradcode.schema.config import Precision
 
-__all__ = ["compute_layer", "get_instruction_set", "kernels", "multiply_matrices"]
+__all__ = [
+    "ProductPrecision",
+    "compute_layer",
+    "get_instruction_set",
+    "kernels",
+    "multiply_matrices",
+]
 
 # Below this many multiply-adds, waking a thread costs more than it saves.
 MIN_PARALLEL_OPERATIONS = 1 << 24
 TILE_COLUMNS = 64
 
 Matrix = NDArray[np.float32]
+ProductPrecision = Literal["int16", "float32"]
 
 
 def _prepare_output(a: Matrix, b: Matrix, out: Matrix | None) -> Matrix:
@@ -78,7 +85,7 @@ def compute_layer(
     b: Matrix,
     out: Matrix | None = None,
     *,
-    precision: Precision,
+    precision: ProductPrecision,
     multiplier: float = 1.0,
     addend: Matrix | None = None,
     relu: bool = False,

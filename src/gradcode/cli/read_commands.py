@@ -123,6 +123,11 @@ def run_replay(args: argparse.Namespace) -> int:
             f"Versions {report.first_version} to {report.last_version} are correct. The largest "
             f"quantization error is {report.max_error_ratio:.3f} of its bound."
         )
+        if (ratio := report.max_reference_error_ratio or 0) > 1:
+            print(
+                f"The bound excludes the rounding of model.precision = 'int16'. Against the "
+                f"float64 gradient, the largest error is {ratio:.3f} of it."
+            )
     for violation in report.violations:
         print(f"gradcode: violation: {violation}", file=sys.stderr)
     return ExitStatus.FAILED if report.violations else ExitStatus.DONE

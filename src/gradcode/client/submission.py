@@ -14,7 +14,7 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
 from gradcode.job_file import PATH_KEYS, flatten_config
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
+from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec, resolve_precision
 from gradcode.schema.records import JobRecord
 from gradcode.tasks.registry import list_blobs, prepare_inputs
 
@@ -45,6 +45,7 @@ def resolve_deadline(config: JobConfig) -> float | None:
 
 
 def check_same_config(stored: JobSpec, config: JobConfig) -> None:
+    config = resolve_precision(config, stored.precision)
     old_values, new_values = flatten_config(stored.config), flatten_config(config)
     changes = [
         f"{key} was {old_values[key]!r} and is now {value!r}"
@@ -68,7 +69,7 @@ def resume_job_spec(stored: JobSpec, config: JobConfig, inputs: JobInputs) -> Jo
         raise InputError(
             f"cannot resume job {stored.job_id}: the content of its inputs has changed ({sources})"
         )
-    return replace(stored, config=config, inputs=inputs)
+    return replace(stored, config=resolve_precision(config, stored.precision), inputs=inputs)
 
 
 def read_warm_start_provenance(config: JobConfig) -> Provenance | None:

@@ -4,6 +4,7 @@ Every input is a verified integer, and every operation is correctly rounded, so 
 derive the same scales. journal/scale-rule.md has the measurements behind the constants.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -25,6 +26,15 @@ FAST_DECAY = 0.7
 OVERFLOW_FACTOR = 16
 MIN_SCALE = 2.0**-80
 MAX_SCALE = 2.0**100
+# The noise in a total is below its bound, so at this ratio of the total's norm to the bound, the
+# true gradient's norm exceeds twice the bound (journal/scale-refinement.md).
+MIN_NORM_TO_BOUND = 2.4
+# Variances far below the dither's cannot be measured, so one refinement divides by at most this.
+MAX_REFINEMENT_FACTOR = 8
+MAX_REFINEMENT_COUNT = 8
+# With model.precision = "mixed", a shard's integers stay within the resolution of the int16
+# products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
+MIXED_VALUE_LIMIT = 2047
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,7 +61,10 @@ class ScaleRule:
     def __init__(self, quantizer: Quantizer) -> None:
         self._spec = spec = quantizer.spec
         self._layout = quantizer.layout
+        self._quantizer = quantizer
         self._value_limit = quantizer.value_limit
+        if spec.precision == "mixed" and spec.config.model.factory is None:
+            self._value_limit = min(self._value_limit, MIXED_VALUE_LIMIT)
         self._has_reference = spec.config.compression.reference == "diana"
         group_size, shard_count = spec.shards_per_group, spec.shard_count
         # The fraction of all pairs of shards that lie in one given group.
@@ -112,6 +125,35 @@ class ScaleRule:
             estimates = own_variances.max(axis=0) + self._pair_fraction * covariances
             required = np.maximum(required, estimates)
         return (required / total_variances).astype(np.float32)
+
+    def _compute_bound(self, scales: FloatArray) -> float:
+        return math.sqrt(math.fsum(np.square(self._quantizer.compute_error_bounds(scales))))
+
+    def refine_scales(
+        self,
+        scales: FloatArray,
+        total_energies: Variances,
+        group_ratios: FloatArray,
+        refinement_count: int,
+    ) -> FloatArray | None:
+        """Return finer scales with which to compute a step again, or None to accept the step.
+
+        A step is refined if its error bound may exceed half the gradient's norm, and scales at
+        which group sums do not wrap would at least halve the bound. total_energies and
+        group_ratios must be those of the fully verified sum: a refinement changes the model.
+
+        refinement_count is the number of earlier refinements of this step. A step terminates
+        because it is limited, and each overflow in between moves a scale toward MAX_SCALE.
+        """
+        if self._spec.revision < 2 or refinement_count >= MAX_REFINEMENT_COUNT:
+            return None
+        units, bound = np.square(scales, dtype=np.float64), self._compute_bound(scales)
+        if math.sqrt(math.fsum(total_energies * units)) >= MIN_NORM_TO_BOUND * bound:
+            return None
+        variances = self._estimate_variances(total_energies, self._spec.shard_count / 12)
+        required = self._convert_to_scales(group_ratios * variances * units)
+        refined = required.clip(scales / MAX_REFINEMENT_FACTOR, scales)
+        return refined if self._compute_bound(refined) <= bound / 2 else None
 
     def get_scales(
         self, state: ScaleState, version: int, previous_ratios: FloatArray | None

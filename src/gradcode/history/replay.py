@@ -5,10 +5,13 @@ import math
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import psutil
+from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.history.reader import (
@@ -22,27 +25,56 @@ from gradcode.history.reader import (
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import VersionRecord
 from gradcode.schema.task import Task
-from gradcode.training.chain import Checkpoint, advance_checkpoint, compute_step
+from gradcode.training.chain import (
+    Checkpoint,
+    advance_checkpoint,
+    compute_reference_gradient,
+    compute_step,
+)
 from gradcode.training.numerics import Numerics, Payload
 
 # A step in flight holds a checkpoint, two payloads, a gradient and float64 sums.
-STEP_BYTES_PER_PARAMETER = 96
+STEP_BYTES_PER_PARAMETER = 112
 
 
 class ReplayReport(msgspec.Struct):
     first_version: int
     last_version: int
-    max_error_ratio: float = 0.0  # The largest quantization error of a segment over its bound.
+    max_error_ratio: float = 0.0  # The largest error of a segment over its bound.
+    # The same against the float64 gradient, even if the job's bound is stated against another.
+    max_reference_error_ratio: float | None = None
     violations: list[str] = []
+
+
+class ErrorRatios(NamedTuple):
+    """A step's largest error of a segment, as a fraction of the segment's bound."""
+
+    quantization: float  # Against the task's own unquantized gradient.
+    reference: float | None  # Against the float64 gradient, if the task can compute it.
+
+    def get_stated_ratio(self, spec: JobSpec) -> float:
+        """Return the ratio against the gradient for which the job's bound was stated.
+
+        That is the true gradient, unless the user selected int16. In revision 1 it was the default.
+        """
+        if self.reference is None or (spec.precision == "int16" and spec.revision > 1):
+            return self.quantization
+        return self.reference
+
+    def describe_violation(self, spec: JobSpec, version: int) -> str:
+        message = f"the error of version {version} is {self.get_stated_ratio(spec):.4g}x its bound"
+        if self.quantization <= 1:
+            message += (
+                f"; its integers were reproduced exactly, and the excess is the rounding of "
+                f"model.precision = {spec.precision!r}"
+            )
+        return message
 
 
 def check_step(
     numerics: Numerics, task: Task, parent: Checkpoint, payload: Payload, record: VersionRecord
-) -> float:
-    """Recompute the step from parent and return its largest error as a fraction of the bound.
-
-    Raise HistoryError if payload differs from the recomputed one or exceeds the stated bound.
-    """
+) -> ErrorRatios:
+    """Recompute the step from parent. Raise HistoryError if payload or record differs."""
     version = record.version
     result = compute_step(numerics, task, parent)
     for name in ("scales", "total", "group_ratios", "group_sums"):
@@ -53,18 +85,24 @@ def check_step(
         raise HistoryError(
             f"version {version} states the error bound {record.error_bound}; expected {bound}"
         )
-    errors = numerics.measure_errors(payload.total, version, payload.scales, result.true_gradient)
-    ratio = float(np.max(errors / bounds))
-    if not ratio <= 1:
-        raise HistoryError(f"the quantization error of version {version} is {ratio:.4g}x its bound")
-    return ratio
+
+    def measure_ratio(gradient: NDArray[np.float64]) -> float:
+        errors = numerics.measure_errors(payload.total, version, payload.scales, gradient)
+        return float(np.max(errors / bounds))
+
+    reference = compute_reference_gradient(numerics, task, parent.state)
+    return ErrorRatios(
+        measure_ratio(result.unquantized_gradient),
+        None if reference is None else measure_ratio(reference),
+    )
 
 
 async def replay_versions(
     spec: JobSpec, task: Task, log: Log, report: ReplayReport, on_version: Callable[[int], None]
 ) -> None:
-    """Check the versions that report names, and add the first violation to it.
+    """Check the versions that report names, and add violations to it.
 
+    The first exceeded bound is reported and the replay continues; any other violation ends it.
     The saved payloads give each step's parent cheaply, so the steps are recomputed concurrently.
     """
     numerics, loop = Numerics(spec), asyncio.get_running_loop()
@@ -73,20 +111,28 @@ async def replay_versions(
     memory_limit = max(1, psutil.virtual_memory().available // (2 * step_bytes))
     concurrency = min(get_core_count(), len(entries), memory_limit)
     set_thread_count(get_core_count() // concurrency)
+    blas_limits = threadpool_limits(get_core_count() // concurrency, "blas")
     executor = ThreadPoolExecutor(concurrency, thread_name_prefix="replay")
-    pending: deque[tuple[int, asyncio.Future[float]]] = deque()
+    pending: deque[tuple[int, asyncio.Future[ErrorRatios]]] = deque()
 
     async def finish_oldest_step() -> None:
         version, future = pending.popleft()
-        report.max_error_ratio = max(report.max_error_ratio, await future)
+        ratios = await future
+        ratio = ratios.get_stated_ratio(spec)
+        if not ratio <= 1 and not report.violations:
+            report.violations.append(ratios.describe_violation(spec, version))
+        report.max_error_ratio = max(report.max_error_ratio, ratio)
+        if ratios.reference is not None:
+            largest = report.max_reference_error_ratio or 0.0
+            report.max_reference_error_ratio = max(largest, ratios.reference)
         on_version(version)
 
     def check_version(
         parent: Checkpoint, child: Checkpoint, payload: Payload, record: VersionRecord
-    ) -> float:
-        ratio = check_step(numerics, task, parent, payload, record)
+    ) -> ErrorRatios:
+        ratios = check_step(numerics, task, parent, payload, record)
         check_checkpoint(child, record)
-        return ratio
+        return ratios
 
     try:
         parent = await restore_checkpoint(
@@ -109,4 +155,5 @@ async def replay_versions(
         report.violations.append(str(error))
     finally:
         executor.shutdown(cancel_futures=True)
+        blas_limits.restore_original_limits()
         await asyncio.gather(*(future for _, future in pending), return_exceptions=True)

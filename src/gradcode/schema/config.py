@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, field
 
 Count = Annotated[int, Meta(ge=0)]
-Precision = Literal["int16", "float32"]
+Precision = Literal["mixed", "int16", "float32"]
 PositiveCount = Annotated[int, Meta(ge=1)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 
@@ -20,10 +20,10 @@ class ModelConfig(Section, frozen=True):
     factory: str | None = None
     arguments: dict[str, Any] = field(default_factory=dict)
     warm_start: str | None = None
-    # Of the matrix products in the built-in forecaster's gradient. "float32" removes a rounding
-    # error far below that of compression, and is slower; select it to compare with another
-    # implementation (journal/integer-matrix-product.md).
-    precision: Precision = "int16"
+    # Of the matrix products in the built-in forecaster's gradient. None: "mixed" for a new job,
+    # and the stored value on resume. "int16" is faster, but its rounding is outside the error
+    # bound; "float32" is slower, for comparison with other code (journal/mixed-precision.md).
+    precision: Precision | None = None
 
 
 class TrainingConfig(Section, frozen=True):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gradcode.errors import InputError
 from gradcode.redaction import redact_struct
-from gradcode.schema.config import JobConfig
+from gradcode.schema.config import JobConfig, Precision
 
 JOB_REVISION = 2
 DEFAULT_GROUP_SIZE = 16
@@ -62,6 +62,10 @@ class JobSpec(Struct, frozen=True):
     # Of the arithmetic and the sampling. A job keeps the revision that it was created with, so
     # that it replays and resumes to the same digests in every later release.
     revision: int = 1
+
+    @property
+    def precision(self) -> Precision:
+        return self.config.model.precision or "mixed"
 
     @property
     def shard_count(self) -> int:
@@ -169,6 +173,11 @@ def choose_shard_count(config: JobConfig, code: CodeParameters, groups: int, wor
     return 2 * max(1, min(int(shard_count / 2), config.training.batch_size // groups // 2))
 
 
+def resolve_precision(config: JobConfig, default: Precision) -> JobConfig:
+    """Return config with model.precision set to default, unless it is set already."""
+    return replace(config, model=replace(config.model, precision=config.model.precision or default))
+
+
 def create_job_spec(
     job_id: str, config: JobConfig, inputs: JobInputs, worker_count: int
 ) -> JobSpec:
@@ -192,6 +201,7 @@ def create_job_spec(
     shards_per_group = coding.shards_per_group or choose_shard_count(
         config, code, group_count, worker_count
     )
+    config = resolve_precision(config, "mixed")
     spec = JobSpec(job_id, config, inputs, code, group_count, shards_per_group, JOB_REVISION)
     if config.training.batch_size < spec.shard_count:
         raise InputError(

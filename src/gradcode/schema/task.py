@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,3 +35,13 @@ class Task(Protocol):
 
     def export(self, weights: FloatArray, output_directory: Path) -> None:
         """Write a self-contained model to the existing, empty output_directory."""
+
+
+@runtime_checkable
+class ReferenceTask(Protocol):
+    """A task with a second implementation of its gradient, against which replay checks."""
+
+    def add_reference_gradient(
+        self, weights: FloatArray, batch: Any, gradient: NDArray[np.float64]
+    ) -> None:
+        """Add the batch's gradient, computed in float64, to gradient."""

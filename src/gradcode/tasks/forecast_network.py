@@ -11,8 +11,9 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
-from gradcode._native import compute_layer
+from gradcode._native import ProductPrecision, compute_layer
 from gradcode.common.hashing import derive_seed
 from gradcode.schema.config import Precision
 from gradcode.schema.job import Region
@@ -29,6 +30,13 @@ EMBEDDING_DEVIATION = 0.01
 EMBEDDING_MULTIPLIER = 4.0
 BLOCK_GAIN = 0.5
 OUTPUT_GAIN = 8.0  # Over the square root of the width.
+# For each model.precision: that of the forward pass and the output layer's backward products, and
+# that of the other backward products.
+PRODUCT_PRECISIONS: dict[Precision, tuple[ProductPrecision, ProductPrecision]] = {
+    "mixed": ("float32", "int16"),
+    "int16": ("int16", "int16"),
+    "float32": ("float32", "float32"),
+}
 
 
 class Architecture(Struct, frozen=True):
@@ -83,13 +91,13 @@ class Network:
         self.regions = (Region("dense", dense_size), *([embedding] if embedding.size else []))
         self.parameter_count = dense_size + embedding.size
         # A product with a stored matrix multiplies the RMS by WEIGHT_DEVIATION * its input width.
-        self._input_multiplier = 1 / (WEIGHT_DEVIATION * input_width)
-        self._block_multiplier = BLOCK_GAIN / (
+        self.input_multiplier = 1 / (WEIGHT_DEVIATION * input_width)
+        self.block_multiplier = BLOCK_GAIN / (
             WEIGHT_DEVIATION * width * WEIGHT_DEVIATION * hidden_width
         )
-        self._output_multiplier = OUTPUT_GAIN / (WEIGHT_DEVIATION * width * sqrt(width))
+        self.output_multiplier = OUTPUT_GAIN / (WEIGHT_DEVIATION * width * sqrt(width))
 
-    def split_weights(self, weights: FloatArray) -> dict[str, FloatArray]:
+    def split_weights(self, weights: NDArray) -> dict[str, NDArray]:
         """Return a named view of each matrix in the flat weights."""
         matrices, offset = {}, 0
         for name, shape in self.shapes.items():
@@ -111,29 +119,29 @@ class Network:
             matrix *= np.float32(deviation * sqrt(3) / 2**15)
         return weights
 
-    def _run_forward(
-        self, matrices: dict[str, FloatArray], batch: ForecastBatch, precision: Precision
+    def run_forward(
+        self, matrices: dict[str, FloatArray], batch: ForecastBatch, precision: ProductPrecision
     ) -> tuple[FloatArray, list[FloatArray]]:
         """Return [sample, horizon, quantile] and the input of each matrix product."""
         embeddings = matrices["embedding"][batch.series] * np.float32(EMBEDDING_MULTIPLIER)
         embeddings[batch.series < 0] = 0
         inputs = np.concatenate([batch.features, embeddings], axis=1)
-        inputs *= self._input_multiplier
+        inputs *= self.input_multiplier
         activations = [inputs]
         multiply = partial(compute_layer, precision=precision)
         state = multiply(inputs, matrices["input"])
         for block in range(self.architecture.block_count):
             up, down = matrices[f"block{block}.up"], matrices[f"block{block}.down"]
-            hidden = multiply(state, up, multiplier=self._block_multiplier, relu=True)
+            hidden = multiply(state, up, multiplier=self.block_multiplier, relu=True)
             activations += [state, hidden]
             state = multiply(hidden, down, addend=state)
         activations.append(state)
-        outputs = multiply(state, matrices["output"], multiplier=self._output_multiplier)
+        outputs = multiply(state, matrices["output"], multiplier=self.output_multiplier)
         return outputs.reshape(len(outputs), -1, len(self._quantiles)), activations
 
     def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
         """Return [sample, horizon, quantile] in the data's units, sorted so that none cross."""
-        outputs, _ = self._run_forward(self.split_weights(weights), batch, "float32")
+        outputs, _ = self.run_forward(self.split_weights(weights), batch, "float32")
         outputs.sort(axis=2)
         return batch.centers[:, :, None] + batch.scales[:, :, None] * outputs
 
@@ -147,36 +155,38 @@ class Network:
     ) -> float:
         """Overwrite gradient and return the pinball loss, both divided by batch_size."""
         matrices, gradients = self.split_weights(weights), self.split_weights(gradient)
-        outputs, activations = self._run_forward(matrices, batch, precision)
+        forward_precision, backward_precision = PRODUCT_PRECISIONS[precision]
+        outputs, activations = self.run_forward(matrices, batch, forward_precision)
         errors = outputs - batch.targets[:, :, None]
         slopes = (errors > 0) - self._quantiles
         slopes *= batch.has_target[:, :, None] * np.float32(1 / (batch_size * outputs[0].size))
         loss = float((slopes * errors).sum(dtype=np.float64))
 
-        multiply = partial(compute_layer, precision=precision)
-
         def propagate_gradient(
             name: str, output_gradient: FloatArray, **options: Any
         ) -> FloatArray:
+            precision = forward_precision if name == "output" else backward_precision
+            multiply = partial(compute_layer, precision=precision)
             multiply(activations.pop().T, output_gradient, gradients[name])
             return multiply(output_gradient, matrices[name].T, **options)
 
-        slopes *= self._output_multiplier
+        slopes *= self.output_multiplier
         state_gradient = propagate_gradient("output", slopes.reshape(len(slopes), -1))
         for block in reversed(range(self.architecture.block_count)):
             hidden_gradient = propagate_gradient(
                 f"block{block}.down",
                 state_gradient,
-                multiplier=self._block_multiplier,
+                multiplier=self.block_multiplier,
                 mask=activations[-1],
             )
             state_gradient = propagate_gradient(
                 f"block{block}.up", hidden_gradient, addend=state_gradient
             )
+        multiply = partial(compute_layer, precision=backward_precision)
         multiply(activations.pop().T, state_gradient, gradients["input"])
         if self.architecture.embedding_width:
             rows = multiply(state_gradient, matrices["input"][self._feature_count :].T)
-            rows *= self._input_multiplier * EMBEDDING_MULTIPLIER
+            rows *= self.input_multiplier * EMBEDDING_MULTIPLIER
             gradients["embedding"].fill(0)
             cells = batch.series[:, None] * rows.shape[1] + np.arange(rows.shape[1])
             np.add.at(gradients["embedding"].reshape(-1), cells.reshape(-1), rows.reshape(-1))

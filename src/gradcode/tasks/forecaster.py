@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import read_chunks
@@ -22,6 +23,7 @@ from gradcode.tasks.forecast_model import (
     save_model,
 )
 from gradcode.tasks.forecast_network import Network
+from gradcode.tasks.forecast_reference import add_reference_gradient
 
 
 def forecast_seasonal_naive(history: FloatArray, season_length: int, horizon: int) -> FloatArray:
@@ -59,10 +61,14 @@ class ForecastTask:
     def compute_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: FloatArray
     ) -> float:
-        config = self._spec.config
-        return self.network.compute_gradient(
-            weights, batch, gradient, config.training.batch_size, config.model.precision
-        )
+        batch_size, precision = self._spec.config.training.batch_size, self._spec.precision
+        return self.network.compute_gradient(weights, batch, gradient, batch_size, precision)
+
+    def add_reference_gradient(
+        self, weights: FloatArray, batch: ForecastBatch, gradient: NDArray[np.float64]
+    ) -> None:
+        batch_size = self._spec.config.training.batch_size
+        add_reference_gradient(self.network, weights, batch, gradient, batch_size)
 
     def iterate_validation_forecasts(
         self, weights: FloatArray

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gradcode._native.arrays import allocate_array
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.compression.quantizer import measure_energies
-from gradcode.schema.task import FloatArray, Task
+from gradcode.schema.task import FloatArray, ReferenceTask, Task
 from gradcode.training.numerics import (
     Numerics,
     PackedPayload,
@@ -32,7 +32,7 @@ class Checkpoint:
 class StepResult(NamedTuple):
     payload: Payload
     loss: float
-    true_gradient: NDArray[np.float64]
+    unquantized_gradient: NDArray[np.float64]  # The sum of the task's own shard gradients.
 
 
 def create_checkpoint(numerics: Numerics, task: Task) -> Checkpoint:
@@ -75,7 +75,7 @@ def _sum_shards(
     """Compute a step at the given scales, or raise the overflows of all of its shards."""
     spec, layout, version = numerics.spec, numerics.layout, state.version + 1
     gradient = allocate_array(layout.parameter_count, np.float32)
-    true_gradient = np.zeros(layout.parameter_count)
+    unquantized_gradient = np.zeros(layout.parameter_count)
     sums = [np.zeros(layout.padded_length, np.int32) for _ in range(len(state.references) or 1)]
     energies = np.zeros((spec.shard_count, layout.segment_count), np.float32)
     overflows: set[int] = set()
@@ -87,7 +87,7 @@ def _sum_shards(
         except QuantizationOverflow as overflow:
             overflows.update(overflow.segments)
             continue
-        true_gradient += gradient
+        unquantized_gradient += gradient
         sums[shard // spec.shards_per_group if state.references else 0] += quantized.values
         energies[shard] = quantized.energies
     if overflows:
@@ -95,14 +95,35 @@ def _sum_shards(
     total = sum(sums[1:], sums[0])
     ratios = numerics.compute_group_ratios(measure_energies(layout, total), energies)
     payload = Payload(scales, total, ratios, sums if state.references else None)
-    return StepResult(payload, loss, true_gradient)
+    return StepResult(payload, loss, unquantized_gradient)
 
 
 def compute_step(numerics: Numerics, task: Task, checkpoint: Checkpoint) -> StepResult:
     """Compute the step after checkpoint, with the same integers as a cluster."""
     scales = numerics.get_scales(checkpoint.state, checkpoint.previous_ratios)
+    refinement_count = 0
     while True:
         try:
-            return _sum_shards(numerics, task, checkpoint.state, scales)
+            result = _sum_shards(numerics, task, checkpoint.state, scales)
         except QuantizationOverflow as overflow:
             scales = numerics.enlarge_scales(scales, overflow.segments)
+            continue
+        energies = measure_energies(numerics.layout, result.payload.total)
+        ratios = result.payload.group_ratios
+        refined = numerics.refine_scales(scales, energies, ratios, refinement_count)
+        if refined is None:
+            return result
+        scales, refinement_count = refined, refinement_count + 1
+
+
+def compute_reference_gradient(
+    numerics: Numerics, task: Task, state: TrainingState
+) -> NDArray[np.float64] | None:
+    """Return the float64 gradient of the step after state, or None if task cannot compute it."""
+    if not isinstance(task, ReferenceTask):
+        return None
+    gradient = np.zeros(numerics.layout.parameter_count)
+    for shard in range(numerics.spec.shard_count):
+        batch = task.load_batch(state.version + 1, shard)
+        task.add_reference_gradient(state.weights, batch, gradient)
+    return gradient

@@ -73,6 +73,7 @@ class Numerics(Quantizer):
         self._scale_rule = ScaleRule(self)
         self.optimizer = Optimizer(self)
         self._reference_count = spec.group_count * (spec.config.compression.reference == "diana")
+        self.refine_scales = self._scale_rule.refine_scales
         self.chunk_sizes = self.optimizer.chunk_sizes
 
     def create_state(self, weights: FloatArray, probe_gradient: FloatArray) -> TrainingState:

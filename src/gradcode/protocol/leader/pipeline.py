@@ -79,6 +79,7 @@ class Pipeline:
         self._retired: deque[Step] = deque()
         self._histories: defaultdict[int, VersionHistory] = defaultdict(VersionHistory)
         self._enlarged_scales: dict[str, FloatArray] = {}  # By parent weights_id.
+        self._refinement_counts: dict[str, int] = {}  # By parent weights_id.
         self._is_saving = self._is_committing = self._is_planning_blocked = False
         self._ending: tuple[JobState, str, int | None] | None = None
 
@@ -366,6 +367,16 @@ class Pipeline:
         claim = step.claim
         assert claim and claim.candidate and claim.ratios is not None
         candidate, ratios = claim.candidate, claim.ratios
+        parent_id = step.attempt.plan.parent_id
+        count = self._refinement_counts.get(parent_id, 0)
+        energies = candidate.total_energies
+        refined = self._job.numerics.refine_scales(step.attempt.scales, energies, ratios, count)
+        if refined is not None:
+            self._enlarged_scales[parent_id] = refined
+            self._refinement_counts[parent_id] = count + 1
+            self._refuse_step(step, "its error bound needs finer scales")
+            self.advance()
+            return
         checkpoint = Checkpoint(candidate.state, candidate.weights_id, ratios, self.saved.ratios)
         self._is_saving = True
 
@@ -411,6 +422,7 @@ class Pipeline:
         del self._histories[record.version]
         self.open_audits.pop(record.version, None)
         self._enlarged_scales.pop(step.attempt.plan.parent_id, None)
+        self._refinement_counts.pop(step.attempt.plan.parent_id, None)
         self._retired.append(step)
         while len(self._retired) > RETIRED_STEP_COUNT and self._retired[0].is_settled:
             self._release_step(self._retired.popleft())
