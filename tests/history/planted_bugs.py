@@ -42,6 +42,7 @@ def cache_ledger():
 
 def skip_fingerprint_check():
     Claims.find_wrong_segments = lambda *arguments: ()
+    Claims.matches_total = lambda *arguments: True
 
 
 def skip_audit():

@@ -99,11 +99,11 @@ class LeaderProcess(Process):
     def save_version(
         self,
         record: VersionRecord,
-        payload: Buffer,
+        payload: list[memoryview],
         checkpoint: Checkpoint,
         callback: Callable[[], None],
     ) -> None:
-        commit = self.simulation.history.record_commit(record, bytes(payload))
+        commit = self.simulation.history.record_commit(record, b"".join(payload))
 
         def append_version() -> None:
             self._storage.checkpoint = checkpoint

@@ -21,6 +21,9 @@ class ArrayPool:
         self._length, self._dtype = length, np.dtype(dtype)
         self._idle: deque[mmap.mmap] = deque(maxlen=max_idle_count)
 
+    def release_idle_arrays(self) -> None:
+        self._idle.clear()
+
     def allocate_array(self) -> NDArray:
         """Return an uninitialized, aligned array. Any thread may call this."""
         size = self._length * self._dtype.itemsize

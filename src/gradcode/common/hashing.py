@@ -1,5 +1,7 @@
 """Content digests and seed derivation."""
 
+from collections.abc import Iterable
+
 import msgspec
 from blake3 import blake3
 
@@ -13,6 +15,14 @@ MIN_BYTES_PER_THREAD = 8 << 20
 def compute_digest(data: Buffer) -> str:
     """Return the BLAKE3 digest of data as 64 hexadecimal digits."""
     return blake3(memoryview(data).cast("B")).hexdigest()
+
+
+def compute_joint_digest(buffers: Iterable[Buffer]) -> str:
+    """Return the digest of the concatenation of byte buffers."""
+    hasher = blake3()
+    for buffer in buffers:
+        hasher.update(buffer)
+    return hasher.hexdigest()
 
 
 def compute_parallel_digest(data: Buffer) -> str:

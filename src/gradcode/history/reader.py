@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from typing import Protocol, TypeVar
 
 import msgspec
 
-from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.errors import GradcodeError, InputError
 from gradcode.history.blobs import read_job_blob
 from gradcode.schema.job import JobInputs, JobSpec
@@ -30,6 +31,7 @@ from gradcode.training.chain import (
 from gradcode.training.numerics import Numerics, Payload
 
 logger = logging.getLogger(__name__)
+Result = TypeVar("Result")
 RecordType = TypeVar("RecordType", VersionRecord, ControlState)
 
 
@@ -97,9 +99,27 @@ async def read_records(log: Log, job_id: str, first: int, last: int) -> list[Ver
 
 
 async def read_payload(numerics: Numerics, log: Log, entry: Entry) -> Payload:
+    return await _process_payload(log, entry, numerics.decode_payload)
+
+
+async def apply_entry(
+    numerics: Numerics, log: Log, checkpoint: Checkpoint, entry: Entry
+) -> Checkpoint:
+    """Return the version of entry, given its parent. The total is never unpacked as a whole."""
+
+    def apply_payload(data: Buffer) -> Checkpoint:
+        return advance_checkpoint(numerics, checkpoint, numerics.decode_packed_payload(data))
+
+    return await _process_payload(log, entry, apply_payload)
+
+
+async def _process_payload(log: Log, entry: Entry, process: Callable[[Buffer], Result]) -> Result:
+    """Call process, in a thread, on the concatenation of the blobs of entry."""
     try:
-        (digest,) = entry.blobs
-        return await asyncio.to_thread(numerics.decode_payload, await log.read_blob(digest))
+        blobs = await asyncio.gather(*map(log.read_blob, entry.blobs))
+        data = await asyncio.to_thread(b"".join, blobs) if len(blobs) != 1 else blobs[0]
+        blobs.clear()
+        return await asyncio.to_thread(process, data)
     except (KeyError, OSError, ValueError) as error:
         raise HistoryError(
             f"the payload of version {entry.index} is corrupt, missing, or was removed by "
@@ -110,7 +130,7 @@ async def read_payload(numerics: Numerics, log: Log, entry: Entry) -> Payload:
 def check_checkpoint(checkpoint: Checkpoint, record: VersionRecord) -> None:
     """Raise HistoryError unless checkpoint is the state that record describes."""
     state = checkpoint.state
-    actual = (state.version, checkpoint.weights_id, compute_digest(state.weights.data))
+    actual = (state.version, checkpoint.weights_id, compute_parallel_digest(state.weights.data))
     if actual != (record.version, record.weights_id, record.model_digest):
         raise HistoryError(
             f"the weights of version {state.version} have digest {actual[2]} and id {actual[1]}, "
@@ -144,8 +164,7 @@ async def restore_checkpoint(
     if not entries or entries[-1].index != version:
         raise HistoryError(f"job {job_id} has no saved version {version}")
     for entry in entries:
-        payload = await read_payload(numerics, log, entry)
-        checkpoint = await asyncio.to_thread(advance_checkpoint, numerics, checkpoint, payload)
+        checkpoint = await apply_entry(numerics, log, checkpoint, entry)
     await asyncio.to_thread(check_checkpoint, checkpoint, decode_entry(entries[-1], VersionRecord))
     return checkpoint
 

@@ -1,6 +1,6 @@
 """The effects that state machines request. Nodes implement them; so does the simulation."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Literal, Protocol, TypeVar
 
@@ -46,7 +46,7 @@ class LeaderEnvironment(Environment, Protocol):
     def save_version(
         self,
         record: VersionRecord,
-        payload: Buffer,
+        payload: Sequence[memoryview],
         checkpoint: Checkpoint,
         callback: Callable[[], None],
     ) -> None:

@@ -21,6 +21,7 @@ T = TypeVar("T")
 BATCH_SIZE = 128
 MAX_DOWNLOAD_COUNT = 8
 STALLED_UPLOAD_TIMEOUT_S = 1.0
+SILENT_SOURCE_S = 1.0
 # A peer's snapshot is worth a download if it is this many entries ahead of the local one.
 MIN_SNAPSHOT_LEAD = 64
 
@@ -46,10 +47,12 @@ class Copier:
         self._pin_offsets: dict[str, int] = {}  # By the peer's incarnation.
 
     def list_sources(self) -> list[Peer]:
-        """Return the reachable peers that hold no other history, the busy leader last."""
+        """Return the reachable peers that hold no other history, the likeliest to answer first."""
         histories = ("", self._store.state.history)
         peers = [peer for peer in self._peers if peer.status and peer.status.history in histories]
-        return sorted(peers, key=lambda peer: peer.name == self.leader_name)
+        return sorted(
+            peers, key=lambda peer: (peer.silent_s > SILENT_SOURCE_S, peer.name == self.leader_name)
+        )
 
     async def _download(self, path: str, digest: str) -> bytes:
         negative_count = 0
@@ -83,6 +86,7 @@ class Copier:
     async def _copy_blob(self, digest: str) -> None:
         while self.upload_deadlines.get(digest, 0) > time.monotonic():
             await asyncio.sleep(0.002)
+        await self._store.retain_blob(digest)
         if not self._store.files.get_blob_path(digest).exists():
             async with self._download_slots:
                 data = await self._download(f"blobs/{digest}", digest)
@@ -135,7 +139,8 @@ class Copier:
                 await self._store.prune_blobs(stream, min(listing.pruned_before, snapshot[0] + 1))
                 return
 
-    async def read_snapshot(self, stream: str) -> tuple[int, bytes] | None:
+    async def rank_snapshots(self, stream: str) -> list[SnapshotId]:
+        """Return the usable snapshots of all replicas, the best first."""
         files = self._store.files
         last = get_index(self._store.database.heads.get(stream))
         priorities = {
@@ -147,7 +152,11 @@ class Copier:
         first = self._store.database.pruned_before.get(stream, 0) - 1
         priorities |= {snapshot: snapshot[0] for snapshot in local}
         usable = [snapshot for snapshot in priorities if first <= snapshot[0] <= last]
-        for snapshot in sorted(usable, key=priorities.__getitem__, reverse=True):
+        return sorted(usable, key=priorities.__getitem__, reverse=True)
+
+    async def read_snapshot(self, stream: str) -> tuple[int, bytes] | None:
+        files = self._store.files
+        for snapshot in await self.rank_snapshots(stream):
             try:
                 return snapshot[0], await asyncio.to_thread(files.read_snapshot, stream, snapshot)
             except CorruptFile as error:
@@ -205,6 +214,7 @@ class Copier:
                     entries.append(head)
                 await self._copy_entry_blobs(entries)
                 await self._store.append_entries(fence, entries)
+                await self._store.delete_expired_blobs(stream)
         if self._store.database.heads.get(stream) != head:
             await self._store.execute(lambda database: database.check_entry(head))
 

@@ -15,6 +15,8 @@ LEASE_DURATION_S = 3.0
 # Of the lease duration, etcd must have had a quorum for this long: the leader could renew.
 MIN_OBSERVED_S = 1.5
 MIN_OBSERVED_AFTER_EXIT_S = 0.5
+# The lease of a leader that answers no request either, while a job waits for it.
+UNRESPONSIVE_LEASE_DURATION_S = 2.0
 
 
 class DiskState(Enum):
@@ -124,14 +126,20 @@ def decide_recovery(own: Status, peers: Sequence[Status], stuck_s: float = 0.0) 
     return Decision(Action.JOIN, "Copying the peers' data to rejoin as a new member.")
 
 
-def decide_takeover(silent_s: float, observed_s: float, has_exited: bool) -> tuple[bool, str]:
+def decide_takeover(
+    silent_s: float, observed_s: float, has_exited: bool, unanswered_s: float = 0.0
+) -> tuple[bool, str]:
     """Decide whether the leader's lease has expired. Safety does not depend on the answer.
 
     silent_s is the time since the last renewal, and observed_s the part of it in which
     this replica and etcd were running. has_exited is true if the leader's port is closed.
+    unanswered_s is the time since its last answer if this replica could continue a running job.
     """
     if has_exited and observed_s >= MIN_OBSERVED_AFTER_EXIT_S:
         return True, "the leader's process has exited"
+    is_unresponsive = min(silent_s, unanswered_s) >= UNRESPONSIVE_LEASE_DURATION_S
+    if is_unresponsive and observed_s >= MIN_OBSERVED_AFTER_EXIT_S:
+        return True, f"the leader has not answered for {unanswered_s:.1f} s"
     if silent_s >= LEASE_DURATION_S and observed_s >= MIN_OBSERVED_S:
         return True, f"the leader has not renewed its lease for {silent_s:.1f} s"
     return False, "the leader's lease is valid"

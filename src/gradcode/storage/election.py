@@ -8,9 +8,18 @@ from contextlib import suppress
 from gradcode.storage.copier import Copier
 from gradcode.storage.decisions import decide_takeover
 from gradcode.storage.entry import LeadershipLost, Unavailable
+from gradcode.storage.handover import (
+    HANDOVER_DELAY_S,
+    Handover,
+    compute_cooldown,
+    decide_handover,
+    describe_disadvantage,
+)
+from gradcode.storage.health import HealthMonitor, Workload
 from gradcode.storage.ledger import LeaderRecord, Ledger
 from gradcode.storage.majority import MajorityWriter
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
+from gradcode.storage.messages import Health
 from gradcode.storage.peers import Peer
 from gradcode.storage.store import LocalStore
 from gradcode.storage.term import Term
@@ -24,6 +33,11 @@ TRANSFER_INTERVAL_S = 3.0
 RESIGNATION_TIMEOUT_S = 0.6
 RECENT_ANSWER_S = 0.4
 MAX_CANDIDATE_LAG = 16  # Entries.
+MAX_APPLICATION_SILENCE_S = 3.0  # Of a candidate for a handover.
+MAX_HEALTH_AGE_S = 4.0  # Of a leader, which may be paused most of the time.
+# A vacant lease is left to a much better candidate for this long.
+DEFERRAL_S = 2.0
+TERM_HISTORY_S = 1800.0  # Terms that ended earlier do not lengthen the cooldown.
 
 
 class Election:
@@ -34,10 +48,14 @@ class Election:
         copier: Copier,
         writer: MajorityWriter,
         membership: Membership,
+        monitor: HealthMonitor,
     ) -> None:
         self.term: Term | None = None
         self.application_ran_at = time.monotonic()  # Updated from the caller's event loop.
+        self.workload: Workload | None = None  # Likewise.
         self._store = store
+        self._monitor = monitor
+        self._term_end_times: list[float] = []
         self._peers = {peer.name: peer for peer in peers}
         self._copier = copier
         self._writer = writer
@@ -82,7 +100,7 @@ class Election:
         """Move Raft leadership to the leader's member, so that no follower can delay a commit."""
         ledger = await self._wait_for_refresh()
         peer = self._peers.get(ledger.leader.name)
-        if peer and ledger.has_quorum and time.monotonic() - peer.answered_at < RECENT_ANSWER_S:
+        if peer and ledger.has_quorum and peer.silent_s < RECENT_ANSWER_S:
             try:
                 await self._transfer_raft_leadership(ledger, ledger.leader.member_id)
             except Unavailable:
@@ -107,7 +125,8 @@ class Election:
         if (peer := self._peers.get(record.name)) is None:
             return False, "this replica has not released its lease yet"
         has_exited = peer.status is None and peer.refused_at > self._renewed_at
-        return decide_takeover(now - self._renewed_at, self._observed_s, has_exited)
+        unanswered_s = peer.silent_s if self.workload and self.workload.is_prepared else 0.0
+        return decide_takeover(now - self._renewed_at, self._observed_s, has_exited, unanswered_s)
 
     def _is_eligible(self, ledger: Ledger) -> bool:
         """A replica that is far behind catches up first, and leaves the lease to its peer."""
@@ -120,19 +139,76 @@ class Election:
         is_writable = time.monotonic() - self._store.failed_write_at > FAILED_WRITE_BACKOFF_S
         return has_peer and is_writable and lag <= MAX_CANDIDATE_LAG
 
-    async def _start_term(self, ledger: Ledger) -> Term | None:
+    def get_health(self) -> Health | None:
+        workload, ledger, now = self.workload, self._membership.ledger, time.monotonic()
+        if workload is None or ledger is None:
+            return None
+        is_running = ledger.has_quorum and now - self.application_ran_at < MAX_APPLICATION_SILENCE_S
+        ends = self._term_end_times
+        return self._monitor.get_health(
+            workload.reached_count,
+            is_eligible=workload.is_prepared and is_running and self._is_eligible(ledger),
+            is_in_cooldown=bool(ends) and now - ends[-1] < compute_cooldown(len(ends)),
+        )
+
+    def _collect_follower_healths(self, ledger: Ledger) -> dict[str, Health]:
+        healths = {
+            name: peer.health
+            for name, peer in self._peers.items()
+            if name != ledger.leader.name and peer.silent_s < 2 * RECENT_ANSWER_S
+        }
+        healths[ledger.name] = self.get_health()
+        return {name: health for name, health in healths.items() if health}
+
+    def _find_handover(self, ledger: Ledger) -> Handover | None:
+        leader = self._peers.get(ledger.leader.name)
+        if leader is None or leader.health is None or leader.silent_s > MAX_HEALTH_AGE_S:
+            return None
+        return decide_handover(leader.name, leader.health, self._collect_follower_healths(ledger))
+
+    def _has_better_candidate(self, ledger: Ledger) -> bool:
+        healths = self._collect_follower_healths(ledger)
+        own = healths.get(ledger.name)
+        return own is not None and any(
+            other.is_eligible and describe_disadvantage(own, other) for other in healths.values()
+        )
+
+    async def _wait_for_claim(self) -> tuple[Ledger, str, bool]:
+        """Return once this replica should lead: with the reason, and whether it is a handover."""
+        term_number, held_at, justified_at = None, 0.0, 0.0
+        while True:
+            ledger = await self._wait_for_refresh()
+            now = time.monotonic()
+            if ledger.leader.term != term_number or not ledger.has_quorum:
+                term_number, held_at, justified_at = ledger.leader.term, now, now
+            if not ledger.has_quorum:
+                continue
+            is_vacant, reason = self._observe_lease(ledger)
+            handover = None if is_vacant else self._find_handover(ledger)
+            held_at = held_at if is_vacant else now
+            justified_at = justified_at if handover else now
+            if handover and now - justified_at >= HANDOVER_DELAY_S:
+                if handover.successor == ledger.name:
+                    return ledger, handover.reason, True
+            elif is_vacant and self._is_eligible(ledger):
+                is_deferred = now - held_at < DEFERRAL_S and self._has_better_candidate(ledger)
+                if not is_deferred:
+                    return ledger, reason, False
+
+    async def _start_term(self, ledger: Ledger, reason: str, is_handover: bool) -> Term | None:
         known_terms = [peer.status.term for peer in self._peers.values() if peer.status]
         number = max(ledger.leader.term, self._store.state.term, *known_terms) + 1
         record = self._claim = LeaderRecord(
             number, ledger.name, ledger.incarnation, ledger.member_id
         )
         try:
-            await ledger.acquire_lease(record)
+            await ledger.acquire_lease(record, ignore_renewals=is_handover)
         finally:
             self._claim = None
         if ledger.leader != record or ledger.is_closed:
             return None
         term = self.term = Term(record, ledger, self._store, self._copier, self._writer)
+        term.start_reason = reason
         try:
             await term.run(term.take_over())
         except BaseException:
@@ -142,15 +218,14 @@ class Election:
 
     async def campaign(self) -> Term:
         async with self._campaign_lock:
+            if self.term is not None:
+                now = time.monotonic()
+                recent = (end for end in self._term_end_times if now - end < TERM_HISTORY_S)
+                self._term_end_times = [*recent, now]
             while True:
-                ledger = await self._wait_for_refresh()
-                if not ledger.has_quorum:
-                    continue
-                is_vacant, reason = self._observe_lease(ledger)
-                if not (is_vacant and self._is_eligible(ledger)):
-                    continue
+                ledger, reason, is_handover = await self._wait_for_claim()
                 try:
-                    if term := await self._start_term(ledger):
+                    if term := await self._start_term(ledger, reason, is_handover):
                         logger.info("leading in term %d: %s", term.record.term, reason)
                         return term
                 except (Unavailable, LeadershipLost) as error:

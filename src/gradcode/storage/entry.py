@@ -1,6 +1,7 @@
 """The log entry, and the exceptions of the storage package."""
 
 import re
+from typing import NamedTuple
 
 import msgspec
 
@@ -48,6 +49,13 @@ class Note(msgspec.Struct, frozen=True):
     key: str
     version: tuple[int, int]  # Term and sequence number. The highest version of a key wins.
     value: bytes
+
+
+class Expiry(NamedTuple):
+    """A staged blob is garbage once this entry is recorded and no entry references the blob."""
+
+    stream: str
+    last_index: int
 
 
 def get_index(head: Entry | None) -> int:

@@ -1,10 +1,14 @@
 """Immutable, content-addressed files: blobs and snapshots. Every function blocks."""
 
+import ctypes
+import errno
 import os
 import re
 import secrets
 import shutil
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from io import BufferedWriter
 from pathlib import Path
 
 from blake3 import blake3
@@ -12,8 +16,12 @@ from blake3 import blake3
 from gradcode.common.atomic_files import sync_directory
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.storage.entry import DIGEST_PATTERN, check_stream_name
+from gradcode.storage.health import BusyTimer
 
 RETAINED_SNAPSHOT_COUNT = 2
+SNAPSHOT_HASH_THREAD_COUNT = 2
+FLUSH_SIZE = 8 << 20
+SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 SnapshotId = tuple[int, str]  # Index and digest.
 
 
@@ -36,14 +44,31 @@ def read_checked(path: Path, digest: str) -> bytes:
     return data
 
 
+def _hash_buffers(buffers: Iterable[Buffer], hasher: blake3) -> Iterator[Buffer]:
+    for buffer in buffers:
+        if (view := memoryview(buffer)).nbytes:
+            hasher.update(view.cast("B"))
+            yield view
+
+
 def check_chunks(chunks: Iterable[Buffer], digest: str) -> Iterator[Buffer]:
     """Yield chunks, then raise ValueError unless their concatenation has this digest."""
     hasher = blake3()
-    for chunk in chunks:
-        hasher.update(chunk)
-        yield chunk
+    yield from _hash_buffers(chunks, hasher)
     if hasher.hexdigest() != digest:
         raise ValueError(f"the data does not have the digest {digest}")
+
+
+def _flush_gradually(file: BufferedWriter) -> None:
+    """Write file back in small ranges, so that no other fsync queues behind all of it."""
+    file.flush()
+    library = ctypes.CDLL(None, use_errno=True)
+    for offset in range(0, file.tell(), FLUSH_SIZE):
+        extent = ctypes.c_int64(offset), ctypes.c_int64(FLUSH_SIZE)
+        # A write error is reported only once, so the fsync that follows would miss it.
+        status = library.sync_file_range(file.fileno(), *extent, SYNC_FILE_RANGE_WRITE_AND_WAIT)
+        if status and (code := ctypes.get_errno()) != errno.ENOSYS:
+            raise OSError(code, os.strerror(code), file.name)
 
 
 class FileStore:
@@ -51,6 +76,7 @@ class FileStore:
         self._blob_directory = data_directory / "blobs"
         self._snapshot_directory = data_directory / "snapshots"
         self._temporary_directory = data_directory / "tmp"
+        self.sync_timer = BusyTimer()  # Runs while any thread waits for the disk.
 
     def prepare_directories(self) -> None:
         """Remove partial files, and make the renames of a crashed process durable."""
@@ -59,18 +85,30 @@ class FileStore:
             create_directory(directory)
             sync_directory(directory)
 
+    def create_temporary_path(self) -> Path:
+        return self._temporary_directory / secrets.token_hex(8)
+
     def write_atomically(self, path: Path, buffers: Iterable[Buffer]) -> None:
-        temporary_path = self._temporary_directory / secrets.token_hex(8)
+        with self._open_temporary_file() as file:
+            file.writelines(buffers)
+            self._publish_file(file, path)
+
+    @contextmanager
+    def _open_temporary_file(self) -> Iterator[BufferedWriter]:
+        path = self.create_temporary_path()
         try:
-            with temporary_path.open("wb") as file:
-                file.writelines(buffers)
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_path.replace(path)
+            with path.open("wb") as file:
+                yield file
         except Exception:
-            temporary_path.unlink(missing_ok=True)
+            path.unlink(missing_ok=True)
             raise
-        sync_directory(path.parent)
+
+    def _publish_file(self, file: BufferedWriter, path: Path) -> None:
+        file.flush()
+        with self.sync_timer:
+            os.fsync(file.fileno())
+            os.replace(file.name, path)
+            sync_directory(path.parent)
 
     def get_blob_path(self, digest: str) -> Path:
         if not re.fullmatch(DIGEST_PATTERN, digest):
@@ -99,14 +137,15 @@ class FileStore:
         return sorted(((int(match[1]), match[2]) for match in matches if match), reverse=True)
 
     def write_snapshot(self, stream: str, index: int, buffers: Iterable[Buffer]) -> None:
-        views = [memoryview(buffer).cast("B") for buffer in buffers if memoryview(buffer).nbytes]
-        hasher = blake3()
-        for view in views:
-            hasher.update(view)
-        snapshot = (index, hasher.hexdigest())
-        path = self.get_snapshot_path(stream, snapshot)
-        create_directory(path.parent)
-        self.write_atomically(path, views)
+        """Copy buffers to the page cache and release them, then flush the file gradually."""
+        hasher = blake3(max_threads=SNAPSHOT_HASH_THREAD_COUNT)
+        with self._open_temporary_file() as file:
+            file.writelines(_hash_buffers(buffers, hasher))
+            _flush_gradually(file)
+            snapshot = (index, hasher.hexdigest())
+            path = self.get_snapshot_path(stream, snapshot)
+            create_directory(path.parent)
+            self._publish_file(file, path)
         snapshots = self.list_snapshots(stream)
         retained = [other for other in snapshots if other == snapshot or other[0] != index]
         for other in set(snapshots) - set(retained[:RETAINED_SNAPSHOT_COUNT]):

@@ -94,9 +94,9 @@ class Ledger:
         """Register this incarnation, which renews its lease, and update the mirror."""
         await self._transact([], [build_put(f"replica/{self.name}", self.incarnation)])
 
-    async def acquire_lease(self, record: LeaderRecord) -> None:
+    async def acquire_lease(self, record: LeaderRecord, ignore_renewals: bool = False) -> None:
         """Write record unless the lease has changed since the mirror was updated."""
-        keys = ["leader", f"replica/{self.leader.name}"]
+        keys = ["leader"] if ignore_renewals else ["leader", f"replica/{self.leader.name}"]
         await self._transact(
             list(map(build_revision_comparison, keys, self.get_lease_revisions())),
             [build_put("leader", msgspec.json.encode(record))],

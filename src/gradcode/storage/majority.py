@@ -4,27 +4,25 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
-import msgspec
-
-from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.common.hashing import Buffer, compute_joint_digest
 from gradcode.storage.copier import Copier, run_all
-from gradcode.storage.entry import MAX_BLOB_SIZE, Entry, Note, check_size
+from gradcode.storage.entry import MAX_BLOB_SIZE, Entry, Expiry, Note, check_size
 from gradcode.storage.ledger import Holder
 from gradcode.storage.messages import EntryWrite, Fence, Inventory, NoteWrite
 from gradcode.storage.peers import Peer, call_fastest
 from gradcode.storage.store import LocalStore
 
 T = TypeVar("T")
+BlobData = Buffer | list[memoryview]  # A list stands for its concatenation.
 
 
-async def hash_blob(data: Buffer) -> str:
-    check_size("a blob", memoryview(data).nbytes, MAX_BLOB_SIZE)
-    return await asyncio.to_thread(compute_digest, data)
+def list_buffers(blob: BlobData) -> list[memoryview]:
+    return [memoryview(part).cast("B") for part in (blob if isinstance(blob, list) else [blob])]
 
 
-async def _upload_blob(peer: Peer, digest: str, data: Buffer) -> Holder:
-    reply = await peer.request("PUT", f"blobs/{digest}", data)
-    return peer.name, msgspec.msgpack.decode(reply, type=str)
+async def hash_blob(buffers: list[memoryview]) -> str:
+    check_size("a blob", sum(map(len, buffers)), MAX_BLOB_SIZE)
+    return await asyncio.to_thread(compute_joint_digest, buffers)
 
 
 class MajorityWriter:
@@ -41,19 +39,23 @@ class MajorityWriter:
         writes: list[Awaitable[Any]] = [local_write, call_fastest(self._peers, remote_write)]
         return (await run_all(writes))[1]
 
-    async def stage_blob(self, digest: str, data: Buffer) -> Holder:
+    async def stage_blob(
+        self, digest: str, buffers: list[memoryview], expiry: Expiry | None
+    ) -> Holder:
         """Return the peer that holds the blob."""
-        return await self._write_both(
-            self._store.write_blob(digest, [data]), lambda peer: _upload_blob(peer, digest, data)
-        )
 
-    async def pin_blob(self, fence: Fence, digest: str, data: Buffer) -> None:
+        async def upload_blob(peer: Peer) -> Holder:
+            return peer.name, await peer.upload_blob(digest, buffers, expiry)
+
+        return await self._write_both(self._store.write_blob(digest, buffers, expiry), upload_blob)
+
+    async def pin_blob(self, fence: Fence, digest: str, buffers: list[memoryview]) -> None:
         # The local pin comes first: a peer that rejoins after its acknowledgment copies it.
-        await self._store.write_blob(digest, [data])
+        await self._store.write_blob(digest, buffers)
         await self._store.add_pins(fence, [digest])
 
         async def pin_remotely(peer: Peer) -> None:
-            await _upload_blob(peer, digest, data)
+            await peer.upload_blob(digest, buffers)
             await peer.call("pin", (fence, digest), object)
 
         await call_fastest(self._peers, pin_remotely)

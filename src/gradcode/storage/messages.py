@@ -7,6 +7,18 @@ from gradcode.storage.entry import Entry, Note
 PATH_PREFIX = "/v1/"
 
 
+class Health(Struct, frozen=True):
+    """How well a coordinator is placed to lead the running job. Fractions are of recent time."""
+
+    reached_count: int  # The workers and relays that it has heard from.
+    is_eligible: bool = True  # It could continue the job at once.
+    is_in_cooldown: bool = False  # It has led recently.
+    disk_fraction: float = 0.0  # A write waited for the disk.
+    paused_fraction: float = 0.0  # The process was stopped.
+    starved_fraction: float = 0.0  # The application's thread waited for a CPU.
+    cpu_slowdown: float = 1.0  # That thread's runnable time divided by its running time.
+
+
 class Status(Struct, frozen=True):
     name: str
     incarnation: str
@@ -20,6 +32,7 @@ class Status(Struct, frozen=True):
     has_quorum: bool = False
     bootstrap: bool = False
     accept_data_loss: bool = False
+    health: Health | None = None  # None unless a job is running.
 
 
 class Inventory(Struct, frozen=True):

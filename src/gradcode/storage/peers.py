@@ -1,28 +1,31 @@
 """HTTPS clients of the other two replicas, and replication to the faster of them."""
 
 import asyncio
+import io
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
+from http.client import HTTPException
 from typing import Any, TypeVar
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
 
-from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
-from gradcode.storage.entry import LeadershipLost, Unavailable
+from gradcode.storage.entry import Expiry, LeadershipLost, Unavailable
 from gradcode.storage.etcd_process import format_url
-from gradcode.storage.messages import PATH_PREFIX, Status
+from gradcode.storage.messages import PATH_PREFIX, Health, Status
+from gradcode.storage.upload import Uploader
 
 T = TypeVar("T")
 
-CHUNK_SIZE = 1 << 18
 READ_BUFFER_SIZE = 1 << 20
+MAX_UNCHUNKED_SIZE = 1 << 20  # aiohttp warns of a larger bytes body.
 POLL_TIMEOUT_S = 2.0
 REQUEST_TIMEOUT_S = 900.0
 RETRY_INTERVAL_S = 0.05
@@ -46,12 +49,14 @@ class Peer:
         self.address = address
         self.status: Status | None = None  # None while the peer does not answer.
         self.answered_at = -math.inf
+        self.health: Health | None = None  # As of answered_at.
         self.refused_at = -math.inf  # Start of the last poll that found the port closed.
         self.stragglers: set[asyncio.Task[Any]] = set()
         self._traffic = traffic
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._context = credentials.create_client_context()
         self._session = self._create_session()
+        self._uploader = Uploader(address, self._context)
 
     def _create_session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
@@ -61,7 +66,12 @@ class Peer:
             read_bufsize=READ_BUFFER_SIZE,
         )
 
+    @property
+    def silent_s(self) -> float:
+        return time.monotonic() - self.answered_at
+
     async def close(self) -> None:
+        self._uploader.close_idle_streams()
         await self._session.close()
 
     async def poll_status(self) -> None:
@@ -72,6 +82,7 @@ class Peer:
             try:
                 async with asyncio.timeout(POLL_TIMEOUT_S):
                     self.status = await self.call("status", None, Status)
+                self.health = self.status.health
                 self.answered_at, timeout_count = time.monotonic(), 0
             except Unavailable as error:
                 self.status = None
@@ -84,6 +95,7 @@ class Peer:
                     while self._request_timeouts:
                         self._request_timeouts.pop().reschedule(0)
                     session, self._session = self._session, self._create_session()
+                    self._uploader.close_idle_streams()
                     await session.close()
             await asyncio.sleep(0.2 if self.status and self.status.has_quorum else 0.1)
 
@@ -96,35 +108,45 @@ class Peer:
             finally:
                 self._request_timeouts.discard(timeout)
 
-    async def _stream_body(self, view: memoryview) -> AsyncIterator[memoryview]:
-        for start in range(0, len(view), CHUNK_SIZE):
-            yield view[start : start + CHUNK_SIZE]
-
-    async def request(self, method: str, path: str, body: Buffer = b"") -> bytes:
+    async def request(self, method: str, path: str, body: bytes = b"") -> bytes:
         """Return the reply's body. Raise KeyError if the peer lacks the resource."""
-        view = memoryview(body).cast("B")
-        self._traffic.sent_bytes += len(view)
+        self._traffic.sent_bytes += len(body)
         try:
             async with (
                 self._abort_on_silence(),
                 self._session.request(
                     method,
                     PATH_PREFIX + path,
-                    data=self._stream_body(view) if len(view) > CHUNK_SIZE else bytes(view),
-                    headers={"Content-Length": str(len(view))},
+                    data=io.BytesIO(body) if len(body) > MAX_UNCHUNKED_SIZE else body,
                     server_hostname=self.name,
                 ) as response,
             ):
                 reply = await response.read()
         except (aiohttp.ClientError, OSError, RuntimeError) as error:  # RuntimeError: aborted.
             raise Unavailable(f"{self.name}: {path}: {error!r}") from error
+        return self._check_reply(path, response.status, reply)
+
+    async def upload_blob(
+        self, digest: str, buffers: Sequence[memoryview], expiry: Expiry | None = None
+    ) -> str:
+        """Return the incarnation of the peer that has made the concatenation of buffers durable."""
+        path = f"blobs/{digest}" + (f"?{urlencode(expiry._asdict())}" if expiry else "")
+        self._traffic.sent_bytes += sum(map(len, buffers))
+        try:
+            async with self._abort_on_silence(), asyncio.timeout(REQUEST_TIMEOUT_S):
+                status, reply = await self._uploader.put(PATH_PREFIX + path, buffers)
+        except (HTTPException, OSError) as error:
+            raise Unavailable(f"{self.name}: {path}: {error!r}") from error
+        return msgspec.msgpack.decode(self._check_reply(path, status, reply), type=str)
+
+    def _check_reply(self, path: str, status: int, reply: bytes) -> bytes:
         self._traffic.received_bytes += len(reply)
-        if response.status == HTTPStatus.OK:
+        if status == HTTPStatus.OK:
             return reply
         message = f"{self.name}: {path}: {reply[:300].decode(errors='replace')}"
-        if response.status == HTTPStatus.GONE:
+        if status == HTTPStatus.GONE:
             raise KeyError(message)
-        if response.status == HTTPStatus.CONFLICT:
+        if status == HTTPStatus.CONFLICT:
             raise LeadershipLost(message)
         raise Unavailable(message)
 

@@ -30,6 +30,8 @@ from gradcode.storage.entry import (
     check_stream_name,
 )
 from gradcode.storage.etcd_binary import find_etcd
+from gradcode.storage.health import Workload
+from gradcode.storage.majority import BlobData
 from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY
 from gradcode.storage.peers import Traffic
 from gradcode.storage.service import ServiceOptions, StorageService
@@ -80,6 +82,7 @@ class Leadership:
 
     def __init__(self, term: Term, bridge: _LoopBridge, lost: asyncio.Event) -> None:
         self.term = term.record.term
+        self.start_reason = term.start_reason  # Why this replica took the lease.
         self.lost = lost
         # Changes with each recovery by accept_data_loss, which may roll entries back.
         self.data_loss_id = term.get_data_loss_id()
@@ -95,11 +98,15 @@ class Leadership:
             self.lost.set()
             raise
 
-    async def stage_blob(self, data: Buffer) -> str:
-        """Make data durable on two replicas ahead of append, and return its digest."""
-        return await self._run(self._term.stage_blob(data))
+    async def stage_blob(self, data: BlobData, stream: str | None = None) -> str:
+        """Make data durable on two replicas ahead of append, and return its digest.
 
-    async def append(self, stream: str, body: bytes, blobs: Sequence[Buffer | str] = ()) -> Entry:
+        With stream, the blob is deleted unless one of the next STAGING_ENTRY_COUNT entries of that
+        stream references it.
+        """
+        return await self._run(self._term.stage_blob(data, stream))
+
+    async def append(self, stream: str, body: bytes, blobs: Sequence[BlobData | str] = ()) -> Entry:
         """Return the new entry once it is saved. Cancelling the call does not stop the append.
 
         A str in blobs is the digest of a staged or stored blob.
@@ -153,7 +160,12 @@ class Replica:
         self._credentials = credentials
         self._etcd_path = etcd_path
         self._options = ServiceOptions(
-            Path(data_directory).resolve(), mark_directory, listen_host, bootstrap, accept_data_loss
+            Path(data_directory).resolve(),
+            mark_directory,
+            listen_host,
+            bootstrap,
+            accept_data_loss,
+            threading.main_thread().native_id or 0,
         )
         self._bridge = _LoopBridge()
         self._service: StorageService | None = None
@@ -234,6 +246,10 @@ class Replica:
         ledger = self._service.membership.ledger if self._service else None
         return ledger.leader.name or None if ledger and ledger.has_quorum else None
 
+    def set_workload(self, workload: Workload | None) -> None:
+        """With a workload, a campaign also takes the lease from a leader that is badly placed."""
+        self._get_service().election.workload = workload
+
     async def wait_until_ready(self) -> None:
         await self._bridge.run(self._get_service().wait_until_ready())
 
@@ -292,13 +308,21 @@ class Replica:
         return await self._bridge.run(self._get_service().store_blob(data))
 
     async def write_snapshot(self, stream: str, index: int, buffers: Iterable[Buffer]) -> None:
-        """Store, locally, the state after the committed entry index."""
+        """Store, locally, the state after the committed entry index.
+
+        buffers is consumed before the slow part, the flush to the disk.
+        """
         files = self._get_service().store.files
         await asyncio.to_thread(files.write_snapshot, stream, index, buffers)
 
     async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None:
         """Return an intact snapshot whose index is at most that of the local head."""
         return await self._bridge.run(self._get_service().copier.read_snapshot(stream))
+
+    async def find_snapshot_index(self, stream: str) -> int:
+        """Return the index of the snapshot that read_snapshot tries first, or 0."""
+        snapshots = await self._bridge.run(self._get_service().copier.rank_snapshots(stream))
+        return snapshots[0][0] if snapshots else 0
 
     async def prune_blobs(self, stream: str, before_index: int) -> None:
         """Delete local blobs of entries below before_index and not after the oldest snapshot."""

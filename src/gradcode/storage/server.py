@@ -23,6 +23,7 @@ from gradcode.storage.entry import (
     MAX_BLOB_SIZE,
     MAX_NOTE_SIZE,
     Entry,
+    Expiry,
     LeadershipLost,
     Unavailable,
 )
@@ -33,6 +34,7 @@ from gradcode.storage.messages import (
     EntryRange,
     EntryWrite,
     Fence,
+    Health,
     Inventory,
     NoteWrite,
     SnapshotList,
@@ -49,12 +51,18 @@ UPLOAD_IDLE_TIMEOUT_S = 30.0
 
 class StorageServer:
     def __init__(
-        self, store: LocalStore, copier: Copier, membership: Membership, traffic: Traffic
+        self,
+        store: LocalStore,
+        copier: Copier,
+        membership: Membership,
+        traffic: Traffic,
+        get_health: Callable[[], Health | None],
     ) -> None:
         self._store = store
         self._copier = copier
         self._membership = membership
         self._traffic = traffic
+        self._get_health = get_health
         self._authorized_connections: WeakSet[Any] = WeakSet()
         application = web.Application(middlewares=[self._guard], client_max_size=MAX_CALL_SIZE)
         calls: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
@@ -127,7 +135,7 @@ class StorageServer:
         return handle
 
     async def _get_status(self, _: None) -> Status:
-        return self._membership.get_status()
+        return msgspec.structs.replace(self._membership.get_status(), health=self._get_health())
 
     async def _get_inventory(self, _: None) -> Inventory:
         return self._membership.get_inventory()
@@ -171,6 +179,8 @@ class StorageServer:
         if request.content_length is None or request.content_length > MAX_BLOB_SIZE:
             raise web.HTTPBadRequest(text=f"Content-Length must be at most {MAX_BLOB_SIZE}")
         ledger = self._membership.get_ready_ledger()
+        query = request.query
+        expiry = Expiry(query["stream"], int(query["last_index"])) if query else None
         # A thread hashes and writes the chunks while more of them arrive. b"" ends the body.
         chunks: SimpleQueue[bytes] = SimpleQueue()
 
@@ -186,7 +196,9 @@ class StorageServer:
 
         checked_chunks = check_chunks(iter(chunks.get, b""), digest)
         try:
-            await run_all([receive_chunks(), self._store.write_blob(digest, checked_chunks)])
+            await run_all(
+                [receive_chunks(), self._store.write_blob(digest, checked_chunks, expiry)]
+            )
         finally:
             deadlines.pop(digest, None)
         return self._create_reply(ledger.incarnation)

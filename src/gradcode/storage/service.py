@@ -14,7 +14,8 @@ from gradcode.pki.credentials import Credentials
 from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
 from gradcode.storage.entry import DivergedLog, Entry, Unavailable, get_index
-from gradcode.storage.majority import MajorityWriter, hash_blob
+from gradcode.storage.health import SAMPLE_INTERVAL_S, HealthMonitor
+from gradcode.storage.majority import MajorityWriter, hash_blob, list_buffers
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
 from gradcode.storage.peers import Peer, Traffic
 from gradcode.storage.scrubber import ORPHAN_AGE_S, SCRUB_INTERVAL_S, Scrubber
@@ -37,6 +38,7 @@ class ServiceOptions:
     listen_host: str
     bootstrap: bool
     accept_data_loss: bool
+    application_thread_id: int
 
 
 class StorageService:
@@ -59,8 +61,11 @@ class StorageService:
         self.membership = Membership(credentials, store, peers, copier, etcd, self._listen_ip)
         self.membership.bootstrap = options.bootstrap
         self.membership.accept_data_loss = options.accept_data_loss
-        self.election = Election(store, peers, copier, self._writer, self.membership)
-        self._server = StorageServer(store, copier, self.membership, traffic)
+        self._monitor = HealthMonitor(store.files.sync_timer, options.application_thread_id)
+        self.election = Election(store, peers, copier, self._writer, self.membership, self._monitor)
+        self._server = StorageServer(
+            store, copier, self.membership, traffic, self.election.get_health
+        )
 
     @asynccontextmanager
     async def serve(self) -> AsyncIterator[None]:
@@ -75,6 +80,7 @@ class StorageService:
             for function, interval_s in [
                 *((peer.poll_status, 0.0) for peer in self._peers),
                 (self.membership.run_cycle, CYCLE_INTERVAL_S),
+                (self._monitor.add_sample, SAMPLE_INTERVAL_S),
                 (self.election.watch_term, 0.0),
                 (self.election.release_unused_lease, 0.0),
                 (self.election.follow_leader, 0.0),
@@ -160,10 +166,12 @@ class StorageService:
         return (await self.copier.read_entries(stream, index, index))[0]
 
     async def store_blob(self, data: Buffer) -> str:
-        digest = await hash_blob(data)
+        buffers = list_buffers(data)
+        digest = await hash_blob(buffers)
         try:
             async with asyncio.timeout(STORE_TIMEOUT_S):
-                await self._writer.pin_blob(self.membership.get_ready_ledger().fence, digest, data)
+                fence = self.membership.get_ready_ledger().fence
+                await self._writer.pin_blob(fence, digest, buffers)
         except OSError as error:
             raise Unavailable(f"cannot store blob {digest} on a majority: {error!r}") from error
         return digest

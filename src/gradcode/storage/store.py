@@ -9,6 +9,7 @@ import sqlite3
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,7 +17,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.errors import InputError
 from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
 from gradcode.storage.decisions import DiskState, assess_disk
-from gradcode.storage.entry import Entry, LeadershipLost, Note, Unavailable, get_index
+from gradcode.storage.entry import Entry, Expiry, LeadershipLost, Note, Unavailable, get_index
 from gradcode.storage.etcd_process import read_etcd_identity
 from gradcode.storage.files import FileStore, create_directory
 from gradcode.storage.mark import Mark, MarkFile
@@ -36,6 +37,8 @@ class LocalStore:
         self.head_changed = asyncio.Event()  # Set and cleared at once.
         # Blobs that were written but that no entry references yet. Pruning must not delete them.
         self.staged_digests: set[str] = set()
+        self._expiries: dict[str, Expiry] = {}  # Of some of staged_digests.
+        self._deletion_lock = asyncio.Lock()
         self._owner = owner
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="storage-database")
         create_directory(directory)
@@ -109,7 +112,8 @@ class LocalStore:
     def _execute(self, function: Callable[[Database], T]) -> T:
         state = self.state
         try:
-            return function(self.database)
+            with self.files.sync_timer:
+                return function(self.database)
         except sqlite3.Error as error:
             self.is_damaged |= is_corruption(error)
             self.failed_write_at = time.monotonic()
@@ -175,6 +179,8 @@ class LocalStore:
 
     def _publish_entries(self, entries: Sequence[Entry]) -> None:
         self.staged_digests.difference_update(*(entry.blobs for entry in entries))
+        for digest in self._expiries.keys() - self.staged_digests:
+            del self._expiries[digest]
         self.head_changed.set()
         self.head_changed.clear()
 
@@ -194,8 +200,39 @@ class LocalStore:
     async def list_pins(self, offset: int, count: int) -> list[str]:
         return await self.execute(lambda database: database.list_pins(offset, count))
 
-    async def write_blob(self, digest: str, chunks: Iterable[Buffer]) -> None:
-        self.staged_digests.add(digest)
+    async def retain_blob(self, digest: str, expiry: Expiry | None = None) -> None:
+        """Keep a blob that exists after this call at least until expiry."""
+        async with self._deletion_lock:
+            previous = self._expiries.pop(digest, None)
+            if expiry and digest not in self.staged_digests:
+                self._expiries[digest] = expiry
+            elif expiry and previous and previous.stream == expiry.stream:
+                self._expiries[digest] = max(expiry, previous)
+            self.staged_digests.add(digest)
+
+    async def delete_expired_blobs(self, stream: str) -> None:
+        """Delete the blobs that were staged for entries of stream but never appended."""
+        head_index = get_index(self.database.heads.get(stream))
+        async with self._deletion_lock:
+            expired = [
+                digest
+                for digest, expiry in self._expiries.items()
+                if expiry.stream == stream and expiry.last_index <= head_index
+            ]
+            for digest in expired:
+                del self._expiries[digest]
+                self.staged_digests.discard(digest)
+            for digest in await self.find_unreferenced(expired) if expired else ():
+                # Unlike a slow unlink in a thread, the rename cannot outlast the lock.
+                trash_path = self.files.create_temporary_path()
+                with suppress(OSError):
+                    self.files.get_blob_path(digest).rename(trash_path)
+                    asyncio.get_running_loop().run_in_executor(None, trash_path.unlink, True)
+
+    async def write_blob(
+        self, digest: str, chunks: Iterable[Buffer], expiry: Expiry | None = None
+    ) -> None:
+        await self.retain_blob(digest, expiry)
         try:
             await asyncio.to_thread(self.files.write_blob, digest, chunks)
         except OSError:

@@ -7,14 +7,14 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
-from gradcode.common.hashing import Buffer
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import (
     DATA_LOSS_NOTE_KEY,
     DivergedLog,
     Entry,
+    Expiry,
     LeadershipLost,
     Note,
     Unavailable,
@@ -22,7 +22,7 @@ from gradcode.storage.entry import (
     get_index,
 )
 from gradcode.storage.ledger import Holder, LeaderRecord, Ledger
-from gradcode.storage.majority import MajorityWriter, hash_blob
+from gradcode.storage.majority import BlobData, MajorityWriter, hash_blob, list_buffers
 from gradcode.storage.messages import Fence
 from gradcode.storage.peers import RETRY_INTERVAL_S
 from gradcode.storage.scrubber import ORPHAN_AGE_S
@@ -33,6 +33,13 @@ T = TypeVar("T")
 
 PROMISE_TIMEOUT_S = 10.0
 STAGING_LIFETIME_S = ORPHAN_AGE_S / 4
+# A blob that is staged for a stream is kept for this many appends to it.
+STAGING_ENTRY_COUNT = 8
+
+
+class Staging(NamedTuple):
+    started_at: float
+    expiry: Expiry | None
 
 
 class Term:
@@ -46,6 +53,7 @@ class Term:
     ) -> None:
         self.record = record
         self.ledger = ledger
+        self.start_reason = ""
         self.end_reason: str | None = None
         self.on_end: Callable[[], object] = lambda: None
         self._fence = Fence(ledger.fence.generation, record.term)
@@ -54,7 +62,7 @@ class Term:
         self._writer = writer
         self._tasks: set[asyncio.Task[Any]] = set()
         self._stream_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._staged: dict[str, tuple[Holder, float]] = {}  # With the time of staging.
+        self._staged: dict[str, tuple[Holder, Staging]] = {}
         self._note_sequence = itertools.count()
 
     def end(self, reason: str) -> None:
@@ -117,24 +125,45 @@ class Term:
                 newest = max((note for note in notes if note), key=lambda note: note.version)
                 await self._writer.write_note(self._fence, newest)
 
-    async def stage_blob(self, blob: Buffer | str) -> str:
-        digest, _ = await self._stage_blob(blob)
+    async def stage_blob(self, data: BlobData, stream: str | None) -> str:
+        digest, _ = await self._write_blob(data, stream)
         return digest
 
-    async def _stage_blob(self, blob: Buffer | str) -> tuple[str, Holder]:
-        oldest = time.monotonic() - STAGING_LIFETIME_S
-        self._staged = {key: value for key, value in self._staged.items() if value[1] > oldest}
-        digest = blob if isinstance(blob, str) else await hash_blob(blob)
-        if digest not in self._staged:
-            data = await self._copier.read_blob(blob) if isinstance(blob, str) else blob
-            self._staged[digest] = await self._writer.stage_blob(digest, data), time.monotonic()
-        return digest, self._staged[digest][0]
+    async def _write_blob(self, data: BlobData, stream: str | None) -> tuple[str, Holder]:
+        buffers, expiry = list_buffers(data), None
+        digest = await hash_blob(buffers)
+        if stream is not None:
+            expiry = Expiry(stream, self._get_head_index(stream) + STAGING_ENTRY_COUNT)
+        started_at = time.monotonic()
+        holder = await self._writer.stage_blob(digest, buffers, expiry)
+        self._staged[digest] = holder, Staging(started_at, expiry)
+        return digest, holder
 
-    async def append(self, stream: str, body: bytes, blobs: Sequence[Buffer | str]) -> Entry:
+    def _get_head_index(self, stream: str) -> int:
+        return get_index(self._store.database.heads.get(stream))
+
+    def _is_retained(self, staging: Staging) -> bool:
+        """Return whether no replica deletes a staged blob before the next append."""
+        expiry = staging.expiry
+        return time.monotonic() - staging.started_at < STAGING_LIFETIME_S and (
+            expiry is None or self._get_head_index(expiry.stream) < expiry.last_index
+        )
+
+    async def _find_holder(self, blob: BlobData | str, stream: str) -> tuple[str, Holder]:
+        if not isinstance(blob, str):
+            return await self._write_blob(blob, stream)
+        if blob in self._staged:
+            holder, staging = self._staged[blob]
+            if staging.expiry is None or staging.expiry.stream == stream:
+                return blob, holder
+        return await self._write_blob(await self._copier.read_blob(blob), stream)
+
+    async def append(self, stream: str, body: bytes, blobs: Sequence[BlobData | str]) -> Entry:
         async with self._stream_locks[stream]:
             head = self._store.database.heads.get(stream)
             while True:
-                staged = await run_all(map(self._stage_blob, blobs))
+                self._staged = {k: v for k, v in self._staged.items() if self._is_retained(v[1])}
+                staged = await run_all(self._find_holder(blob, stream) for blob in blobs)
                 digests = tuple(digest for digest, _ in staged)
                 for digest in digests:
                     self._staged.pop(digest, None)

@@ -20,7 +20,7 @@ from gradcode.compression.scales import ScaleRule, ScaleState, enlarge_scales
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 from gradcode.training.optimizer import Optimizer, OptimizerStep, Update
-from gradcode.training.serialization import decode_sections, encode_sections, read_array
+from gradcode.training.serialization import decode_sections, encode_sections, read_array, view_array
 
 __all__ = [
     "NonFiniteGradient",
@@ -79,11 +79,15 @@ class Numerics(Quantizer):
     def create_state(self, weights: FloatArray, probe_gradient: FloatArray) -> TrainingState:
         """Return version 0. probe_gradient is the gradient of shard 0 for version 1."""
         layout = self.layout
+        scale_state = self._scale_rule.create_state(probe_gradient)
+        own_weights, moments = self.optimizer.allocate_state()
+        own_weights[:] = require_vector("weights", weights, np.float32, layout.parameter_count)
+        moments[:] = 0
         return TrainingState(
             0,
-            require_vector("weights", weights, np.float32, layout.parameter_count),
-            np.zeros(self.optimizer.moment_length, np.uint32),
-            self._scale_rule.create_state(probe_gradient),
+            own_weights,
+            moments,
+            scale_state,
             (np.zeros(layout.padded_length, np.float32),) * self._reference_count,
         )
 
@@ -180,10 +184,13 @@ class Numerics(Quantizer):
         """Invert encode_state. Raise ValueError if data is malformed."""
         layout = self.layout
         sections = decode_sections(b"state", data, 7 + self._reference_count)
+        weights, moments = self.optimizer.allocate_state()
+        weights[:] = view_array(sections[1], np.float32, len(weights))
+        moments[:] = view_array(sections[2], np.uint32, len(moments))
         return TrainingState(
             int(read_array(sections[0], np.int64, 1)[0]),
-            read_array(sections[1], np.float32, layout.parameter_count),
-            read_array(sections[2], np.uint32, self.optimizer.moment_length),
+            weights,
+            moments,
             ScaleState(
                 read_array(sections[3], np.float32, layout.segment_count),
                 *(read_array(s, np.float64, layout.segment_count) for s in sections[4:7]),

@@ -141,6 +141,14 @@ class Optimizer:
             min(PAGE_SIZE, max_packed_size), np.uint8, 16 + max_packed_size // PAGE_SIZE // 2
         )
 
+    def allocate_state(self) -> tuple[FloatArray, NDArray[np.uint32]]:
+        """Return uninitialized weights and moments."""
+        return self._weight_pool.allocate_array(), self._moment_pool.allocate_array()
+
+    def release_idle_arrays(self) -> None:
+        for pool in self._weight_pool, self._moment_pool, self._update_pool, self.page_pool:
+            pool.release_idle_arrays()
+
     def get_max_packed_size(self, segments: range) -> int:
         length = self._layout.offsets[segments.stop] - self._layout.offsets[segments.start]
         return int(length) // kernels.BLOCK_LENGTH * kernels.MAX_PACKED_BLOCK_SIZE
@@ -168,8 +176,7 @@ class Optimizer:
             scales,
             weights,
             moments,
-            self._weight_pool.allocate_array(),
-            self._moment_pool.allocate_array(),
+            *self.allocate_state(),
             self._update_pool.allocate_array(),
             np.empty(self._layout.segment_count),
         )

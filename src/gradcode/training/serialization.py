@@ -14,14 +14,21 @@ FORMAT_VERSION = 1
 HEADER = struct.Struct("<8sII")
 
 
+def _view_bytes(part: Buffer | NDArray) -> memoryview:
+    if isinstance(part, memoryview) and (part.format, part.ndim) == ("B", 1):
+        return part  # The same object, by which a buffer that is already stored is recognized.
+    return np.frombuffer(part, np.uint8).data  # type: ignore[arg-type]
+
+
+def starts_container(kind: bytes, data: Buffer) -> bool:
+    return len(data) >= HEADER.size and HEADER.unpack_from(data)[0].rstrip(b"\0") == kind
+
+
 def encode_sections(
     kind: bytes, sections: Sequence[Sequence[Buffer | NDArray]]
 ) -> list[memoryview]:
     """Return buffers to be written back to back. Each section is a list of parts."""
-    views = [
-        [np.frombuffer(part, np.uint8).data for part in section]  # type: ignore[arg-type]
-        for section in sections
-    ]
+    views = [[_view_bytes(part) for part in section] for section in sections]
     sizes = [sum(map(len, section)) for section in views]
     header = HEADER.pack(kind, FORMAT_VERSION, len(sizes)) + struct.pack(f"<{len(sizes)}Q", *sizes)
     return [memoryview(header), *(part for section in views for part in section)]
@@ -30,7 +37,7 @@ def encode_sections(
 def decode_sections(kind: bytes, data: Buffer, section_count: int) -> list[memoryview]:
     """Return views of the sections. Raise ValueError unless data is such a container."""
     view, name = memoryview(data).cast("B"), kind.decode()
-    if len(view) < HEADER.size or HEADER.unpack_from(view)[0].rstrip(b"\0") != kind:
+    if not starts_container(kind, view):
         raise ValueError(f"data is not a stored {name}")
     _, format_version, stored_count = HEADER.unpack_from(view)
     if format_version != FORMAT_VERSION:
@@ -47,10 +54,15 @@ def decode_sections(kind: bytes, data: Buffer, section_count: int) -> list[memor
     return sections
 
 
-def read_array(section: memoryview, dtype: DTypeLike, length: int) -> NDArray:
-    """Return an aligned copy of section, which must hold exactly length values."""
+def view_array(section: memoryview, dtype: DTypeLike, length: int) -> NDArray:
+    """Return section, which must hold exactly length values, as an array that may be unaligned."""
     if len(section) != length * np.dtype(dtype).itemsize:
         raise ValueError(f"a section of {len(section)} bytes is not {np.dtype(dtype)}[{length}]")
+    return np.frombuffer(section, dtype)
+
+
+def read_array(section: memoryview, dtype: DTypeLike, length: int) -> NDArray:
+    """Return an aligned copy of section, which must hold exactly length values."""
     array = allocate_array(length, dtype)
-    array[:] = np.frombuffer(section, dtype)
+    array[:] = view_array(section, dtype, length)
     return array

@@ -61,10 +61,13 @@ class Candidate:
     def compute_model_digest(self) -> str:
         return compute_parallel_digest(self.state.weights.data)
 
+    def list_total_buffers(self) -> list[memoryview]:
+        """Return the buffers of encode_payload that hold the total."""
+        return [part.data for part in self.packed_total]
+
     def encode_payload(self, ratios: FloatArray) -> list[memoryview]:
         """Return buffers whose concatenation is the stored payload. The total is not copied."""
-        total_parts = [part.data for part in self.packed_total]
-        scales = self.state.scale_state.scales
+        scales, total_parts = self.state.scale_state.scales, self.list_total_buffers()
         return self.numerics.encode_payload_parts(scales, ratios, total_parts, self.group_sums)
 
 

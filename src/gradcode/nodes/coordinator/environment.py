@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from random import Random, SystemRandom
 
 import msgspec
 
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_thread_count
+from gradcode.nodes.coordinator.staging import PayloadStager
 from gradcode.nodes.coordinator.standby import LoadedJob
 from gradcode.nodes.coordinator.weight_server import WeightServer
 from gradcode.nodes.runtime import NodeEnvironment
@@ -60,6 +61,7 @@ class LeadershipEnvironment(NodeEnvironment):
         self._leadership = leadership
         self._tasks: set[asyncio.Future[object]] = set()
         self._job: LoadedJob | None = None
+        self._stager = PayloadStager(self._start_staging)
         self.weights: WeightServer | None = None
 
     def set_job(self, job: LoadedJob | None) -> None:
@@ -73,23 +75,39 @@ class LeadershipEnvironment(NodeEnvironment):
         if self.weights:
             self.weights.add_update(weights_id, update, chunks)
 
+    def stage_payload(self, buffers: Sequence[memoryview]) -> None:
+        """Start to replicate buffers that save_version may receive. Calling this is optional.
+
+        buffers is Candidate.list_total_buffers(), or the list from Candidate.encode_payload that
+        save_version will get. Passing each as soon as it exists leaves only the commit to the save.
+        """
+        self._stager.stage_early(buffers)
+
     def save_version(
         self,
         record: VersionRecord,
-        payload: Buffer,
+        payload: Sequence[memoryview],
         checkpoint: Checkpoint,
         callback: Callable[[], None],
     ) -> None:
         job = self._job
         assert job is not None
+        staged_digests = self._stager.stage_buffers(payload)
 
         async def append_version() -> None:
-            body = msgspec.msgpack.encode(record)
-            entry = await self._leadership.append(job.resources.spec.job_id, body, [payload])
+            body, digests = msgspec.msgpack.encode(record), await asyncio.gather(*staged_digests)
+            entry = await self._leadership.append(job.resources.spec.job_id, body, digests)
             assert entry.index == record.version
             job.checkpoint = checkpoint
 
         self.start_task(append_version(), callback)
+
+    def _start_staging(self, buffers: list[memoryview]) -> asyncio.Future[str]:
+        assert self._job is not None
+        stream = self._job.resources.spec.job_id
+        task = asyncio.create_task(self._leadership.stage_blob(buffers, stream))
+        self.start_task(task, lambda: None)
+        return task
 
     def save_control(
         self, state: ControlState, blobs: list[bytes], callback: Callable[[], None]

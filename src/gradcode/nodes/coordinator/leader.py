@@ -77,7 +77,9 @@ class Leader:
         """Lead until the term ends, which raises LeadershipLost."""
         environment, term = self._environment, self._leadership.term
         self._events.add_event(
-            "leader", self._get_saved_version(), f"{self._name} leads term {term}"
+            "leader",
+            self._get_saved_version(),
+            f"{self._name} leads term {term}: {self._leadership.start_reason}",
         )
         environment.start_task(
             self._leadership.lost.wait(), lambda: environment.fail(LeadershipLost("the term ended"))
@@ -287,7 +289,7 @@ class Leader:
             raise GradcodeError(
                 f"{self._name} computes different bits for the job's known gradient"
             )
-        if head := await self._replica.read_head(record.spec.job_id):
+        if head := self._replica.get_local_head(record.spec.job_id):
             await self._standby.advance_job(job, head.index)
             await asyncio.to_thread(
                 check_checkpoint, job.checkpoint, decode_entry(head, VersionRecord)

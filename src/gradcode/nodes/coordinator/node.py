@@ -31,6 +31,7 @@ from gradcode.protocol.messages import (
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import CONTROL_STREAM, ControlState, JobRecord
 from gradcode.schema.status import ClusterStatus, redact_status
+from gradcode.storage.health import Workload
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 from gradcode.transport.connection import listen
 
@@ -38,6 +39,7 @@ logger = logging.getLogger(__name__)
 MAX_DEFAULT_THREADS = 16
 REPORT_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 2.0
+MAX_MISSED_HEARTBEATS = 2  # Of a node that counts as reached.
 # After a failure of its own, a coordinator lets the others win the next term.
 FAILURE_BACKOFF_SECONDS = 3.0
 
@@ -181,9 +183,21 @@ class Coordinator:
             if not reply.done():
                 reply.set_result(payload)
 
+    def _measure_workload(self) -> Workload | None:
+        job = self.control.job if self.control else None
+        if job is None or job.state != "running":
+            return None
+        reached_count = sum(
+            session.silent_heartbeats <= MAX_MISSED_HEARTBEATS
+            for session in self._sessions.by_name.values()
+            if session.connection.peer.role != "coordinator"
+        )
+        return Workload(reached_count, self._standby.is_prepared(job))
+
     async def _send_reports(self) -> None:
         while True:
             await asyncio.sleep(REPORT_SECONDS)
+            self.replica.set_workload(self._measure_workload())
             link = self._peers.links.get(self.replica.leader_name or "")
             if link and not self._leader:
                 validation, self._standby.validation = self._standby.validation, None
@@ -206,7 +220,7 @@ class Coordinator:
             await asyncio.sleep(backoff_seconds)
 
     async def _lead(self, leadership: Leadership) -> None:
-        head = await self.replica.read_head(CONTROL_STREAM)
+        head = self.replica.get_local_head(CONTROL_STREAM)  # The campaign has saved it.
         state = decode_entry(head, ControlState) if head else ControlState(secrets.token_bytes(32))
         self._standby.is_following = False
         self._leader = Leader(

@@ -5,15 +5,17 @@ local caches of that state and never cross the network in normal operation.
 """
 
 import asyncio
+import ctypes
 import logging
+import math
 import time
 import traceback
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
 from gradcode.errors import GradcodeError, StoreUnavailable
-from gradcode.history.reader import read_input_blob, read_payload, restore_checkpoint
+from gradcode.history.reader import apply_entry, read_input_blob, restore_checkpoint
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
@@ -22,7 +24,6 @@ from gradcode.tasks.registry import create_task
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.chain import (
     Checkpoint,
-    advance_checkpoint,
     create_checkpoint,
     encode_checkpoint,
 )
@@ -33,6 +34,7 @@ POLL_SECONDS = 0.2
 MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snapshot.
 MIN_VALIDATION_INTERVAL_SECONDS = 5.0
 VALIDATION_DUTY_CYCLE = 0.1
+MAX_STANDBY_LAG_SECONDS = 5.0
 
 
 @dataclass
@@ -42,6 +44,7 @@ class LoadedJob:
     probe_digest: str
     checkpoint: Checkpoint  # Always of a saved version.
     snapshot_version: int = 0
+    current_at: float = -math.inf  # A time at which the log had no version after checkpoint.
 
 
 def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
@@ -60,6 +63,18 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
     return LoadedJob(resources, scales, probe, checkpoint)
 
 
+def release_idle_memory(job: LoadedJob) -> None:
+    """Return the buffers of a load, a restore or a snapshot, which no step reuses."""
+    job.resources.numerics.optimizer.release_idle_arrays()
+    ctypes.CDLL(None).malloc_trim(0)
+
+
+def _iterate_once(buffers: list[memoryview]) -> Iterator[memoryview]:
+    """Yield buffers, and drop the list's reference to each."""
+    while buffers:
+        yield buffers.pop(0)
+
+
 class Standby:
     def __init__(self, replica: Replica, get_control: Callable[[], ControlState | None]) -> None:
         self._replica = replica
@@ -75,6 +90,7 @@ class Standby:
                 self._job, loop = None, asyncio.get_running_loop()
                 read_blob = partial(read_input_blob, self._replica, loop, spec.inputs)
                 self._job = await asyncio.to_thread(load_job, spec, read_blob)
+                await asyncio.to_thread(release_idle_memory, self._job)
             return self._job
 
     async def advance_job(self, job: LoadedJob, version: int) -> None:
@@ -82,17 +98,26 @@ class Standby:
         resources = job.resources
         numerics, job_id = resources.numerics, resources.spec.job_id
         async with self._lock:
-            first = job.checkpoint.state.version + 1
-            if version - first >= MAX_INCREMENTAL_VERSIONS:
-                job.checkpoint = await restore_checkpoint(
-                    numerics, resources.task, self._replica, job_id, version, job.checkpoint
-                )
-            elif version >= first:
-                for entry in await self._replica.read_entries(job_id, first, version):
-                    payload = await read_payload(numerics, self._replica, entry)
-                    job.checkpoint = await asyncio.to_thread(
-                        advance_checkpoint, numerics, job.checkpoint, payload
+            if version - job.checkpoint.state.version > MAX_INCREMENTAL_VERSIONS:
+                snapshot_version = await self._replica.find_snapshot_index(job_id)
+                if snapshot_version > job.checkpoint.state.version:
+                    job.checkpoint = await restore_checkpoint(
+                        numerics,
+                        resources.task,
+                        self._replica,
+                        job_id,
+                        snapshot_version,
+                        job.checkpoint,
                     )
+                    await asyncio.to_thread(release_idle_memory, job)
+            first = job.checkpoint.state.version + 1
+            for entry in await self._replica.read_entries(job_id, first, version):
+                job.checkpoint = await apply_entry(numerics, self._replica, job.checkpoint, entry)
+
+    def is_prepared(self, record: JobRecord) -> bool:
+        """Return whether this coordinator could continue the job without a long catch-up."""
+        job = self._find_loaded_job(record)
+        return job is not None and time.monotonic() - job.current_at < MAX_STANDBY_LAG_SECONDS
 
     async def run(self, is_validator: Callable[[], bool]) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -126,21 +151,25 @@ class Standby:
         if job.probe_digest != record.probe_digest:
             raise GradcodeError("this machine computes different bits for the job's known gradient")
         while self.is_following:
-            head = self._replica.get_local_head(record.spec.job_id)
+            head, read_at = self._replica.get_local_head(record.spec.job_id), time.monotonic()
             if head is None or head.index <= job.checkpoint.state.version:
+                job.current_at = read_at
                 return
             await self.advance_job(job, head.index)
+            job.current_at = read_at
 
     async def _write_snapshot(self, record: JobRecord) -> None:
         job, storage = self._find_loaded_job(record), record.spec.config.storage
         if job is None:
             return
-        checkpoint, job_id = job.checkpoint, record.spec.job_id
-        version, interval = checkpoint.state.version, storage.snapshot_interval
+        job_id = record.spec.job_id
+        version, interval = job.checkpoint.state.version, storage.snapshot_interval
         is_due = version // interval > job.snapshot_version // interval
         if version > job.snapshot_version and (is_due or record.state != "running"):
-            buffers = await asyncio.to_thread(encode_checkpoint, job.resources.numerics, checkpoint)
-            await self._replica.write_snapshot(job_id, version, buffers)
+            # The state is freed as soon as it is in the page cache, long before it is on the disk.
+            buffers = encode_checkpoint(job.resources.numerics, job.checkpoint)
+            await self._replica.write_snapshot(job_id, version, _iterate_once(buffers))
+            await asyncio.to_thread(release_idle_memory, job)
             job.snapshot_version = version
             if storage.keep_versions is not None:
                 await self._replica.prune_blobs(job_id, version - storage.keep_versions + 1)
@@ -149,11 +178,15 @@ class Standby:
         job = self._find_loaded_job(record)
         if job is None or record.state == "failed" or record.quality_gate or not is_validator():
             return
-        state, started_at = job.checkpoint.state, time.monotonic()
-        if state.version > 0:
+        version, started_at = job.checkpoint.state.version, time.monotonic()
+        if version > 0:
+            # No variable refers to the state, which would keep it from being recycled.
             metrics = await asyncio.to_thread(
-                compute_validation_metrics, record.spec, job.resources.task, state.weights
+                compute_validation_metrics,
+                record.spec,
+                job.resources.task,
+                job.checkpoint.state.weights,
             )
-            self.validation = (record.spec.job_id, state.version, metrics)
+            self.validation = (record.spec.job_id, version, metrics)
             seconds = (time.monotonic() - started_at) / VALIDATION_DUTY_CYCLE
             await asyncio.sleep(max(seconds, MIN_VALIDATION_INTERVAL_SECONDS))

@@ -6,7 +6,6 @@ from statistics import fmean, median
 
 import numpy as np
 
-from gradcode.common.hashing import Buffer
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.step import Step
 from gradcode.schema.records import StepMetrics
@@ -34,7 +33,7 @@ class VersionHistory:
 
 @dataclass(frozen=True)
 class EncodedVersion:
-    payload: Buffer
+    payload: list[memoryview]
     model_digest: str
     error_bound: float
 
@@ -42,7 +41,7 @@ class EncodedVersion:
 def encode_version(attempt: Attempt, candidate: Candidate, ratios: FloatArray) -> EncodedVersion:
     numerics = attempt.job.numerics
     return EncodedVersion(
-        b"".join(candidate.encode_payload(ratios)),
+        candidate.encode_payload(ratios),
         candidate.compute_model_digest(),
         float(np.sqrt(np.sum(np.square(numerics.compute_error_bounds(attempt.scales))))),
     )

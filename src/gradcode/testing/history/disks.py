@@ -88,7 +88,7 @@ def replay_job(directory: Path, output_directory: Path, stride: int = 1) -> int:
         for entry in log.read_entries(spec.job_id):
             error_ratio = None
             if entry.index % stride:
-                payload = numerics.decode_payload(log.read_blob(entry.blobs[0]))
+                payload = numerics.decode_payload(b"".join(map(log.read_blob, entry.blobs)))
             else:
                 payload, _, gradient = compute_step(numerics, task, checkpoint)
                 errors = numerics.measure_errors(

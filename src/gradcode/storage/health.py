@@ -1,0 +1,106 @@
+"""Measures how much a slow disk, pauses and a shortage of CPU time delay this coordinator."""
+
+import threading
+import time
+from collections import deque
+from pathlib import Path
+from typing import NamedTuple
+
+from gradcode.storage.messages import Health
+
+SAMPLE_INTERVAL_S = 0.025
+WINDOW_S = 2.0
+
+
+class BusyTimer:
+    """Accumulates the time in which at least one thread is inside its `with` block."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._thread_count = 0
+        self._busy_s = self._changed_at = 0.0
+
+    def __enter__(self) -> None:
+        self._advance(1)
+
+    def __exit__(self, *_: object) -> None:
+        self._advance(-1)
+
+    def get_busy_seconds(self) -> float:
+        return self._advance(0)
+
+    def _advance(self, added_thread_count: int) -> float:
+        with self._lock:
+            now = time.monotonic()
+            self._busy_s += (now - self._changed_at) * (self._thread_count > 0)
+            self._changed_at = now
+            self._thread_count += added_thread_count
+            return self._busy_s
+
+
+class Workload(NamedTuple):
+    """What the application reports while a job is running."""
+
+    reached_count: int  # Workers and relays.
+    is_prepared: bool  # It holds the job's recent state.
+
+
+class Sample(NamedTuple):
+    """Cumulative seconds."""
+
+    wall_s: float
+    disk_s: float
+    paused_s: float
+    running_s: float  # Of the application's thread.
+    waiting_s: float  # Of that thread, for a CPU.
+
+
+def read_scheduler_times(thread_id: int) -> tuple[float, float]:
+    """Return the seconds that a thread has run, and has waited for a CPU."""
+    try:
+        fields = Path(f"/proc/self/task/{thread_id}/schedstat").read_bytes().split()
+    except OSError:  # The kernel has no scheduler statistics.
+        return 0.0, 0.0
+    return int(fields[0]) / 1e9, int(fields[1]) / 1e9
+
+
+class HealthMonitor:
+    def __init__(self, disk_timer: BusyTimer, application_thread_id: int) -> None:
+        self._disk_timer = disk_timer
+        self._application_thread_id = application_thread_id
+        self._samples: deque[Sample] = deque()
+        self._runnable_s = 0.0
+
+    async def add_sample(self) -> None:
+        """Call this every SAMPLE_INTERVAL_S."""
+        now = time.monotonic()
+        running_s, waiting_s = read_scheduler_times(self._application_thread_id)
+        runnable_s = running_s + waiting_s + sum(read_scheduler_times(threading.get_native_id()))
+        paused_s = 0.0
+        if self._samples:
+            # A pause is a delay of this call in which neither event loop ran or waited for a CPU.
+            last = self._samples[-1]
+            delay_s = now - last.wall_s - SAMPLE_INTERVAL_S - (runnable_s - self._runnable_s)
+            paused_s = last.paused_s + max(delay_s, 0)
+        self._runnable_s = runnable_s
+        disk_s = self._disk_timer.get_busy_seconds()
+        self._samples.append(Sample(now, disk_s, paused_s, running_s, waiting_s))
+        while len(self._samples) > 1 and now - self._samples[1].wall_s >= WINDOW_S:
+            self._samples.popleft()
+
+    def get_health(
+        self, reached_count: int, is_eligible: bool, is_in_cooldown: bool
+    ) -> Health | None:
+        """Return None until the samples cover WINDOW_S."""
+        if not self._samples or self._samples[-1].wall_s - self._samples[0].wall_s < WINDOW_S:
+            return None
+        window = Sample(*map(float.__sub__, self._samples[-1], self._samples[0]))
+        return Health(
+            reached_count,
+            is_eligible,
+            is_in_cooldown,
+            disk_fraction=window.disk_s / window.wall_s,
+            paused_fraction=window.paused_s / window.wall_s,
+            starved_fraction=window.waiting_s / window.wall_s,
+            cpu_slowdown=1 + window.waiting_s / max(window.running_s, 1e-3),
+        )
