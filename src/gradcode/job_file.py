@@ -3,7 +3,7 @@
 import difflib
 import re
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import date, time
 from pathlib import Path
 from typing import Any
@@ -19,12 +19,22 @@ PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
 ARGUMENTS_KEY = "model.arguments"  # A table whose keys are the user's own.
 
 
+class JobSettings(msgspec.Struct, frozen=True):
+    config: JobConfig
+    explicit_keys: frozenset[str]  # The dotted keys that the user set; the others are defaults.
+
+
 def load_job_config(path: str | Path | None, overrides: Iterable[str] = ()) -> JobConfig:
     """Return the configuration of the TOML file at path (None: the defaults) with overrides.
 
     Each override is "KEY=VALUE". A relative path is resolved against the directory of the job
     file if the file contains it, and against the working directory if an override does.
     """
+    return load_job_settings(path, overrides).config
+
+
+def load_job_settings(path: str | Path | None, overrides: Iterable[str] = ()) -> JobSettings:
+    """Like load_job_config, but also return which keys the file and the overrides set."""
     document: dict[str, Any] = {}
     if path is not None:
         for key, value in _flatten_table(_read_toml(Path(path))):
@@ -38,7 +48,16 @@ def load_job_config(path: str | Path | None, overrides: Iterable[str] = ()) -> J
     config = msgspec.convert(document, JobConfig)
     if config.training.deadline is not None:
         parse_time(config.training.deadline, "training.deadline")
-    return config
+    return JobSettings(config, frozenset(key for key, _ in _flatten_table(document)))
+
+
+def replace_values(config: JobConfig, values: Mapping[str, Any]) -> JobConfig:
+    """Return config with new values for some dotted keys."""
+    document = msgspec.to_builtins(config)
+    for key, value in values.items():
+        section, _, name = key.rpartition(".")
+        (document[section] if section else document)[name] = value
+    return msgspec.convert(document, JobConfig)
 
 
 def flatten_config(config: JobConfig) -> dict[str, Any]:

@@ -10,7 +10,7 @@ from gradcode.cli.options import (
     add_command,
     add_job_options,
     create_integer_type,
-    load_config,
+    load_settings,
     parse_positive_integer,
     use_all_cores,
 )
@@ -78,22 +78,22 @@ def add_commands(subparsers: Subparsers) -> None:
 
 
 def run_train(args: argparse.Namespace) -> int:
-    config = load_config(args)
+    settings = load_settings(args)
     from gradcode.cli.train import train_locally
 
     use_all_cores()
-    return train_locally(config, args)
+    return train_locally(settings, args)
 
 
 def run_submit(args: argparse.Namespace) -> int:
     if args.output_dir and not args.wait:
         raise InputError("--output-dir requires --wait")
-    config = load_config(args)
+    settings = load_settings(args)
     from gradcode.cli.progress import wait_for_job
     from gradcode.cli.verdict import conclude_job
     from gradcode.client import Client
     from gradcode.client.export import check_export_directory
-    from gradcode.client.submission import prepare_remote_job
+    from gradcode.client.submission import merge_stored_config, prepare_remote_job
     from gradcode.storage.run_directory import RunDirectory, create_output_directory
 
     use_all_cores()
@@ -102,6 +102,9 @@ def run_submit(args: argparse.Namespace) -> int:
     if output is not None:
         create_output_directory(output.path)
         check_export_directory(output.model)
+    config = settings.config
+    if args.resume:
+        config = merge_stored_config(client.get_ledger().get_job().spec, settings)
     job = prepare_remote_job(client, config, args.workers, args.resume)
     first_version = 1 + (client.get_ledger().saved_version if args.resume else 0)
     client.submit(job)

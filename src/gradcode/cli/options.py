@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 if TYPE_CHECKING:
-    from gradcode.schema.config import JobConfig
+    from gradcode.job_file import JobSettings
 
 Subparsers: TypeAlias = "argparse._SubParsersAction"
 CLUSTER_VARIABLE = "GRADCODE_CLUSTER"
@@ -93,13 +93,13 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def load_config(args: argparse.Namespace) -> "JobConfig":
+def load_settings(args: argparse.Namespace) -> "JobSettings":
     """Return the configuration that the options of add_job_options describe."""
-    from gradcode.job_file import load_job_config
+    from gradcode.job_file import load_job_settings
 
     options = {"data.path": args.data, "training.steps": args.steps}
     overrides = [f"{key}={value}" for key, value in options.items() if value is not None]
-    return load_job_config(args.job, [*args.set, *overrides])
+    return load_job_settings(args.job, [*args.set, *overrides])
 
 
 def use_all_cores() -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from gradcode.cli.options import Subparsers, add_command, add_job_options, load_config, print_json
+from gradcode.cli.options import Subparsers, add_command, add_job_options, load_settings, print_json
 from gradcode.errors import InputError
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, choose_relay_count
@@ -84,7 +84,7 @@ def _describe_inputs(config: JobConfig) -> JobInputs:
 
 
 def run_plan(arguments: argparse.Namespace) -> int:
-    config = load_config(arguments)
+    config = load_settings(arguments).config
     costs, inputs = _load_costs(arguments.costs), _describe_inputs(config)
     fleet = _create_fleet(arguments, inputs.parameter_count)
     spec = create_job_spec("plan", config, inputs, fleet.worker_count)

@@ -19,6 +19,7 @@ from gradcode.client import submission
 from gradcode.client.client import RETRY_SECONDS, Client, ClusterUnavailable
 from gradcode.client.export import Provenance, check_export_directory
 from gradcode.errors import GradcodeError, InputError
+from gradcode.job_file import JobSettings
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.planning import check_resources, choose_relay_count
 from gradcode.schema.config import JobConfig
@@ -39,21 +40,25 @@ MIN_SNAPSHOT_TIMEOUT_SECONDS = 3.0
 SNAPSHOT_SECONDS_PER_PARAMETER = 2e-7
 
 
-def train_locally(config: JobConfig, args: argparse.Namespace) -> int:
+def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
+    config = settings.config
     deadline = submission.resolve_deadline(config)
-    choose_code(config)
     faults = None
     if args.faults is not None:
         from gradcode.testing.faults import load_fault_file
 
         faults = load_fault_file(args.faults)
     run = RunDirectory(args.output_dir)
+    if not run.list_data_directories():
+        choose_code(config)  # Fails before the directory is created.
     check_export_directory(run.model)
     with run.hold_lock():
         client = Client(run.path)
         ledger = client.get_ledger() if run.list_data_directories() else Ledger()
+        if ledger.job is not None:
+            config = submission.merge_stored_config(ledger.job.spec, settings)
         previous_count = ledger.job.expected_worker_count if ledger.job else DEFAULT_WORKER_COUNT
         worker_count = args.workers or previous_count
         if args.sites > worker_count:
@@ -101,7 +106,6 @@ def _prepare_spec(
         inputs = _prepare_run_inputs(config, run)
         return create_job_spec(submission.create_job_id(), config, inputs, worker_count)
     stored = ledger.job.spec
-    submission.check_same_config(stored, config)  # Before the slower comparison of the data.
     if worker_count < stored.group_count * stored.min_group_size:
         raise InputError(
             f"--workers {worker_count} is too few to resume job {stored.job_id}: each of its "

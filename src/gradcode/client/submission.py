@@ -12,16 +12,16 @@ from gradcode.client.export import Provenance, read_provenance
 from gradcode.common.deadline import compute_stop_time, parse_future_time
 from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
-from gradcode.job_file import PATH_KEYS, flatten_config
+from gradcode.job_file import PATH_KEYS, JobSettings, flatten_config, replace_values
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec, resolve_precision
+from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.records import JobRecord
 from gradcode.tasks.registry import list_blobs, prepare_inputs
 
 if TYPE_CHECKING:
     from gradcode.client.client import Client
 
-# Keys that do not influence the model. The content behind PATH_KEYS is compared by digest.
+# Keys that do not influence the model. A resumed job takes them from the new configuration.
 MUTABLE_KEYS = (
     "training.steps",
     "training.deadline",
@@ -29,7 +29,9 @@ MUTABLE_KEYS = (
     "training.quality_margin",
     "storage.snapshot_interval",
     "storage.keep_versions",
-    *PATH_KEYS,
+    "coding.audits",
+    "coding.max_colluders",
+    "coding.trusted_audits",
 )
 READY_STATES = ("joining", "syncing", "active", "slow", "probation")
 
@@ -44,21 +46,33 @@ def resolve_deadline(config: JobConfig) -> float | None:
     return None if text is None else parse_future_time(text, "training.deadline")
 
 
-def check_same_config(stored: JobSpec, config: JobConfig) -> None:
-    config = resolve_precision(config, stored.precision)
-    old_values, new_values = flatten_config(stored.config), flatten_config(config)
+def merge_stored_config(stored: JobSpec, settings: JobSettings) -> JobConfig:
+    """Return the configuration that resumes stored.
+
+    A key outside MUTABLE_KEYS that settings omits keeps its stored value, because its default may
+    have changed since. PATH_KEYS may change: resume_job_spec compares their content.
+    """
+    old_values = flatten_config(stored.config)
+    new_values = {
+        key: value
+        for key, value in flatten_config(settings.config).items()
+        if key in settings.explicit_keys or key in MUTABLE_KEYS
+    }
     changes = [
         f"{key} was {old_values[key]!r} and is now {value!r}"
         for key, value in new_values.items()
-        if key not in MUTABLE_KEYS and value != old_values[key]
+        if key not in (*MUTABLE_KEYS, *PATH_KEYS) and value != old_values[key]
     ]
     if changes:
         raise InputError(f"cannot resume job {stored.job_id}: {'; '.join(changes)}")
+    return replace_values(stored.config, new_values)
 
 
 def resume_job_spec(stored: JobSpec, config: JobConfig, inputs: JobInputs) -> JobSpec:
-    """Return stored, whose shards and code stay fixed, with the new settings and locations."""
-    check_same_config(stored, config)
+    """Return stored, whose shards and code stay fixed, with the new settings and locations.
+
+    config is a result of merge_stored_config.
+    """
     if (inputs.manifest, inputs.regions) != (stored.inputs.manifest, stored.inputs.regions):
         old_values, new_values = flatten_config(stored.config), flatten_config(config)
         sources = ", ".join(
@@ -69,7 +83,7 @@ def resume_job_spec(stored: JobSpec, config: JobConfig, inputs: JobInputs) -> Jo
         raise InputError(
             f"cannot resume job {stored.job_id}: the content of its inputs has changed ({sources})"
         )
-    return replace(stored, config=resolve_precision(config, stored.precision), inputs=inputs)
+    return replace(stored, config=config, inputs=inputs)
 
 
 def read_warm_start_provenance(config: JobConfig) -> Provenance | None:

@@ -1,0 +1,121 @@
+"""What each release stored must open, export, replay and resume to the digests that it gives."""
+
+import json
+import platform
+import shutil
+import socket
+import tarfile
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import chdir
+from importlib.metadata import version
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+from cli.cli_fixtures import read_json, run_command
+from safetensors.numpy import load_file
+
+from gradcode import Client
+from gradcode.cli.main import main
+from gradcode.client.verification import verify_directory
+from gradcode.common.hashing import compute_digest
+from gradcode.data.blobs import open_input_reader
+from gradcode.pki.authority import Authority
+from gradcode.pki.credentials import Credentials, get_peer_identity
+from gradcode.tasks.registry import create_task
+from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
+from gradcode.training.numerics import Numerics
+
+ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+SAVED_VERSION, RESUMED_VERSION = 5, 8
+needs_archived_torch = pytest.mark.skipif(
+    not (find_spec("torch") and version("torch").startswith("2.13.0"))
+    or platform.machine() != "x86_64",
+    reason="a PyTorch job needs the PyTorch version and the architecture that prepared it",
+)
+RUNS = ["table", "warm_start", pytest.param("pytorch", marks=needs_archived_torch)]
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+def digests(request, tmp_path):
+    """Extract an archive into the working directory. Yield each run's digests from version 1."""
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with chdir(tmp_path):
+        yield read_json(Path("digests.json"))
+
+
+@pytest.mark.parametrize("run", RUNS)
+def test_run_opens_exports_and_replays(digests, run):
+    client = Client(run)
+    saved_digests = digests[run][:SAVED_VERSION]
+    assert [record.model_digest for record in client.list_versions()] == saved_digests
+    for index, expected in enumerate(saved_digests):
+        assert compute_digest(client.read_weights(index + 1).data) == expected
+    client.export("export")
+    actual, expected = (Path(name, "model.safetensors") for name in ("export", f"{run}/model"))
+    assert read_tensors(actual) == read_tensors(expected)
+    report = verify_directory(Path(run), 1, None, None, lambda version: None)
+    assert (report.last_version, list(report.violations)) == (SAVED_VERSION, [])
+
+
+def read_tensors(path):
+    return {name: (array.shape, array.tobytes()) for name, array in load_file(path).items()}
+
+
+def test_exclusion_keeps_its_evidence(digests):
+    client = Client("table")
+    (exclusion,) = client.get_ledger().exclusions
+    evidence = read_json(Path("table/model/provenance.json"))["evidence"]
+    assert exclusion.name == "worker-4"
+    assert client.read_evidence(exclusion) == json.loads(evidence[exclusion.evidence])
+
+
+@pytest.mark.parametrize("run", RUNS)
+def test_later_steps_have_the_released_digests(digests, run):
+    spec = Client(run).get_ledger().get_job().spec
+    with chdir(run):
+        numerics, task = Numerics(spec), create_task(spec, open_input_reader(spec.inputs))
+        checkpoint = create_checkpoint(numerics, task)
+        for expected in digests[run]:
+            payload = compute_step(numerics, task, checkpoint).payload
+            checkpoint = advance_checkpoint(numerics, checkpoint, payload)
+            assert compute_digest(checkpoint.state.weights.data) == expected
+
+
+@pytest.mark.parametrize(
+    ("run", "options"),
+    [
+        ("table", []),
+        pytest.param("table", ["--data=dataset"], marks=pytest.mark.long),
+        pytest.param("warm_start", [], marks=pytest.mark.long),
+        pytest.param("pytorch", [], marks=[pytest.mark.long, needs_archived_torch]),
+    ],
+)
+def test_original_command_resumes_the_run(digests, run, options):
+    arguments = [f"{run}.toml", "--relays=0", f"--output-dir={run}", *options]
+    run_command("train", *arguments, f"--steps={RESUMED_VERSION}")
+    assert [record.model_digest for record in Client(run).list_versions()] == digests[run]
+
+
+@pytest.mark.parametrize("source", ["history.csv", "dataset"])
+def test_export_gives_the_released_forecasts(digests, source):
+    shutil.rmtree("table/replicas")
+    assert main(["predict", "table/model", f"--data={source}", "--output=actual.csv"]) == 0
+    assert Path("actual.csv").read_text() == Path("forecast.csv").read_text()
+
+
+@pytest.mark.parametrize("name", ["operator", "worker-0", "worker-1"])
+def test_coordinator_accepts_old_and_new_credentials(digests, name):
+    Authority.load("cluster").enroll("worker-1", "worker", "east", "worker-1", "cluster/worker-1")
+    server_context = Credentials.load("cluster/coordinator-0").create_server_context()
+    client_context = Credentials.load(f"cluster/{name}").client_context
+    server_socket, client_socket = socket.socketpair()
+    with ThreadPoolExecutor(1) as executor:
+        handshake = executor.submit(server_context.wrap_socket, server_socket, server_side=True)
+        with (
+            client_context.wrap_socket(client_socket, server_hostname="coordinator-0") as client,
+            handshake.result() as server,
+        ):
+            assert get_peer_identity(server).name == name
+            assert get_peer_identity(client).role == "coordinator"
