@@ -1,0 +1,81 @@
+apiVersion: v1
+kind: Service
+metadata:
+  name: coordinators
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true # A coordinator needs its peers to become ready.
+  selector: {app: gradcode-coordinator}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: coordinators
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: gradcode-coordinator}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: coordinator
+spec:
+  serviceName: coordinators
+  replicas: 3
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete} # An upgrade restarts all three together.
+  selector:
+    matchLabels: {app: gradcode-coordinator}
+  template:
+    metadata:
+      labels: {app: gradcode-coordinator}
+    spec:
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 7400
+        fsGroupChangePolicy: OnRootMismatch
+      automountServiceAccountToken: false
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: {app: gradcode-coordinator}
+      containers:
+        - name: coordinator
+          image: gradcode
+          command: [sh, -ec]
+          args:
+            - |
+              tar -xf /secret/coordinators.tar -C /run/gradcode "$POD_NAME"
+              exec gradcode coordinator "/run/gradcode/$POD_NAME" --data-dir /data/replica \
+                --status-host 0.0.0.0 ${BOOTSTRAP:+--bootstrap}
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: BOOTSTRAP
+              valueFrom:
+                configMapKeyRef: {name: bootstrap, key: enabled, optional: true}
+          readinessProbe:
+            httpGet: {path: /health/ready, port: 7405}
+            timeoutSeconds: 5
+          resources:
+            requests: {cpu: "8", memory: 32Gi}
+          volumeMounts:
+            - {name: secret, mountPath: /secret, readOnly: true}
+            - {name: credentials, mountPath: /run/gradcode}
+            - {name: data, mountPath: /data}
+      volumes:
+        - name: secret
+          secret: {secretName: coordinators, defaultMode: 288} # 0440
+        - name: credentials
+          emptyDir: {medium: Memory}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 500Gi}
