@@ -4,8 +4,12 @@ PIP_INSTALL := $(BIN)/python -m pip install --quiet --no-compile --disable-pip-v
 NATIVE_SOURCES := $(wildcard src/gradcode/_native/*.c src/gradcode/_native/*.h)
 # The release that the tests are run with.
 TORCH ?= torch==2.13.0
+MINIMUM_VENV := build/minimum-venv
+# Together these use every dependency, with the installation of etcd below.
+MINIMUM_TESTS := tests/data tests/deploy tests/transport tests/cli/test_deployment.py \
+	tests/monitoring/test_server.py tests/monitoring/test_report.py tests/numerics/test_training.py
 
-.PHONY: demo test test-long simulate lint compare-peers install
+.PHONY: demo test test-long test-minimum simulate lint compare-peers install
 
 demo: install
 	rm -rf runs/demo
@@ -16,6 +20,16 @@ test: lint
 
 test-long: .venv/.examples-installed
 	$(BIN)/pytest -m long
+
+# Installs the lowest release that pyproject.toml allows of each dependency, except PyTorch.
+test-minimum:
+	$(PYTHON) -m venv --clear $(MINIMUM_VENV)
+	sed -n 's/.*"\([a-z0-9_-]\+\)>=\([0-9.]*\)".*/\1==\2/p' pyproject.toml \
+		| grep -v -e ^torch -e ^setuptools > $(MINIMUM_VENV)/constraints.txt
+	$(MINIMUM_VENV)/bin/pip install --quiet --constraint $(MINIMUM_VENV)/constraints.txt \
+		'.[s3]' hypothesis pytest pytest-timeout pytest-xdist
+	$(MINIMUM_VENV)/bin/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile $(MINIMUM_TESTS)
+	$(MINIMUM_VENV)/bin/pytest -m long tests/storage/test_etcd.py
 
 simulate: install
 	PYTHONPATH=tests $(BIN)/python -m simulation 0 3000
