@@ -1,6 +1,6 @@
 # From the repository root: docker build --file deploy/Dockerfile --tag gradcode .
 # For PyTorch jobs, add --build-arg EXTRAS=s3,torch. All nodes must run the same image.
-FROM gcr.io/etcd-development/etcd:v3.5.21 AS etcd
+FROM gcr.io/etcd-development/etcd:v3.5.16 AS etcd
 
 FROM python:3.11-bookworm AS build
 ARG EXTRAS=s3

@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit 7d4275b21961c269980842727cb5f0e30d357212, the first that does the whole main job with
+Commit 7d4275b is the first that does the whole main job with
 its fault files and `benchmarks/main_job.py`.
 
 It already has the adaptive schedule, the audit, pipelining and relays, because the protocol was

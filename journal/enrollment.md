@@ -13,3 +13,24 @@ With names from a counter, one machine could redeem a token many times: it would
 redraw its group, and return after an exclusion. The name is therefore the source address of the
 connection. The costs: NAT makes many machines one, and an excluded address stays barred when the
 cloud reassigns it. Someone with a token and many addresses is limited only by the token's count.
+
+## NAT and several workers on a machine
+
+With names from the address alone, two machines behind one NAT got the same name and ended each
+other's sessions, with no error.
+
+| Option | Verdict |
+| --- | --- |
+| Names from the public key | Any token holder takes the token's whole count, and returns after an exclusion. |
+| N slots per address, for good | Bounds the votes across tokens, but a preempted machine never frees its slot, and its old key stays valid. |
+| One host for everything behind an address | Host separation would load the few other hosts of a group with most of its shards. |
+| `--per-address N`, with a claimed host and node | Chosen. The default of 1 keeps one vote per address. Excluded nodes count against N in later tokens; live ones of earlier tokens do not. |
+
+## Replacing a coordinator
+
+A new key is of no use while the old one works. A list of key digests in `cluster.toml` would need a
+check in each of four TLS clients and servers. A revocation list in `ca.pem` is checked by OpenSSL in
+all of them, since they share one function that creates contexts. The roots of a492e4f may not sign
+such lists, so the root is signed again with the same key and name. etcd's authority serves only
+three machines and is simply replaced, which costs a joint restart. Instead of editing etcd's member
+list, members are discarded when the addresses change and founded again, as in every local resume.

@@ -20,8 +20,8 @@ With compute stragglers; ratios of median steps per hour, at 64 / 1,024 samples 
 | 2x the best stock peer | 1.52 / 2.86 (1.50 at 64 against the single fp16 run) | 1.03 / 0.98, one run | met only on Zen 5 at 1,024 |
 | No slower than same-kernel DDP | 0.84 / 0.88 | 0.84 / 0.80, one run | missed |
 | Unprotected: 3x same-kernel DDP at 1,024 | 2.18, one run, not alternated | | missed |
-| 2x the `baseline` commit | | 1.57 | missed |
-| 2x `baseline` with the static schedule and no audit | | 2.89 | met |
+| 2x commit 7d4275b | | 1.57 | missed |
+| 2x 7d4275b with the static schedule and no audit | | 2.89 | met |
 | 1.7x the static schedule of the same commit | 2.21, one run, not alternated | 2.58 | met |
 | Within 1.3x of the roofline at 1,024 | 1.58 to 1.70 (clean: 1.42) | 1.42 | missed |
 | p99 at most 1.5x the median | 1.75 to 2.31 / 1.45 to 1.87 | 2.53 / 1.75; main job 1.35 to 1.38 | missed in most runs |
@@ -134,13 +134,13 @@ gradcode's mean phases with compute stragglers, first run, in ms: compute 118, u
 ## Zen 3: against the baseline
 
 `python benchmarks/main_job.py --workers 32 --parameters 4000000 --batch-size 32768 --replay-steps 1 --steps N`,
-with its default stragglers, three alternating rounds. The tag `baseline` is 7d4275b, which already
+with its default stragglers, three alternating rounds. The baseline is 7d4275b, which already
 has the adaptive schedule and the audit, and a float32 kernel.
 
 | Commit and settings | N | Steps per hour | p50 s | p99 s |
 | --- | --- | --- | --- | --- |
-| `baseline` | 20 | 1662, 1447, 1609 | 2.27, 2.62, 2.33 | 2.51, 3.39, 2.67 |
-| `baseline`, `--set coding.schedule=static --set coding.audits=0` | 12 | 872, 881, 822 | 4.14, 4.10, 4.46 | 4.34, 4.33, 4.53 |
+| 7d4275b | 20 | 1662, 1447, 1609 | 2.27, 2.62, 2.33 | 2.51, 3.39, 2.67 |
+| 7d4275b, `--set coding.schedule=static --set coding.audits=0` | 12 | 872, 881, 822 | 4.14, 4.10, 4.46 | 4.34, 4.33, 4.53 |
 | a873703 | 20 | 2569, 2420, 2520 | 1.42, 1.50, 1.45 | 1.97, 2.03, 1.97 |
 | a873703, `--set coding.schedule=static` | 10 | 975, 908, 997 | 3.63, 3.57, 3.74 | 7.31, 8.20, 7.81 |
 

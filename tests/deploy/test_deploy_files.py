@@ -1,0 +1,62 @@
+"""The files in deploy/, as far as they can run without systemd, Kubernetes or Slurm."""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from cli.cli_fixtures import run_command, start_command, wait_until
+
+from gradcode.cli.main import create_parser
+from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.nodes.ports import LOOPBACK, reserve_ports
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+
+
+def test_gradcode_commands_of_units_and_manifests_parse():
+    paths = [*DEPLOY_DIRECTORY.glob("systemd/*"), *DEPLOY_DIRECTORY.glob("kubernetes/*")]
+    text = "\n".join(path.read_text() for path in paths).replace("\\\n", "")
+    text = re.sub(r"\$\{BOOTSTRAP:\+--bootstrap}|\$GRADCODE_BOOTSTRAP", "--bootstrap", text)
+    commands = re.findall(r"(?:bin/|exec |\|\| |^ +)gradcode (.*)", text, re.MULTILINE)
+    assert len(commands) == 9
+    for command in commands:
+        create_parser().parse_args(shlex.split(command))
+
+
+def write_script(path, body):
+    path.write_text(f"#!/bin/sh\n{body}\n")
+    path.chmod(0o755)
+
+
+@pytest.mark.long
+def test_slurm_task_enrolls_a_worker_that_leaves_on_sigterm(tmp_path):
+    write_script(tmp_path / "srun", 'while [ "${1#--}" != "$1" ]; do shift; done; exec "$@"')
+    write_script(tmp_path / "gradcode", f'exec {sys.executable} -m gradcode "$@"')
+    environment = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    environment |= {"TMPDIR": str(tmp_path), "SLURM_LOCALID": "0"}
+    with LocalCluster(tmp_path / "run", 0) as cluster, reserve_ports() as ports:
+
+        def list_connected_names():
+            nodes = cluster.client.get_status().nodes
+            return {node.name for node in nodes if node.state != "gone"}
+
+        option = f"--cluster={cluster.run.credentials}"
+        token_options = [f"--server={LOOPBACK}:{ports[0]}", "--site=site-0", "--count=1"]
+        (tmp_path / "token").write_text(run_command("token", option, *token_options).stdout)
+        command = [DEPLOY_DIRECTORY / "slurm_workers.sh", tmp_path / "token", "--threads=1"]
+        with (
+            start_command(
+                "enroll-server", option, f"--listen-host={LOOPBACK}", f"--port={ports[0]}"
+            ),
+            subprocess.Popen(command, env=environment) as task,
+        ):
+            try:
+                wait_until(lambda: list_connected_names() == {"worker-127-0-0-1"})
+            finally:
+                task.terminate()
+        assert task.returncode == 0
+        wait_until(lambda: not list_connected_names())
