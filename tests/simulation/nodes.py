@@ -1,6 +1,6 @@
 """What gradcode.nodes does around each state machine, on simulated connections and storage."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, cast
@@ -31,6 +31,7 @@ from gradcode.protocol.messages import (
     RelayStepMessage,
     Round,
     Trace,
+    UpdateChunk,
     UpdateManifest,
     Withdraw,
     WorkerStepMessage,
@@ -89,6 +90,12 @@ class LeaderProcess(Process):
     def send(self, name: str, message: Message, payload: Buffer = b"") -> None:
         if connection := self.sessions.get(name):
             connection.send(self, message, payload)
+
+    def publish_chunk(
+        self, parent_id: str, index: int, chunk: Buffer, relay_names: Sequence[str]
+    ) -> None:
+        for name in relay_names:
+            self.send(name, UpdateChunk(parent_id, index), chunk)
 
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         weights = self.simulation.weights

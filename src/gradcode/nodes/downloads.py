@@ -3,21 +3,33 @@
 import asyncio
 import time
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.nodes.links import Link
-from gradcode.protocol.messages import BlobRequest
+from gradcode.protocol.messages import BlobRequest, Message, Subscription
 from gradcode.transport.frames import get_wire_size
 
 ATTEMPT_COUNT = 5
+SNAPSHOT_CHUNK_SIZE = 1 << 20
 MAX_REQUEST_DIGESTS = 256
 MAX_AVOIDANCE_SECONDS = 60.0
+MAX_SIZE_HASHED_ON_LOOP = 256 << 10
 Waiter = Callable[[str, Buffer | None], None]
 
 
 class BlobNotFound(Exception):
     """A coordinator has answered that it does not hold a requested blob."""
+
+
+async def wait_for_event(event: asyncio.Event, timeout: float) -> bool:
+    """Return whether event was set within timeout seconds."""
+    try:
+        async with asyncio.timeout(timeout):
+            await event.wait()
+    except TimeoutError:
+        await asyncio.sleep(0.001)  # Read what arrived during a local stall.
+    return event.is_set()
 
 
 class BlobCache:
@@ -49,24 +61,53 @@ class Downloader:
         self._list_sources = list_sources
         self._stall_counts: Counter[str] = Counter()  # Consecutive, by source.
         self._avoided_until: dict[str, float] = {}
-        self.requested_at = 0.0  # Of the latest attempt.
         self._charge = charge
         self._waiters: defaultdict[str, list[Waiter]] = defaultdict(list)
 
     def handle_blob(self, digest: str, data: Buffer | None) -> None:
         """data is None if a coordinator does not hold the blob."""
-        if digest in self._waiters and (data is None or compute_digest(data) == digest):
-            for deliver in self._waiters.pop(digest):
-                deliver(digest, data)
+
+        def deliver_blob(actual_digest: str) -> None:
+            if actual_digest == digest:
+                for deliver in self._waiters.pop(digest, ()):
+                    deliver(digest, data)
+
+        if digest not in self._waiters:
+            return
+        if data is None or len(data) <= MAX_SIZE_HASHED_ON_LOOP:
+            deliver_blob(digest if data is None else compute_digest(data))
+        else:
+            hashing = asyncio.get_running_loop().run_in_executor(None, compute_digest, data)
+            hashing.add_done_callback(lambda _: deliver_blob(hashing.result()))
+
+    def subscribe(
+        self, parent_id: str, indexes: Iterable[int], subscribed_names: Collection[str | None]
+    ) -> list[str | None]:
+        """Return the name of the source that pushes each chunk, or None if it is unusable."""
+        sources = [next(iter(self._list_sources(index)), None) for index in indexes]
+        usable = {link: link.name for link in sources if link and self._is_usable(link)}
+        for link, name in usable.items():
+            if name not in subscribed_names:
+                self._send_request(link, Subscription(parent_id))
+        return [usable.get(link) if link else None for link in sources]
 
     async def download(
-        self, digests: Sequence[str], timeout: float, first_index: int = 0, is_pushed: bool = False
+        self, digests: Sequence[str], timeout: float, first_index: int = 0
     ) -> list[Buffer]:
-        """Return the blobs, or raise TimeoutError or BlobNotFound.
+        """Return the blobs with consecutive indexes, as download_blobs does."""
+        indexes = {digest: index for index, digest in enumerate(digests, first_index)}
+        blobs = await self.download_blobs(indexes, timeout)
+        return [blobs[digest] for digest in digests]
 
+    async def download_blobs(
+        self, indexes: Mapping[str, int], timeout: float, first_attempt: int = 0
+    ) -> dict[str, Buffer]:
+        """Return the blobs by digest, or raise TimeoutError or BlobNotFound.
+
+        A blob's index selects its sources, of which attempt n skips the first n.
         timeout bounds the gap between two arrivals.
         """
-        missing = {digest: index for index, digest in enumerate(digests, first_index)}
+        missing = dict(indexes)
         blobs: dict[str, Buffer] = {}
         absent_digests: list[str] = []
         is_complete = asyncio.Event()
@@ -83,24 +124,19 @@ class Downloader:
         for digest in missing:
             self._waiters[digest].append(deliver)
         try:
-            for attempt in range(ATTEMPT_COUNT):
-                self.requested_at = time.monotonic()
-                sources = self._send_requests(missing, attempt, is_pushed)
+            for attempt in range(first_attempt, ATTEMPT_COUNT):
+                sources = self._send_requests(missing, attempt)
                 missing_count = len(missing) + 1
                 while missing and len(missing) < missing_count:
                     missing_count = len(missing)
-                    try:
-                        async with asyncio.timeout(timeout * 2**attempt):
-                            await is_complete.wait()
-                    except TimeoutError:
-                        await asyncio.sleep(0.001)  # Read what arrived during a local stall.
+                    await wait_for_event(is_complete, timeout * 2**attempt)
                 if absent_digests:
                     raise BlobNotFound(absent_digests[0])
                 stalled = {sources[digest] for digest in missing if digest in sources}
                 for name in set(sources.values()):
-                    self._record_outcome(name, name in stalled, timeout)
+                    self.record_outcome(name, name in stalled, timeout)
                 if not missing:
-                    return [blobs[digest] for digest in digests]
+                    return blobs
             raise TimeoutError(f"no source sent blob {next(iter(missing))}")
         finally:
             for digest in missing:
@@ -108,34 +144,28 @@ class Downloader:
                 if not self._waiters[digest]:
                     del self._waiters[digest]
 
-    def _record_outcome(self, name: str, has_stalled: bool, timeout: float) -> None:
+    def record_outcome(self, name: str, has_stalled: bool, timeout: float) -> None:
         """Avoid a source from its second stall in a row, twice as long after each further one."""
         count = self._stall_counts[name] = (self._stall_counts[name] + 1) * has_stalled
         if count > 1:
             seconds = min(timeout * 2 ** min(count + 3, 30), MAX_AVOIDANCE_SECONDS)
             self._avoided_until[name] = time.monotonic() + seconds
 
-    def _send_requests(
-        self, missing: dict[str, int], attempt: int, is_pushed: bool
-    ) -> dict[str, str]:
+    def _is_usable(self, link: Link) -> bool:
+        return not link.is_down and self._avoided_until.get(link.name, 0.0) < time.monotonic()
+
+    def _send_request(self, source: Link, request: Message) -> None:
+        self._charge(get_wire_size(request, 0))
+        source.send(request)
+
+    def _send_requests(self, missing: dict[str, int], attempt: int) -> dict[str, str]:
         """Return the name of the source of each requested blob."""
-        now = time.monotonic()
-        by_source: defaultdict[tuple[Link, bool], list[str]] = defaultdict(list)
+        by_source: defaultdict[Link, list[str]] = defaultdict(list)
         for digest, index in missing.items():
             if links := self._list_sources(index):
-                usable = (
-                    link
-                    for link in links[attempt:]
-                    if not link.is_down and self._avoided_until.get(link.name, 0.0) < now
-                )
-                source = next(usable, links[-1])
-                # The leader pushes a blob only to its first source.
-                by_source[source, is_pushed and source is links[0]].append(digest)
-        for (source, is_at_source), digests in by_source.items():
+                by_source[next(filter(self._is_usable, links[attempt:]), links[-1])].append(digest)
+        for source, digests in by_source.items():
             for start in range(0, len(digests), MAX_REQUEST_DIGESTS):
-                request = BlobRequest(
-                    tuple(digests[start : start + MAX_REQUEST_DIGESTS]), is_at_source
-                )
-                self._charge(get_wire_size(request, 0))
-                source.send(request)
-        return {d: source.name for (source, _), digests in by_source.items() for d in digests}
+                request = BlobRequest(tuple(digests[start : start + MAX_REQUEST_DIGESTS]))
+                self._send_request(source, request)
+        return {digest: source.name for source, digests in by_source.items() for digest in digests}

@@ -82,11 +82,15 @@ class NodeEnvironment:
         callback: Callable[[Result], None],
     ) -> None:
         def schedule_callback(future: Future[Result]) -> None:
-            with suppress(RuntimeError):  # The loop is closed.
-                self._loop.call_soon_threadsafe(self.run_event, lambda: callback(future.result()))
+            self.post_event(lambda: callback(future.result()))
 
         if not self.failure.done():
             self.executors[executor].submit(function).add_done_callback(schedule_callback)
+
+    def post_event(self, handler: Callable[[], None]) -> None:
+        """Schedule run_event(handler) on the event loop, from any thread."""
+        with suppress(RuntimeError):  # The loop is closed.
+            self._loop.call_soon_threadsafe(self.run_event, handler)
 
     def run_event(self, handler: Callable[[], None]) -> None:
         if not self.failure.done():

@@ -40,6 +40,15 @@ class LeaderEnvironment(Environment, Protocol):
     def take_traffic(self) -> tuple[int, int]:
         """Return the bytes that all coordinators received and sent since the previous call."""
 
+    def publish_chunk(
+        self, parent_id: str, index: int, chunk: Buffer, relay_names: Sequence[str]
+    ) -> None:
+        """Push a chunk of parent_id's update to the workers. Any thread may call this.
+
+        Workers expect chunk index from relay index modulo the length of their directory, and
+        from the leader if it is empty. A later chunk with the same index replaces this one.
+        """
+
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         """Make an update available for download."""
 

@@ -85,7 +85,6 @@ class StatusReply(Message, frozen=True):
 
 class BlobRequest(Message, frozen=True):
     digests: tuple[str, ...]
-    is_pushed: bool = False  # The leader sends these to the relay unasked.
 
 
 class Blob(Message, frozen=True):
@@ -93,6 +92,19 @@ class Blob(Message, frozen=True):
 
     digest: str
     found: bool = True
+
+
+class Subscription(Message, frozen=True):
+    """Asks for the chunks of the update of parent_id, and ends the previous subscription."""
+
+    parent_id: str
+
+
+class UpdateChunk(Message, frozen=True):
+    """Payload: the chunk. It is unverified until a plan's manifest has its digest."""
+
+    parent_id: str
+    index: int
 
 
 class UpdateManifest(Struct, frozen=True, array_like=True):
@@ -276,6 +288,7 @@ CoordinatorInput = (
     | FollowerReport
     | StatusRequest
     | BlobRequest
+    | Subscription
     | SyncRequest
     | WorkerStepMessage
     | RelayStepMessage
@@ -287,6 +300,7 @@ CoordinatorOutput = (
     | RelayDirectory
     | StatusReply
     | Blob
+    | UpdateChunk
     | SyncReply
     | Plan
     | Assign
@@ -298,7 +312,7 @@ CoordinatorOutput = (
     | Withdraw
     | Trace
 )
-RelayInput = Part | BlobRequest
+RelayInput = Part | BlobRequest | Subscription
 
 
 # The bytes that each signature covers.

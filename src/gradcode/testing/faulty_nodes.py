@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.parallel import raise_if_cancelled
-from gradcode.nodes.coordinator.weight_server import SNAPSHOT_CHUNK_SIZE
+from gradcode.nodes.downloads import SNAPSHOT_CHUNK_SIZE
 from gradcode.nodes.relay.node import Relay
 from gradcode.nodes.worker.node import Worker
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
-from gradcode.protocol.messages import Blob
+from gradcode.protocol.messages import Blob, UpdateChunk
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray, Task
 from gradcode.tasks.registry import create_task
@@ -95,10 +95,10 @@ class FaultyRelay(Relay, LoopTimer):
         name = self.credentials.identity.name
         return FaultyRelayCore(environment, spec, name, self._faults, self._relay_names, self)
 
-    def send_blob(self, connection: Connection, digest: str, data: Buffer) -> None:
+    def send_blob(self, connection: Connection, header: Blob | UpdateChunk, data: Buffer) -> None:
         if not isinstance(self._core, FaultyRelayCore):
-            return super().send_blob(connection, digest, data)
-        self._core.serve_blob(partial(connection.send, Blob(digest)), data)
+            return super().send_blob(connection, header, data)
+        self._core.serve_blob(partial(connection.send, header), data)
         if self._core.behavior == "crash_in_download" and len(data) == SNAPSHOT_CHUNK_SIZE:
             asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGKILL)
 

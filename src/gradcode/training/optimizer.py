@@ -205,6 +205,17 @@ class Optimizer:
             raise ValueError(f"a term is not a packed vector of {reader.length} integers")
         return size
 
+    def allocate_weights(self) -> FloatArray:
+        return self._weight_pool.allocate_array()
+
+    def apply_chunk(
+        self, index: int, chunk: Buffer, weights: FloatArray, new_weights: FloatArray
+    ) -> None:
+        """Overwrite the range of new_weights that the update's chunk at index covers."""
+        segments = self._chunk_segments[index]
+        table = self._layout.table[segments.start : segments.stop]
+        kernels.update_segments(table, chunk, weights, new_weights)
+
     def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
         layout = self._layout
         weights = require_vector("weights", weights, np.float32, layout.parameter_count)
@@ -214,9 +225,7 @@ class Optimizer:
 
         def apply_chunks(start: int, stop: int) -> None:
             for index in range(start, stop):
-                segments = self._chunk_segments[index]
-                table = layout.table[segments.start : segments.stop]
-                kernels.update_segments(table, update[index], weights, new_weights)
+                self.apply_chunk(index, update[index], weights, new_weights)
 
         run_in_ranges(apply_chunks, len(update))
         return new_weights

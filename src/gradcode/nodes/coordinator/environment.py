@@ -9,12 +9,13 @@ import msgspec
 
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_thread_count
+from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.coordinator.staging import PayloadStager
 from gradcode.nodes.coordinator.standby import LoadedJob
 from gradcode.nodes.coordinator.weight_server import WeightServer
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
-from gradcode.protocol.messages import Message, UpdateManifest
+from gradcode.protocol.messages import Message, UpdateChunk, UpdateManifest
 from gradcode.schema.records import CONTROL_STREAM, ControlState, VersionRecord
 from gradcode.storage.replica import Leadership, Replica
 from gradcode.training.chain import Checkpoint
@@ -63,13 +64,26 @@ class LeadershipEnvironment(NodeEnvironment):
         self._job: LoadedJob | None = None
         self._stager = PayloadStager(self._start_staging)
         self.weights: WeightServer | None = None
+        self.chunk_feed = ChunkFeed(send)  # For the workers without relays.
 
     def set_job(self, job: LoadedJob | None) -> None:
         self._job = job
         self.weights = WeightServer(lambda: job.checkpoint) if job else None
+        self.chunk_feed.clear_chunks()
 
     def get_unix_time(self) -> float:
         return time.time()
+
+    def publish_chunk(
+        self, parent_id: str, index: int, chunk: Buffer, relay_names: Sequence[str]
+    ) -> None:
+        def send_chunk() -> None:
+            header = UpdateChunk(parent_id, index)
+            for name in relay_names:
+                self.send(name, header, chunk)
+            self.chunk_feed.add_chunk(header, chunk)
+
+        self.post_event(send_chunk)
 
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         if self.weights:

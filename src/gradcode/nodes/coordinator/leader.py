@@ -27,6 +27,7 @@ from gradcode.protocol.messages import (
     RelayStepMessage,
     StatusReply,
     StatusRequest,
+    Subscription,
     SyncRequest,
     WorkerStepMessage,
 )
@@ -186,6 +187,8 @@ class Leader:
                 session.connection.send(StatusReply(), msgspec.msgpack.encode(self.get_status()))
         elif self._core and isinstance(message, CoreMessage):
             self._core.handle_message(session.name, message, payload, wire_size)
+        elif isinstance(message, Subscription):
+            self._environment.chunk_feed.add_subscription(session.name, message.parent_id)
         elif isinstance(message, SyncRequest) and not session.is_syncing:
             session.is_syncing = True
             self._environment.start_task(self._answer_sync(session, message), lambda: None)

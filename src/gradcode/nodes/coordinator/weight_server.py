@@ -1,57 +1,71 @@
 """The leader's recent updates and snapshots, from which any worker reaches any live plan."""
 
 import asyncio
-from collections import deque
+import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.nodes.downloads import SNAPSHOT_CHUNK_SIZE
 from gradcode.protocol.messages import SyncReply, SyncRequest, UpdateManifest
 from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
 
-SNAPSHOT_CHUNK_SIZE = 1 << 20
-RETAINED_UPDATE_COUNT = 32
+# A large model keeps as many updates as fit in RETAINED_UPDATE_BYTES.
+MIN_RETAINED_UPDATE_COUNT, RETAINED_UPDATE_COUNT = 8, 32
+RETAINED_UPDATE_BYTES = 1 << 30
+MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_BYTES = 3, 1600 << 20  # The newest is kept whatever its size.
+SNAPSHOT_IDLE_SECONDS = 30.0
 # Eight 4-bit updates are as large as a snapshot, so a longer path starts from a new snapshot.
 # Workers that join together share one, which relays then fetch once.
 MAX_PATH_LENGTH = 12
 
 
-@dataclass(frozen=True)
+@dataclass
 class Snapshot:
     weights_id: str
     digests: tuple[str, ...]
     chunks: dict[str, Buffer]
+    used_at: float
 
 
 def create_snapshot(weights_id: str, weights: FloatArray) -> Snapshot:
     data = weights.data.cast("B")
     chunks = [data[i : i + SNAPSHOT_CHUNK_SIZE] for i in range(0, len(data), SNAPSHOT_CHUNK_SIZE)]
     digests = tuple(map(compute_digest, chunks))
-    return Snapshot(weights_id, digests, dict(zip(digests, chunks, strict=True)))
+    return Snapshot(weights_id, digests, dict(zip(digests, chunks, strict=True)), time.monotonic())
 
 
 class WeightServer:
     def __init__(self, get_saved: Callable[[], Checkpoint]) -> None:
         self._get_saved = get_saved
         self._updates: dict[str, tuple[UpdateManifest, dict[str, Buffer]]] = {}
-        self._snapshots: deque[Snapshot] = deque(maxlen=3)
+        self._snapshots: list[Snapshot] = []
+        self._retained_count = RETAINED_UPDATE_COUNT
         self._snapshot_lock = asyncio.Lock()
 
     def add_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         self._updates[weights_id] = (update, dict(zip(update.chunks, chunks, strict=True)))
-        if len(self._updates) > RETAINED_UPDATE_COUNT:
+        count = min(RETAINED_UPDATE_BYTES // sum(map(len, chunks)), RETAINED_UPDATE_COUNT)
+        self._retained_count = max(count, MIN_RETAINED_UPDATE_COUNT)
+        if len(self._updates) > self._retained_count:
             del self._updates[next(iter(self._updates))]
+        expiry = time.monotonic() - SNAPSHOT_IDLE_SECONDS
+        self._snapshots = [snapshot for snapshot in self._snapshots if snapshot.used_at > expiry]
 
     def get_blob(self, digest: str) -> Buffer | None:
         for _, chunks in reversed(self._updates.values()):
             if digest in chunks:
                 return chunks[digest]
-        return next((s.chunks[digest] for s in self._snapshots if digest in s.chunks), None)
+        for snapshot in self._snapshots:
+            if digest in snapshot.chunks:
+                snapshot.used_at = time.monotonic()
+                return snapshot.chunks[digest]
+        return None
 
     async def answer_request(self, request: SyncRequest) -> SyncReply:
         target = request.weights_id
-        if path := self._find_path(target, request.known_ids, RETAINED_UPDATE_COUNT - 8):
+        if path := self._find_path(target, request.known_ids, self._retained_count * 3 // 4):
             return SyncReply(target, path[0], (), path[1])
         async with self._snapshot_lock:
             saved = self._get_saved()
@@ -61,13 +75,18 @@ class WeightServer:
                 snapshot = await asyncio.to_thread(
                     create_snapshot, saved.weights_id, saved.state.weights
                 )
-                self._snapshots.append(snapshot)
+                count = min(MAX_SNAPSHOT_BYTES // saved.state.weights.nbytes, MAX_SNAPSHOT_COUNT)
+                self._snapshots = [*self._snapshots, snapshot][-max(count, 1) :]
             return self._find_snapshot_path(target) or SyncReply(target, "")
 
     def _find_snapshot_path(self, target: str) -> SyncReply | None:
-        digests = {snapshot.weights_id: snapshot.digests for snapshot in self._snapshots}
-        path = self._find_path(target, digests, MAX_PATH_LENGTH)
-        return path and SyncReply(target, path[0], digests[path[0]], path[1])
+        snapshots = {snapshot.weights_id: snapshot for snapshot in self._snapshots}
+        # The path's updates must still be here once the snapshot has been downloaded.
+        path = self._find_path(target, snapshots, min(MAX_PATH_LENGTH, self._retained_count // 2))
+        if path is None:
+            return None
+        snapshots[path[0]].used_at = time.monotonic()
+        return SyncReply(target, path[0], snapshots[path[0]].digests, path[1])
 
     def _find_path(
         self, weights_id: str, base_ids: Collection[str], max_length: int

@@ -8,6 +8,7 @@ from functools import partial
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_core_count
 from gradcode.errors import GradcodeError
+from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.nodes.runtime import NodeEnvironment
@@ -22,11 +23,12 @@ from gradcode.protocol.messages import (
     Hello,
     JobOffer,
     Message,
-    Part,
     RelayInput,
     RelayPlan,
     Round,
+    Subscription,
     Trace,
+    UpdateChunk,
     Withdraw,
 )
 from gradcode.protocol.relay.core import RelayCore
@@ -65,6 +67,7 @@ class Relay:
         self._advertise_host = advertise_host or ""
         self._core: RelayCore | None = None
         self._cache = BlobCache(CACHE_BYTES)
+        self._chunk_feed = ChunkFeed(self._send_chunk)
         self._downloads: dict[str, PendingDownload] = {}
         self._workers: dict[str, Connection] = {}
         self._awaited: dict[Connection, set[str]] = {}
@@ -74,8 +77,8 @@ class Relay:
     def create_core(self, environment: Environment, spec: JobSpec) -> RelayCore:
         return RelayCore(environment, spec)
 
-    def send_blob(self, connection: Connection, digest: str, data: Buffer) -> None:
-        connection.send(Blob(digest), data)
+    def send_blob(self, connection: Connection, header: Blob | UpdateChunk, data: Buffer) -> None:
+        connection.send(header, data)
 
     async def run(self) -> None:
         thread_count = min(get_core_count(), MAX_DECODER_THREADS)
@@ -124,14 +127,20 @@ class Relay:
     def handle_frame(
         self, connection: Connection, message: RelayInput, payload: Buffer, wire_size: int
     ) -> None:
-        if not isinstance(message, Part):
+        if isinstance(message, BlobRequest):
             self._serve_blobs(connection, message)
+        elif isinstance(message, Subscription):
+            self._chunk_feed.add_subscription(connection.peer.name, message.parent_id)
         elif self._core:
             self._core.handle_part(connection.peer, message, payload)
             self._schedule_receipts(self._core)
 
     def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
         self._coordinators.send_to_leader(message, payload)
+
+    def _send_chunk(self, name: str, header: UpdateChunk, chunk: Buffer) -> None:
+        if connection := self._workers.get(name):
+            self.send_blob(connection, header, chunk)
 
     def _schedule_receipts(self, core: RelayCore) -> None:
         def send_receipts() -> None:
@@ -150,11 +159,14 @@ class Relay:
             case RelayPlan() | Round() | Withdraw() | Trace() if self._core:
                 self._core.handle_message(message)
                 self._schedule_receipts(self._core)
+            case UpdateChunk():
+                self._chunk_feed.add_chunk(message, payload)
             case Blob():
                 self._finish_download(message.digest, payload if message.found else None)
             case JobOffer():
                 spec = message.spec
                 self._core = self.create_core(self._environment, spec) if spec else None
+                self._chunk_feed.clear_chunks()
             case Denylist():
                 self._denied_names |= set(message.names)
                 for worker in self._denied_names & self._workers.keys():
@@ -166,12 +178,12 @@ class Relay:
         now, awaited, missing = time.monotonic(), self._awaited[connection], []
         for digest in request.digests[:MAX_REQUEST_DIGESTS]:
             if (data := self._cache.get_blob(digest)) is not None:
-                self.send_blob(connection, digest, data)
+                self.send_blob(connection, Blob(digest), data)
             elif len(awaited) < MAX_PENDING_DOWNLOADS and len(digest) == 64:
                 download = self._downloads.setdefault(digest, PendingDownload(now))
                 download.waiters.add(connection)
                 awaited.add(digest)
-                if not request.is_pushed and now - download.requested_at > REQUEST_RETRY_SECONDS:
+                if now - download.requested_at > REQUEST_RETRY_SECONDS:
                     download.requested_at = now
                     missing.append(digest)
         if missing:
@@ -184,4 +196,4 @@ class Relay:
             for connection in download.waiters:
                 self._awaited[connection].discard(digest)
                 if data is not None:
-                    self.send_blob(connection, digest, data)
+                    self.send_blob(connection, Blob(digest), data)

@@ -5,6 +5,7 @@ import logging
 import platform
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -34,6 +35,7 @@ from gradcode.protocol.messages import (
     Probe,
     RelayDirectory,
     SyncReply,
+    UpdateChunk,
 )
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.redaction import redact_text
@@ -51,6 +53,7 @@ class Worker:
     def __init__(self, credentials: Credentials, *, thread_count: int | None = None) -> None:
         self.credentials = credentials
         self._thread_count = thread_count or get_core_count()
+        self._update_executor = ThreadPoolExecutor(self._thread_count, "update")
         self._relays: list[Link] = []
         self._relay_links: dict[str, Link] = {}
         self._downloader = Downloader(self._list_sources, self._charge_request)
@@ -90,9 +93,12 @@ class Worker:
     def _handle_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:
             case Plan() | Assign() | Encode() | FingerprintRequest() if self._core:
-                self._core.handle_message(message)
+                # The subscription that a plan causes is charged to its step.
                 if isinstance(message, Plan) and self._weight_client:
-                    self._weight_client.has_new_plan.set()
+                    self._weight_client.handle_plan(message)
+                self._core.handle_message(message)
+            case UpdateChunk() if self._weight_client:
+                self._weight_client.handle_chunk(name, message, payload)
             case Blob(found=True):
                 self._downloader.handle_blob(message.digest, payload)
             case Blob() if name in self._coordinators.links:  # A relay's denial is not trusted.
@@ -101,6 +107,8 @@ class Worker:
                 self._weight_client.handle_reply(message)
             case RelayDirectory():
                 self._connect_relays(message)
+                if self._weight_client:
+                    self._weight_client.handle_directory()
             case JobOffer():
                 self._handle_offer(message)
             case Dismissal():
@@ -114,7 +122,12 @@ class Worker:
             if link is None or link.address != (relay.host, relay.port) or link.is_down:
                 address = (relay.host, relay.port)
                 link = Link(
-                    self.credentials, relay.name, address, Blob, RELAY_LIMITS, self._handle_frame
+                    self.credentials,
+                    relay.name,
+                    address,
+                    Blob | UpdateChunk,
+                    RELAY_LIMITS,
+                    self._handle_frame,
                 )
             self._relay_links[relay.name] = link
         self._relays = [self._relay_links[relay.name] for relay in directory.relays]
@@ -160,14 +173,16 @@ class Worker:
         self._job_task = self._core = self._weight_client = self._probe = None
 
     async def _run_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
-        executors = self._environment.executors
         if self._probe is None:
             await self._load_job(spec, probe_scales)
         assert self._probe is not None
         self._coordinators.send_to_leader(self._probe)
         if self._core:
             self._weight_client = WeightClient(
-                self._core, self._downloader, self._coordinators.send_to_leader, executors["coding"]
+                self._core,
+                self._downloader,
+                self._coordinators.send_to_leader,
+                self._update_executor,
             )
             await self._weight_client.run()
 

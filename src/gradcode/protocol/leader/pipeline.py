@@ -22,7 +22,7 @@ from gradcode.protocol.leader.saving import (
     measure_step,
 )
 from gradcode.protocol.leader.step import OpenAudit, Step
-from gradcode.protocol.messages import Blob, Dismissal, Plan, UpdateManifest
+from gradcode.protocol.messages import Dismissal, Plan, UpdateManifest
 from gradcode.schema.records import Exclusion, JobRecord, JobState, VersionRecord
 from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
@@ -255,10 +255,10 @@ class Pipeline:
     def _push_update(self, parent: Parent, placements: list[GroupPlacement]) -> None:
         if parent.update is None:
             return
-        for relays in dict.fromkeys(p.relays for p in placements if p.relays):
-            for index, digest in enumerate(parent.update.chunks):
-                relay = relays[index % len(relays)]
-                self._environment.send(relay.name, Blob(digest), parent.chunks[index])
+        relay_sets = dict.fromkeys(p.relays for p in placements if p.relays)
+        for index, chunk in enumerate(parent.chunks):
+            names = [relays[index % len(relays)].name for relays in relay_sets]
+            self._environment.publish_chunk(parent.update.parent_id, index, chunk, names)
 
     def _send_plan(self, member: Member, plan: Plan, now: float | None = None) -> None:
         if member.unacknowledged_since is None:
