@@ -22,11 +22,11 @@ class Forecaster(torch.nn.Module):
         input_matrix, *blocks, output_matrix, embedding = self.matrices
         rows = torch.nn.functional.embedding(torch.from_numpy(batch.series), embedding)
         inputs = torch.cat([torch.from_numpy(batch.features), rows * EMBEDDING_MULTIPLIER], dim=1)
-        state = (inputs * float(network._input_multiplier)) @ input_matrix
+        state = (inputs * network.input_multiplier) @ input_matrix
         for up, down in zip(blocks[::2], blocks[1::2], strict=True):
             hidden = (state @ up).relu_()
-            state = torch.add(state, hidden @ down, alpha=float(network._block_multiplier))
-        outputs = (state @ output_matrix) * float(network._output_multiplier)
+            state = torch.add(state, hidden @ down, alpha=network.block_multiplier)
+        outputs = (state @ output_matrix) * network.output_multiplier
         outputs = outputs.view(len(outputs), -1, len(self.quantiles))
         errors = outputs - torch.from_numpy(batch.targets)[:, :, None]
         slopes = (errors > 0).float() - self.quantiles

@@ -45,6 +45,17 @@ def test_ranks_partition_the_global_batch(workloads):
     np.testing.assert_array_equal(np.concatenate(actual), np.concatenate(expected))
 
 
+def test_torch_module_has_the_gradient_of_the_built_in_model(import_benchmark, workloads):
+    network, batch = workloads[0].network, workloads[0].load_batch(1)
+    weights = workloads[0].task.create_weights()
+    expected = np.empty_like(weights)
+    network.compute_gradient(weights, batch, expected, SAMPLES_PER_WORKER, "float32")
+    module = import_benchmark("peers.model").Forecaster(network, weights)
+    module(batch).backward()
+    actual = np.concatenate([parameter.grad.ravel() for parameter in module.parameters()])
+    assert np.linalg.norm(actual - expected) < 1e-4 * np.linalg.norm(expected)
+
+
 def test_speedup_is_the_lowest_over_batch_sizes_against_the_best_stock_peer(import_benchmark):
     rates = {
         (64, "slow_compute"): {"gradcode": 90, "ddp": 20, "torchft": 30, "ddp-kernel": 60},
