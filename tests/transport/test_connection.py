@@ -299,6 +299,17 @@ async def test_server_cannot_assume_another_name_or_role(credentials, server_nam
             await connect_locally(credentials["worker"], listener.port, expected_name)
 
 
+@run_on_uvloop
+async def test_worker_serves_only_clients_that_pin_its_public_key(credentials):
+    worker, relay = credentials["worker"].identity, credentials["relay"].identity
+    async with await listen_locally(credentials["worker"], Recorder()) as listener:
+        client = await connect_locally(credentials["relay"], listener.port, worker.public_key)
+        client.close()
+        assert client.peer == worker
+        with pytest.raises(ConnectionError, match="the server is worker"):
+            await connect_locally(credentials["relay"], listener.port, relay.public_key)
+
+
 @pytest.mark.parametrize(
     ("setting", "value"), [("HANDSHAKE_TIMEOUT", 0.01), ("MAX_PENDING_HANDSHAKES", 1)]
 )

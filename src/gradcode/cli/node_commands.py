@@ -17,7 +17,7 @@ DEFAULT_RELAY_PORT = 7420
 
 def add_commands(subparsers: Subparsers) -> None:
     coordinator = add_command(subparsers, "coordinator", run_coordinator, "run one coordinator")
-    worker = add_command(subparsers, "worker", run_worker, "run one worker")
+    worker = add_command(subparsers, "worker", run_worker, "run one worker and its relay")
     relay = add_command(subparsers, "relay", run_relay, "run one relay")
     for parser in (coordinator, worker, relay):
         parser.add_argument(
@@ -47,7 +47,7 @@ def add_commands(subparsers: Subparsers) -> None:
         help="the address of the unauthenticated status page (default: %(default)s)",
     )
     coordinator.add_argument("--etcd", metavar="PATH", help="the etcd program (default: from PATH)")
-    for parser in (coordinator, relay):
+    for parser in (coordinator, worker, relay):
         parser.add_argument(
             "--listen-host",
             metavar="HOST",
@@ -60,11 +60,20 @@ def add_commands(subparsers: Subparsers) -> None:
         default=DEFAULT_RELAY_PORT,
         help="0 selects a free port (default: %(default)s)",
     )
-    relay.add_argument(
-        "--advertise-host",
-        metavar="HOST",
-        help="the address that workers connect to (default: the one that the leader sees)",
+    worker.add_argument(
+        "--relay-port",
+        metavar="PORT",
+        type=create_integer_type(0, 65535),
+        default=0,
+        help="the port of this worker's relay (default: a free one)",
     )
+    worker.add_argument("--no-relay", action="store_true", help="do not also serve as a relay")
+    for parser in (worker, relay):
+        parser.add_argument(
+            "--advertise-host",
+            metavar="HOST",
+            help="the address that workers connect to (default: the one that the leader sees)",
+        )
     for parser in (coordinator, worker):
         parser.add_argument(
             "--threads", metavar="N", type=parse_positive_integer, help="default: one per core"
@@ -97,12 +106,17 @@ def run_coordinator(args: argparse.Namespace) -> int:
 
 
 def run_worker(args: argparse.Namespace) -> int:
-    return _run_untrusted_node("worker", args, {"thread_count": args.threads})
+    relay_options = None if args.no_relay else _get_relay_options(args, args.relay_port)
+    options = {"thread_count": args.threads, "relay": relay_options}
+    return _run_untrusted_node("worker", args, options)
 
 
 def run_relay(args: argparse.Namespace) -> int:
-    options = {key: getattr(args, key) for key in ("listen_host", "port", "advertise_host")}
-    return _run_untrusted_node("relay", args, options)
+    return _run_untrusted_node("relay", args, _get_relay_options(args, args.port))
+
+
+def _get_relay_options(args: argparse.Namespace, port: int) -> dict[str, Any]:
+    return {"listen_host": args.listen_host, "port": port, "advertise_host": args.advertise_host}
 
 
 def _run_untrusted_node(role: str, args: argparse.Namespace, options: dict[str, Any]) -> int:

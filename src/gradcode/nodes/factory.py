@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from gradcode.errors import InputError
 from gradcode.monitoring.logs import configure_logging
+from gradcode.nodes.relay.hosted import start_hosted_relay
 from gradcode.nodes.relay.node import Relay
 from gradcode.nodes.runtime import run_node
 from gradcode.nodes.worker.node import Worker
@@ -27,7 +28,10 @@ def run_role(
     faults: "FaultFile | None" = None,
     fleet_names: Sequence[str] = (),
 ) -> None:
-    """Run a node until SIGTERM or SIGINT. faults selects its victims among fleet_names."""
+    """Run a node until SIGTERM or SIGINT. faults selects its victims among fleet_names.
+
+    A worker also runs a relay if options["relay"] holds the options of one.
+    """
     credentials = Credentials.load(credentials_directory)
     identity = credentials.identity
     if identity.role != role:
@@ -38,6 +42,9 @@ def run_role(
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     configure_logging(identity.name)
+    if (relay_options := options.get("relay")) is not None:
+        start_hosted_relay(credentials, relay_options)
+    options = {key: value for key, value in options.items() if key != "relay"}
     run_node(_create_node(credentials, options, faults, fleet_names or [identity.name]))
 
 

@@ -9,8 +9,16 @@ from typing import Any
 
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Credentials
-from gradcode.protocol.messages import CoordinatorOutput, Heartbeat, Hello, JobOffer, Message
+from gradcode.protocol.messages import (
+    CoordinatorOutput,
+    Heartbeat,
+    Hello,
+    JobOffer,
+    Message,
+    RelayAddress,
+)
 from gradcode.transport.connection import Connection, FrameLimits, connect
+from gradcode.transport.handshake import connect_socket, get_pinning_context, perform_handshake
 
 logger = logging.getLogger(__name__)
 HEARTBEAT_SECONDS = 1.0
@@ -23,8 +31,20 @@ COORDINATOR_LIMITS = FrameLimits(max_header_size=16 << 20, max_frames_per_second
 FrameHandler = Callable[[str, Any, Buffer], None]
 
 
+async def check_reachability(credentials: Credentials, relay: RelayAddress) -> None:
+    """Raise OSError unless the holder of the relay's public key answers at its address."""
+    async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+        tcp_socket = await connect_socket(relay.host, relay.port)
+        context = get_pinning_context(credentials)
+        tls_socket, _ = await perform_handshake(tcp_socket, context, relay.public_key)
+    tls_socket.close()
+
+
 class Link:
-    """With hello, the link sends it first and exchanges heartbeats."""
+    """With hello, the link sends it first and exchanges heartbeats.
+
+    With public_key, the server is authenticated by that key and not by its name.
+    """
 
     def __init__(
         self,
@@ -35,9 +55,11 @@ class Link:
         limits: FrameLimits,
         handle_frame: FrameHandler,
         hello: Hello | None = None,
+        public_key: bytes = b"",
     ) -> None:
         self.name = name
         self.address = address
+        self.public_key = public_key
         self.is_down = False  # The last connection or connection attempt has failed.
         self._handle_frame = handle_frame
         self._hello = hello
@@ -87,7 +109,7 @@ class Link:
                 connection = await connect(
                     credentials,
                     *self.address,
-                    self.name,
+                    self.public_key or self.name,
                     message_type,
                     self,
                     limits,

@@ -49,7 +49,7 @@ class LocalCluster:
     """Runs three coordinators, relays and workers on loopback inside a `with` block.
 
     Saved versions persist in directory; ports and the nodes' keys are new on each entry.
-    It is the nodes' working directory.
+    It is the nodes' working directory. With hosted_relays, each worker also runs a relay.
     faults makes the nodes that it selects slow or dishonest. Its kills and pauses are applied by
     testing.injector.inject_faults. Methods may be called from several threads.
     """
@@ -63,6 +63,7 @@ class LocalCluster:
         faults: "FaultFile | None" = None,
         failure_timeout: float | None = 10.0,
         *,
+        hosted_relays: bool = False,
         etcd_path: str | None = None,
         preload_modules: Sequence[str] = (),
     ) -> None:
@@ -70,6 +71,7 @@ class LocalCluster:
         self.directory = self.run.path
         self._initial_counts = {"relay": relay_count, "worker": worker_count}
         self._site_count = site_count
+        self._has_hosted_relays = hosted_relays
         self._faults = faults
         self._failure_timeout = failure_timeout
         self._etcd_path = etcd_path
@@ -216,10 +218,12 @@ class LocalCluster:
         return name
 
     def _get_options(self, name: str, bootstrap: bool) -> dict[str, Any]:
+        relay_options = {"listen_host": LOOPBACK, "advertise_host": LOOPBACK}
         if self._roles[name] == "worker":
-            return {"thread_count": self._worker_thread_count}
+            hosted_options = relay_options if self._has_hosted_relays else None
+            return {"thread_count": self._worker_thread_count, "relay": hosted_options}
         if self._roles[name] == "relay":
-            return {"listen_host": LOOPBACK, "advertise_host": LOOPBACK}
+            return relay_options
         return {
             "data_directory": self.get_data_directory(name),
             "bootstrap": bootstrap,
@@ -256,7 +260,8 @@ class LocalCluster:
         """Kill every node at once: a saved version is durable, so none needs a clean exit."""
         with self._lock:
             processes = list(self._processes.values())
-            for name in self._processes.keys() & COORDINATOR_NAMES:
+            parent_names = self._processes if self._has_hosted_relays else COORDINATOR_NAMES
+            for name in self._processes.keys() & parent_names:
                 with suppress(psutil.NoSuchProcess):
                     processes += self._processes[name].children()
             try:

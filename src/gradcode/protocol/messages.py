@@ -8,6 +8,7 @@ from msgspec import Struct
 from gradcode.schema.job import JobSpec
 
 PROTOCOL_VERSION = 1
+HOSTED_RELAY_SUFFIX = "/relay"  # After a worker's name, it names the relay on that machine.
 LEADER = ""  # The destination of a part that bypasses the relays.
 
 
@@ -21,7 +22,7 @@ class Message(Struct, frozen=True, tag=True, array_like=True, gc=False):
 class Hello(Message, frozen=True):
     protocol_version: int
     host: str = ""  # Relays only: where workers connect. Empty selects the source address.
-    port: int = 0
+    port: int = 0  # With a worker's credentials, a port makes the session that of its relay.
 
 
 class Heartbeat(Message, frozen=True):
@@ -56,6 +57,7 @@ class RelayAddress(Struct, frozen=True, array_like=True):
     name: str
     host: str
     port: int
+    public_key: bytes = b""  # Hosted relays only: a worker's certificate is not a server's.
 
 
 class RelayDirectory(Message, frozen=True):

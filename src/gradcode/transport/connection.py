@@ -33,7 +33,13 @@ from gradcode.transport.frames import (
     encode_header,
     get_wire_size,
 )
-from gradcode.transport.handshake import Listener, connect_socket, connect_stream, perform_handshake
+from gradcode.transport.handshake import (
+    Listener,
+    connect_socket,
+    connect_stream,
+    get_pinning_context,
+    perform_handshake,
+)
 from gradcode.transport.streams import SocketSource, Streams
 
 __all__ = [
@@ -356,18 +362,21 @@ async def connect(
     credentials: Credentials,
     host: str,
     port: int,
-    peer_name: str,
+    server: str | bytes,
     message_type: Any,
     handler: Handler,
     limits: FrameLimits,
     timeout: float,
 ) -> Connection:
-    """Connect to the identity peer_name, or raise OSError. handle_open is called first."""
+    """Connect to the server with this name or public key, or raise OSError.
+
+    handle_open is called first.
+    """
+    is_pinned = isinstance(server, bytes)
+    context = get_pinning_context(credentials) if is_pinned else credentials.client_context
     decoder = msgspec.msgpack.Decoder(message_type)
     async with asyncio.timeout(timeout):
         tcp_socket = await connect_socket(host, port)
         open_stream_socket = partial(connect_stream, tcp_socket.getpeername()[0], port)
-        tls_socket, peer = await perform_handshake(
-            tcp_socket, credentials.client_context, peer_name
-        )
+        tls_socket, peer = await perform_handshake(tcp_socket, context, server)
     return Connection(tls_socket, peer, host, decoder, handler, limits, open_stream_socket)._open()

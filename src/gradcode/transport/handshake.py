@@ -8,8 +8,12 @@ import os
 import socket
 import ssl
 from collections.abc import Callable, Iterator
+from functools import cache
 
-from gradcode.pki.credentials import Identity, get_peer_identity
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.x509 import InvalidVersion
+
+from gradcode.pki.credentials import Credentials, Identity, get_peer_identity
 
 BACKLOG = 4096
 HANDSHAKE_TIMEOUT = 30.0
@@ -57,15 +61,26 @@ async def _receive_bytes(tcp_socket: socket.socket, size: int, flags: int = 0) -
     return data
 
 
+@cache
+def get_pinning_context(credentials: Credentials) -> ssl.SSLContext:
+    """Return a client context for perform_handshake with a public key, which replaces the CA."""
+    context = credentials.create_client_context()
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context
+
+
 async def perform_handshake(
-    tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None
+    tcp_socket: socket.socket, context: ssl.SSLContext, server: str | bytes | None
 ) -> tuple[ssl.SSLSocket, Identity]:
-    """Authenticate the peer, as the server if server_name is None. Takes over tcp_socket."""
+    """Authenticate the peer by its name or public key, or any client if server is None.
+
+    Takes over tcp_socket.
+    """
     with tcp_socket:
         tls_socket = context.wrap_socket(
             tcp_socket,
-            server_side=server_name is None,
-            server_hostname=server_name,
+            server_side=server is None,
+            server_hostname=server if isinstance(server, str) else None,
             do_handshake_on_connect=False,
         )
     try:
@@ -76,9 +91,12 @@ async def perform_handshake(
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
                 is_write = isinstance(error, ssl.SSLWantWriteError)
             await _wait_for_socket(tls_socket.fileno(), is_write)
-        peer = get_peer_identity(tls_socket)
-        if server_name not in (None, peer.name):
-            raise ConnectionError(f"the server is {peer.name}, not {server_name}")
+        try:
+            peer = get_peer_identity(tls_socket)
+        except (ValueError, UnsupportedAlgorithm, InvalidVersion) as error:
+            raise ConnectionError(f"the peer's certificate holds no identity: {error}") from error
+        if server not in (None, peer.name, peer.public_key):
+            raise ConnectionError(f"the server is {peer.name}, not {server!r}")
     except BaseException:
         tls_socket.close()
         raise

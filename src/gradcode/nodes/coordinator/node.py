@@ -83,7 +83,7 @@ class Coordinator:
             accept_data_loss=accept_data_loss,
         )
         self._thread_count = thread_count or min(get_core_count(), MAX_DEFAULT_THREADS)
-        self._sessions = Sessions(self.replica, lambda: self.control, failure_timeout)
+        self._sessions = Sessions(credentials, self.replica, lambda: self.control, failure_timeout)
         self._standby = Standby(self.replica, lambda: self.control)
         self._meter = TrafficMeter(self.replica)
         self._leader: Leader | None = None

@@ -5,13 +5,18 @@ import logging
 from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import Protocol
+
+from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
 from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
-from gradcode.nodes.links import COORDINATOR_LIMITS, HEARTBEAT_SECONDS
+from gradcode.nodes.links import COORDINATOR_LIMITS, HEARTBEAT_SECONDS, check_reachability
+from gradcode.pki.credentials import Credentials
 from gradcode.protocol.messages import (
+    HOSTED_RELAY_SUFFIX,
     PROTOCOL_VERSION,
     Blob,
     BlobRequest,
@@ -36,6 +41,13 @@ LIMITS_BY_ROLE = {
 INPUT_CACHE_BYTES = 256 << 20
 MAX_QUEUED_REQUESTS = 4096
 MAX_HOST_LENGTH = 253
+MAX_CONNECTIONS_WITHOUT_HELLO = 4  # For each identity.
+
+
+def _list_aliases(name: str) -> tuple[str, str]:
+    """Return the names that share the credentials of name: a worker's and its relay's."""
+    worker_name = name.removesuffix(HOSTED_RELAY_SUFFIX)
+    return worker_name, worker_name + HOSTED_RELAY_SUFFIX
 
 
 @dataclass(eq=False)
@@ -66,19 +78,24 @@ class SessionHandler(Protocol):
 
 
 class Sessions:
-    """One session per identity. `handler` is set while this coordinator leads."""
+    """One session per node. `handler` is set while this coordinator leads."""
 
     def __init__(
         self,
+        credentials: Credentials,
         replica: Replica,
         get_control: Callable[[], ControlState | None],
         failure_timeout: float | None,
     ) -> None:
+        self._credentials = credentials
         self._replica = replica
         self._get_control = get_control
         self._failure_timeout = failure_timeout
         self._input_cache = BlobCache(INPUT_CACHE_BYTES)
         self._connections: dict[str, Connection] = {}
+        self._new_connections: dict[str, list[Connection]] = {}  # Those without a Hello so far.
+        self._relay_checks: dict[Connection, asyncio.Task[None]] = {}
+        self._unreachable_names: set[str] = set()  # Each is logged once.
         self.by_name: dict[str, Session] = {}
         self.handler: SessionHandler | None = None
 
@@ -92,13 +109,16 @@ class Sessions:
             connection.close()
             return
         connection.limits = LIMITS_BY_ROLE[peer.role]
-        if previous := self._connections.get(peer.name):
-            previous.close()
-        self._remove_session(peer.name)
-        self._connections[peer.name] = connection
+        connections = self._new_connections.setdefault(peer.name, [])
+        connections.append(connection)
+        if len(connections) > MAX_CONNECTIONS_WITHOUT_HELLO:
+            connections.pop(0).close()
 
     def handle_close(self, connection: Connection) -> None:
         name = connection.peer.name
+        self._remove_new_connection(connection)
+        if check := self._relay_checks.pop(connection, None):
+            check.cancel()
         if self._connections.get(name) is connection:
             del self._connections[name]
             self._remove_session(name)
@@ -107,9 +127,9 @@ class Sessions:
         self, connection: Connection, message: CoordinatorInput, payload: Buffer, wire_size: int
     ) -> None:
         session = self.by_name.get(connection.peer.name)
-        if session is None:
-            if isinstance(message, Hello):
-                self._add_session(connection, message)
+        if session is None or session.connection is not connection:
+            if isinstance(message, Hello) and self._remove_new_connection(connection):
+                self._handle_hello(connection, message)
             return
         session.silent_heartbeats = 0
         if isinstance(message, BlobRequest):
@@ -130,13 +150,14 @@ class Sessions:
                         logger.info("%s sent nothing for %.0f s", session.name, silent_seconds)
                         session.connection.close()
         finally:
-            for connection in self._connections.values():
+            for connection in chain(self._connections.values(), *self._new_connections.values()):
                 connection.close()
 
     def enforce_denials(self) -> None:
         """End the sessions of excluded and revoked nodes, here and at the relays."""
         control = self._get_control()
-        names = (*control.exclusions, *control.revoked) if control else ()
+        denied_names = (*control.exclusions, *control.revoked) if control else ()
+        names = tuple(alias for name in denied_names for alias in _list_aliases(name))
         for name in self.by_name.keys() & names:
             self.send_frame(name, Dismissal(self._find_denial(name) or ""))
             self._remove_session(name)
@@ -147,12 +168,32 @@ class Sessions:
 
     def _find_denial(self, name: str) -> str | None:
         control = self._get_control()
-        if control and name in control.exclusions:
-            return f"excluded: it {control.exclusions[name].reason}"
-        return "revoked" if control and name in control.revoked else None
+        for alias in _list_aliases(name):
+            if control and alias in control.exclusions:
+                subject = "it" if alias == name else alias
+                return f"excluded: {subject} {control.exclusions[alias].reason}"
+            if control and alias in control.revoked:
+                return "revoked"
+        return None
 
-    def _add_session(self, connection: Connection, hello: Hello) -> None:
-        peer, reason = connection.peer, self._find_denial(connection.peer.name)
+    def _remove_new_connection(self, connection: Connection) -> bool:
+        connections = self._new_connections.get(connection.peer.name, [])
+        if is_new := connection in connections:
+            connections.remove(connection)
+        return is_new
+
+    def _handle_hello(self, connection: Connection, hello: Hello) -> None:
+        peer = connection.peer
+        if is_hosted_relay := peer.role == "worker" and hello.port != 0:
+            peer = connection.peer = replace(
+                peer, name=peer.name + HOSTED_RELAY_SUFFIX, role="relay"
+            )
+            connection.limits = LIMITS_BY_ROLE["relay"]
+        if previous := self._connections.get(peer.name):
+            previous.close()
+        self._remove_session(peer.name)
+        self._connections[peer.name] = connection
+        reason = self._find_denial(peer.name)
         if hello.protocol_version != PROTOCOL_VERSION:
             reason = f"incompatible: protocol {hello.protocol_version}, not {PROTOCOL_VERSION}"
         elif peer.role == "relay" and (
@@ -163,8 +204,31 @@ class Sessions:
             connection.send(Dismissal(reason))
             return
         address = RelayAddress(peer.name, hello.host or connection.remote_host, hello.port)
-        session = Session(connection, address if peer.role == "relay" else None)
-        self.by_name[peer.name] = session
+        if is_hosted_relay:
+            check = self._admit_hosted_relay(
+                connection, replace(address, public_key=peer.public_key)
+            )
+            self._relay_checks[connection] = asyncio.create_task(check)
+        else:
+            self._add_session(Session(connection, address if peer.role == "relay" else None))
+
+    async def _admit_hosted_relay(self, connection: Connection, address: RelayAddress) -> None:
+        """An unreachable relay gets no heartbeats, so it reconnects and is checked again."""
+        try:
+            await check_reachability(self._credentials, address)
+        except (OSError, ValueError) as error:
+            if address.name not in self._unreachable_names:
+                self._unreachable_names.add(address.name)
+                location = f"{address.host}:{address.port}"
+                logger.info(
+                    "not using %s, which is unreachable at %s: %r", address.name, location, error
+                )
+            return
+        if not connection.is_closed and not self._find_denial(address.name):
+            self._add_session(Session(connection, address))
+
+    def _add_session(self, session: Session) -> None:
+        self.by_name[session.name] = session
         if self.handler:
             self.handler.handle_join(session)
 

@@ -119,8 +119,8 @@ class Worker:
         links, self._relay_links = self._relay_links, {link.name: link for link in self._relays}
         for relay in directory.relays:
             link = links.get(relay.name)
-            if link is None or link.address != (relay.host, relay.port) or link.is_down:
-                address = (relay.host, relay.port)
+            address, key = (relay.host, relay.port), relay.public_key
+            if link is None or (link.address, link.public_key) != (address, key) or link.is_down:
                 link = Link(
                     self.credentials,
                     relay.name,
@@ -128,6 +128,7 @@ class Worker:
                     Blob | UpdateChunk,
                     RELAY_LIMITS,
                     self._handle_frame,
+                    public_key=key,
                 )
             self._relay_links[relay.name] = link
         self._relays = [self._relay_links[relay.name] for relay in directory.relays]

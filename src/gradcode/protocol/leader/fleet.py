@@ -5,12 +5,13 @@ from collections.abc import Iterable
 from statistics import median
 
 from gradcode.pki.credentials import Identity
-from gradcode.protocol.messages import RelayAddress
+from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, RelayAddress
 from gradcode.protocol.timing import TIMER_SLACK_SECONDS, Timings
 from gradcode.schema.status import NodeState
 
 OVERDUE_FACTOR = 1.4
 MAX_PROBATION_SECONDS = 600.0
+MAX_HOSTED_RELAY_COUNT = 16  # For each site. An update has at least as many chunks.
 
 
 class Member:
@@ -129,11 +130,13 @@ class Fleet:
         return [member for member in self.workers.values() if member.is_compatible]
 
     def select_relays(self, site: str, now: float) -> list[Member]:
-        """Return the dependable relays of site, else those of any site."""
+        """Return the dependable relays of site, else those of any site. Prefer dedicated ones."""
         relays = [
             self.relays[name] for name in sorted(self.relays) if not self.is_on_probation(name, now)
         ]
-        return [relay for relay in relays if relay.identity.site == site] or relays
+        relays = [relay for relay in relays if relay.identity.site == site] or relays
+        dedicated = [relay for relay in relays if not relay.name.endswith(HOSTED_RELAY_SUFFIX)]
+        return dedicated or relays[:MAX_HOSTED_RELAY_COUNT]
 
     def get_state(self, member: Member, now: float) -> NodeState:
         if not member.is_compatible:

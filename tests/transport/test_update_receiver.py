@@ -1,0 +1,130 @@
+"""A worker reaches the right weights whatever its relays push, and routes around a slow one."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gradcode.common.hashing import compute_digest
+from gradcode.nodes.chunk_feed import MAX_UPDATE_COUNT, ChunkFeed
+from gradcode.nodes.downloads import Downloader
+from gradcode.nodes.worker.update_receiver import MAX_PUSH_COUNT, UpdateReceiver
+from gradcode.protocol.messages import BlobRequest, Subscription, UpdateChunk, UpdateManifest
+
+CHUNKS = [bytes([index + 1] * 8) for index in range(6)]
+MANIFEST = UpdateManifest("parent", tuple(map(compute_digest, CHUNKS)))
+PARENT = np.full((6, 8), 100, np.uint8)
+EXPECTED = PARENT + np.arange(1, 7, dtype=np.uint8)[:, None]
+WRONG_CHUNK = bytes(8)
+
+
+class Source:
+    """Answers every request by digest."""
+
+    is_down = False
+
+    def __init__(self, name, worker):
+        self.name, self._worker = name, worker
+
+    def send(self, request):
+        self._worker.request_counts[self.name, type(request)] += 1
+        for digest in getattr(request, "digests", ()):
+            chunk = CHUNKS[MANIFEST.chunks.index(digest)]
+            asyncio.get_running_loop().call_soon(self._worker.downloader.handle_blob, digest, chunk)
+
+
+class Worker:
+    """Chunk i is at relay i modulo 3."""
+
+    def __init__(self):
+        self.request_counts, self.applied_indexes = Counter(), []
+        relays, leader = [Source(name, self) for name in "abc"], Source("leader", self)
+        self.downloader = Downloader(
+            lambda index: [relays[index % 3], relays[(index + 1) % 3], leader], lambda _: None
+        )
+
+    def start_update(self, may_allocate=True):
+        optimizer = SimpleNamespace(
+            chunk_sizes=[8] * 6,
+            allocate_weights=lambda: np.zeros_like(PARENT),
+            apply_chunk=self._apply_chunk,
+        )
+        self.receiver = UpdateReceiver(
+            optimizer, "parent", PARENT, self.downloader, None, lambda: may_allocate
+        )
+        self.receiver.subscribe()
+
+    def push_chunks(self, names):
+        for index, chunk in enumerate(CHUNKS):
+            if "abc"[index % 3] in names:
+                self.receiver.handle_chunk("abc"[index % 3], index, chunk)
+
+    async def complete_update(self):
+        assert np.array_equal(await self.receiver.complete_update(MANIFEST, 100, 100), EXPECTED)
+
+    def list_downloads(self):
+        return {name for name, kind in self.request_counts if kind is BlobRequest}
+
+    def _apply_chunk(self, index, chunk, parent, weights):
+        self.applied_indexes.append(index)
+        weights[index] = parent[index] + np.frombuffer(chunk, np.uint8)
+
+
+@pytest.mark.parametrize("may_allocate", [True, False])
+def test_pushed_chunks_are_applied_before_the_manifest_if_a_buffer_is_free(may_allocate):
+    async def run():
+        worker = Worker()
+        worker.start_update(may_allocate)
+        worker.receiver.handle_chunk("a", 0, WRONG_CHUNK)  # The leader then corrects it.
+        worker.push_chunks("abc")
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        assert set(worker.applied_indexes) == (set(range(6)) if may_allocate else set())
+        await worker.complete_update()
+        assert not worker.list_downloads()
+
+    asyncio.run(run())
+
+
+def test_relay_spoils_only_its_own_chunks_and_causes_bounded_work():
+    async def run():
+        worker = Worker()
+        worker.start_update()
+        worker.push_chunks("bc")
+        for value in range(50, 150):
+            for index in range(-1, 8):
+                worker.receiver.handle_chunk("a", index, bytes([value] * 8))
+                worker.receiver.handle_chunk("a", index, bytes(9))
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        await worker.complete_update()
+        assert worker.list_downloads() == {"b"}
+        expected_counts = {1: 1, 2: 1, 4: 1, 5: 1} | dict.fromkeys((0, 3), MAX_PUSH_COUNT + 1)
+        assert Counter(worker.applied_indexes) == expected_counts
+
+    asyncio.run(run())
+
+
+def test_relay_that_lags_behind_the_others_twice_gets_no_subscription():
+    async def run():
+        worker = Worker()
+        for _ in range(4):
+            worker.start_update()
+            worker.push_chunks("ab")
+            await worker.complete_update()
+        assert [worker.request_counts[name, Subscription] for name in "abc"] == [4, 4, 2]
+        assert worker.list_downloads() == {"a"}
+
+    asyncio.run(run())
+
+
+def test_feed_sends_a_subscriber_one_update_and_keeps_only_recent_ones():
+    sent = []
+    feed = ChunkFeed(lambda name, header, chunk: sent.append((name, header.parent_id, chunk)))
+    feed.add_chunk(UpdateChunk("0", 0), b"earlier")
+    feed.add_subscription("stalled", "0")
+    feed.add_chunk(UpdateChunk("0", 1), b"later")
+    for version in range(1, MAX_UPDATE_COUNT + 1):
+        feed.add_chunk(UpdateChunk(str(version), 0), b"next")
+    feed.add_subscription("late", "0")
+    assert sent == [("stalled", "0", b"earlier"), ("stalled", "0", b"later")]
