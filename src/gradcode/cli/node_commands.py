@@ -12,7 +12,7 @@ from gradcode.cli.options import (
     parse_positive_integer,
 )
 
-DEFAULT_RELAY_PORT = 7420
+DEFAULT_RELAY_PORT, DEFAULT_HOSTED_RELAY_PORT = 7420, 7421
 
 
 def add_commands(subparsers: Subparsers) -> None:
@@ -64,8 +64,8 @@ def add_commands(subparsers: Subparsers) -> None:
         "--relay-port",
         metavar="PORT",
         type=create_integer_type(0, 65535),
-        default=0,
-        help="the port of this worker's relay (default: a free one)",
+        default=DEFAULT_HOSTED_RELAY_PORT,
+        help="the port of this worker's relay; 0 selects a free one (default: %(default)s)",
     )
     worker.add_argument("--no-relay", action="store_true", help="do not also serve as a relay")
     for parser in (worker, relay):
