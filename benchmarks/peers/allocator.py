@@ -1,12 +1,12 @@
-"""glibc allocator settings like those of gradcode's own nodes."""
+"""glibc allocator settings that spare the peers page faults, as gradcode's own nodes are spared."""
 
 import ctypes
 
-M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
+M_TRIM_THRESHOLD, M_MMAP_MAX = -1, -4
 
 
 def configure_allocator() -> None:
-    """Keep freed arrays in the heap, so that the next step reuses them without page faults."""
+    """Keep freed arrays of any size in the heap, so that the next step reuses them."""
     libc = ctypes.CDLL(None)
-    libc.mallopt(M_MMAP_THRESHOLD, 32 << 20)
-    libc.mallopt(M_TRIM_THRESHOLD, 1 << 30)
+    libc.mallopt(M_MMAP_MAX, 0)
+    libc.mallopt(M_TRIM_THRESHOLD, -1)
