@@ -3,15 +3,12 @@
 import weakref
 from collections.abc import Callable
 from typing import Any
-from unittest.mock import patch
 
 import numpy as np
 import torch
 import torch.distributed as dist
 
-from gradcode._native import compute_layer
 from gradcode.schema.task import FloatArray
-from gradcode.tasks import forecast_network
 
 from .model import Forecaster
 from .stragglers import Straggler
@@ -77,26 +74,22 @@ class KernelGradient:
             bucket = self._half_gradient[start:stop].copy_(bucket)
         self._pending_work.append(dist.all_reduce(bucket, async_op=True))
 
-    def _multiply_and_send(
-        self, a: FloatArray, b: FloatArray, out: FloatArray | None = None, **options: Any
-    ) -> FloatArray:
+    def _send_matrix(self, matrix: FloatArray) -> None:
         """Send the dense gradient, which the backward pass fills from its end, as it grows."""
-        result = compute_layer(a, b, out, **options)
-        if np.may_share_memory(result, self._gradient):
-            self._straggler.finish_layer(is_last=False)
-            start = (result.ctypes.data - self._gradient.ctypes.data) // result.itemsize
-            if start and (self._unsent_stop - start) * result.itemsize >= self._bucket_bytes:
-                self._start_allreduce(start, self._unsent_stop)
-                self._unsent_stop = start
-        return result
+        self._straggler.finish_layer(is_last=False)
+        start = (matrix.ctypes.data - self._gradient.ctypes.data) // matrix.itemsize
+        if start > 0 and (self._unsent_stop - start) * matrix.itemsize >= self._bucket_bytes:
+            self._start_allreduce(start, self._unsent_stop)
+            self._unsent_stop = start
 
     def compute_gradient(self, version: int) -> float:
         workload, batch = self._workload, self._workload.load_batch(version)
         self._pending_work: list[Any] = []
         self._unsent_stop = self._dense_size
         self._straggler.start_step(version)
-        with patch.object(forecast_network, "compute_layer", self._multiply_and_send):
-            loss = workload.task.compute_gradient(self._weights, batch, self._gradient)
+        loss = workload.network.compute_gradient(
+            self._weights, batch, self._gradient, workload.batch_size, "mixed", self._send_matrix
+        )
         self._straggler.finish_layer(is_last=True)
         if self._pending_work:
             self._start_allreduce(0, self._unsent_stop)

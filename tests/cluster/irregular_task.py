@@ -9,7 +9,7 @@ from gradcode.tasks.forecaster import ForecastTask
 class IrregularTask(ForecastTask):
     """At `version`: multiplies the gradient's last values, sleeps, or raises on one shard."""
 
-    add_reference_gradient = None  # The inherited one lacks the irregularities.
+    add_reference_gradient = compute_gradient_parts = None  # These lack the irregularities.
 
     def __init__(self, spec, read_blob):
         super().__init__(spec, read_blob)

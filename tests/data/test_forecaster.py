@@ -25,6 +25,7 @@ from gradcode.tasks.forecast_network import Network, choose_architecture
 from gradcode.tasks.forecast_plot import get_validation_examples
 from gradcode.tasks.forecaster import forecast_seasonal_naive
 from gradcode.tasks.registry import create_task, list_blobs
+from gradcode.training.shard import JobResources
 
 COVARIATES = {"static_columns": ("region",), "future_columns": ("promotion",)}
 DEFAULT_BATCH = {"batch_size": 2048}
@@ -111,6 +112,19 @@ def test_reference_gradient_agrees_with_the_float32_gradient(table, tmp_path):
     for name, errors in task.network.split_weights(gradient - reference).items():
         expected = task.network.split_weights(reference)[name]
         assert np.linalg.norm(errors) <= 1e-5 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("precision", ["mixed", "int16"])
+def test_shard_equals_the_quantized_stored_gradient(table, tmp_path, precision):
+    spec = create_spec(tmp_path, table, model={"parameters": 300_000, "precision": precision})
+    job = JobResources(spec, open_task(spec))
+    weights, scales = job.task.create_weights(), np.full(job.layout.segment_count, 1e-4, np.float32)
+    for shard in range(2):
+        result = job.compute_shard(weights, 1, shard, scales)
+        gradient, loss = job.compute_gradient(weights, 1, shard)
+        expected = job.numerics.quantize(gradient, 1, shard, scales)
+        assert expected.values.any() and result.loss == loss
+        assert np.array_equal(result.quantized.values, expected.values)
 
 
 GRADIENT_SCRIPT = """

@@ -40,6 +40,6 @@ def test_mismatched_arguments_are_rejected():
     a = np.ones((4, 4), np.float32)
     for b, output in [(a[:3], a.copy()), (a, a[:3].copy()), (a, a.copy().T), (a.astype(float), a)]:
         with pytest.raises(ValueError):
-            kernels.multiply_matrices(a, b, output, None, False, False)
+            kernels.multiply_matrices(a, b, output, None, False, False, 1)
     with pytest.raises(ValueError, match="bias"):
         multiply_matrices(a, a, bias=a[0, :3])

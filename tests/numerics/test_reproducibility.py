@@ -15,7 +15,7 @@ SUPPORTED_SETS = INSTRUCTION_SETS[: INSTRUCTION_SETS.index(get_instruction_set()
 @cache
 def run_kernels(instruction_set, thread_count):
     script = Path(__file__).with_name("print_kernel_digests.py")
-    variables = {"GRADCODE_ISA": instruction_set, "PYTHONPATH": str(script.parents[1])}
+    variables = {"GRADCODE_ISA": instruction_set, "PYTHONPATH": os.pathsep.join(sys.path)}
     command = [sys.executable, script, str(thread_count)]
     return subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
 

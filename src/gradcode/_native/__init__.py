@@ -9,7 +9,12 @@ from numpy.typing import NDArray
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array
 from gradcode._native.kernels import get_instruction_set
-from gradcode.common.parallel import get_thread_count, raise_if_cancelled, run_in_ranges
+from gradcode.common.parallel import (
+    get_thread_count,
+    raise_if_cancelled,
+    run_in_chunks,
+    run_in_ranges,
+)
 
 __all__ = [
     "ProductPrecision",
@@ -22,6 +27,7 @@ __all__ = [
 # Below this many multiply-adds, waking a thread costs more than it saves.
 MIN_PARALLEL_OPERATIONS = 1 << 24
 TILE_COLUMNS = 64
+MIN_CHUNK_TILES = 3  # One block of columns in matrix.h.
 
 Matrix = NDArray[np.float32]
 ProductPrecision = Literal["int16", "float32"]
@@ -46,7 +52,7 @@ def _run_product(multiply_part: Callable[[slice, slice], None], a: Matrix, b: Ma
         raise_if_cancelled()
         multiply_part(whole, whole)
     elif column_count >= TILE_COLUMNS * get_thread_count():
-        run_in_ranges(multiply_columns, -(-column_count // TILE_COLUMNS))
+        run_in_chunks(multiply_columns, -(-column_count // TILE_COLUMNS), MIN_CHUNK_TILES)
     else:
         run_in_ranges(lambda start, stop: multiply_part(slice(start, stop), whole), row_count)
 
@@ -59,11 +65,12 @@ def multiply_matrices(
     bias: Matrix | None = None,
     relu: bool = False,
     accumulate: bool = False,
+    multiplier: float = 1.0,
 ) -> Matrix:
     """Return a @ b, summed with fused multiply-adds in order of increasing depth.
 
     a and b may have any strides. out must have contiguous rows and overlap neither. With
-    accumulate, each sum starts from out. Then bias[column] is added, and then relu is applied.
+    accumulate, each sum starts from out. Then multiplier, bias[column] and relu apply in turn.
     """
     if accumulate and out is None:
         raise ValueError("accumulate requires out")
@@ -74,7 +81,9 @@ def multiply_matrices(
     def multiply_part(rows: slice, columns: slice) -> None:
         part_bias = None if bias is None else bias[columns]
         output = result[rows, columns]
-        kernels.multiply_matrices(a[rows], b[:, columns], output, part_bias, relu, accumulate)
+        kernels.multiply_matrices(
+            a[rows], b[:, columns], output, part_bias, relu, accumulate, multiplier
+        )
 
     _run_product(multiply_part, a, b)
     return result
@@ -98,13 +107,11 @@ def compute_layer(
     or column NaN. out, addend and mask must have contiguous rows, and out must overlap no input.
     """
     if precision == "float32":
-        result = multiply_matrices(a, b, out)
-        if multiplier != 1:
-            result *= np.float32(multiplier)
+        result = multiply_matrices(a, b, out, relu=relu and addend is None, multiplier=multiplier)
         if addend is not None:
             result += addend
-        if relu:
-            np.maximum(result, 0, out=result)
+            if relu:
+                np.maximum(result, 0, out=result)
         if mask is not None:
             result *= mask > 0
         return result

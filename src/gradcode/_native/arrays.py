@@ -1,5 +1,6 @@
 """Allocation and validation of the arrays that kernels take."""
 
+import threading
 from math import prod
 
 import numpy as np
@@ -14,6 +15,22 @@ def allocate_array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray:
     memory = np.empty(size + CACHE_LINE_SIZE, np.uint8)
     start = -memory.__array_interface__["data"][0] % CACHE_LINE_SIZE
     return memory[start : start + size].view(dtype).reshape(shape)
+
+
+class Workspace(threading.local):
+    """Named scratch arrays, separate for each thread. Reusing them avoids page faults."""
+
+    def __init__(self) -> None:
+        self._buffers: dict[str, NDArray[np.uint8]] = {}
+
+    def get_array(
+        self, name: str, shape: tuple[int, ...], dtype: DTypeLike = np.float32
+    ) -> NDArray:
+        """Return an uninitialized array in the memory of this thread's earlier ones of name."""
+        size = prod(shape) * np.dtype(dtype).itemsize
+        if name not in self._buffers or len(self._buffers[name]) < size:
+            self._buffers[name] = allocate_array(size, np.uint8)
+        return np.ndarray(shape, dtype, self._buffers[name].data)
 
 
 def require_vector(name: str, array: NDArray, dtype: DTypeLike, length: int) -> NDArray:

@@ -1,9 +1,8 @@
 /* The block-scaled int16 matrix product (journal/integer-matrix-product.md). The sum over a block
    of depth is an exact integer. Blocks depend only on the depth, and are scaled and added in
    increasing order, so the result depends on neither the vector width nor the other block sizes. */
+#pragma once
 #include "int16_packing.h"
-
-enum { DEPTH_UNIT = 32 }; /* Blocks of depth are multiples of this; it defines the result. */
 
 enum { PAIR_INTERVAL = 32 }; /* Pairs of depth between prefetches. */
 
@@ -18,6 +17,19 @@ INLINE i32v accumulate_pairs(i32v sum, i32v a, i32v b) {
   __asm__("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+v"(sum), "=v"(product) : "v"(a), "v"(b));
 #else
   sum += multiply_pairs(a, b);
+#endif
+  return sum;
+}
+
+/* The same with b as a memory operand, which saves an instruction. */
+INLINE i32v accumulate_loaded_pairs(i32v sum, i32v a, const i32v* b) {
+#if defined(__AVX512VNNI__)
+  __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "m"(*b));
+#elif defined(INTRINSIC)
+  i32v product;
+  __asm__("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+v"(sum), "=v"(product) : "v"(a), "m"(*b));
+#else
+  sum += multiply_pairs(a, *b);
 #endif
   return sum;
 }
@@ -138,7 +150,7 @@ static void multiply_packed(PackedLines rows, PackedLines columns, long depth, l
       prefetch_tile(epilogue.addend, row, column), prefetch_tile(epilogue.mask, row, column);
       if (depth)
         sum_tile(height, width, divide_up(depth, 2), rows.words + row * rows.pair_stride,
-                 rows.pair_stride, get_column_word(columns, j, 0), sums, cursor);
+                 rows.pair_stride, get_column_word(columns, j, 0, TILE_COLUMNS), sums, cursor);
       const float *row_scales = rows.scales + row, *column_scales = columns.scales + j;
       if (width == TILE_COLUMNS) /* A constant width removes the copies of partial rows. */
         store_tile(&epilogue, row, column, height, TILE_COLUMNS, sums, row_scales, column_scales);
@@ -149,7 +161,7 @@ static void multiply_packed(PackedLines rows, PackedLines columns, long depth, l
 
 static int multiply_int16(const Int16Product* product) {
   Matrix a = product->a, b = product->b;
-  long block_depth = choose_block_size(b.row_count, MAX_BLOCK_DEPTH, DEPTH_UNIT);
+  long block_depth = get_int16_block_depth(b.row_count);
   long block_count = divide_up(MAX(b.row_count, 1), block_depth), pair_stride = block_depth / 2;
   long block_columns = choose_strip_size(b.column_count, block_depth);
   long padded_row_count = round_up(a.row_count, 16);

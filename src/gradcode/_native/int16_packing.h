@@ -16,19 +16,17 @@ typedef struct {
   long line_count, depth, line_stride, depth_stride;
 } Lines;
 
-/* Rows are stored as [line][pair], and columns as [panel][pair][TILE_COLUMNS]. Both are padded
-   with zeros to a multiple of LANES lines and of LANES pairs. */
+/* Rows are stored as [line][pair], and columns as [panel][pair][panel_width]; a panel_width of 0
+   selects rows. Both are padded with zeros to a multiple of LANES lines and of LANES pairs. */
 typedef struct {
   int32_t* words;
   float* scales;
   long pair_stride;
 } PackedLines;
 
-INLINE long round_up(long value, long unit) { return divide_up(value, unit) * unit; }
-
-INLINE int32_t* get_column_word(PackedLines packed, long line, long pair) {
-  return packed.words + (line / TILE_COLUMNS * packed.pair_stride + pair) * TILE_COLUMNS +
-         line % TILE_COLUMNS;
+INLINE int32_t* get_column_word(PackedLines packed, long line, long pair, long panel_width) {
+  return packed.words + (line / panel_width * packed.pair_stride + pair) * panel_width +
+         line % panel_width;
 }
 
 INLINE i32v select_lanes(i32v condition, i32v a, i32v b) {
@@ -56,13 +54,16 @@ INLINE f32v compute_inverse_scales(i32v peaks) {
   return (float)MAX_QUANTIZED / (f32v)get_maximum(peaks, (i32v)broadcast(MIN_PEAK));
 }
 
-INLINE i32v quantize_vector(const float* values, f32v inverse_scales) {
-  f32v scaled = AT(const f32v, values) * inverse_scales;
+INLINE i32v round_vector(f32v scaled) {
 #ifdef INTRINSIC
   return (i32v)INTRINSIC(cvtps_epi32)(scaled);
 #else
   return (i32v)(scaled + 0x1.8p23f) - (int32_t)get_bits(0x1.8p23f);
 #endif
+}
+
+INLINE i32v quantize_vector(const float* values, f32v inverse_scales) {
+  return round_vector(AT(const f32v, values) * inverse_scales);
 }
 
 INLINE i32v combine_halves(i32v low, i32v high) {
@@ -111,10 +112,10 @@ INLINE float quantize_line(const float* values, long depth, long stride, int32_t
 }
 
 /* Pack the LANES lines from start, one at a time. Any strides work; a depth_stride of 1 is fast. */
-INLINE void pack_line_group(Lines lines, long start, PackedLines packed, const int is_columns) {
+INLINE void pack_line_group(Lines lines, long start, PackedLines packed, const int panel_width) {
   int32_t rows[LANES][MAX_PAIR_COUNT] ALIGNED;
   for (long line = start; line < start + LANES; line++) {
-    int32_t* words = is_columns ? rows[line - start] : packed.words + line * packed.pair_stride;
+    int32_t* words = panel_width ? rows[line - start] : packed.words + line * packed.pair_stride;
     if (line < lines.line_count) {
       const float* values = lines.data + line * lines.line_stride;
       if (lines.depth_stride == 1) prefetch_range(values, 8 * lines.line_stride, 4 * lines.depth);
@@ -124,12 +125,12 @@ INLINE void pack_line_group(Lines lines, long start, PackedLines packed, const i
       memset(words, 0, packed.pair_stride * sizeof *words);
     }
   }
-  for (long pair = 0; is_columns && 2 * pair < lines.depth; pair += LANES) {
+  for (long pair = 0; panel_width && 2 * pair < lines.depth; pair += LANES) {
     f32v square[LANES];
     UNROLL for (int i = 0; i < LANES; i++) square[i] = AT(f32v, rows[i] + pair);
     transpose_vectors(square);
-    int32_t* words = get_column_word(packed, start, pair);
-    UNROLL for (int i = 0; i < LANES; i++) AT(f32v, words + i * TILE_COLUMNS) = square[i];
+    int32_t* words = get_column_word(packed, start, pair, panel_width);
+    UNROLL for (int i = 0; i < LANES; i++) AT(f32v, words + i * panel_width) = square[i];
   }
 }
 
@@ -141,7 +142,7 @@ INLINE i32v quantize_pair(const float* values, long stride, long depth, f32v inv
 
 /* Pack count lines from start, a vector of lines at a time. line_stride is 1. */
 INLINE void pack_strip(Lines lines, long start, long count, PackedLines packed,
-                       const int is_columns) {
+                       const int panel_width) {
   i32v peaks[MAX_STRIP_LINES / LANES] ALIGNED;
   f32v inverse_scales[MAX_STRIP_LINES / LANES] ALIGNED;
   long stride = lines.depth_stride, vector_count = count / LANES;
@@ -173,10 +174,10 @@ INLINE void pack_strip(Lines lines, long start, long count, PackedLines packed,
           square[i] = (f32v)quantize_pair(values, stride, depth - 2 * i, inverse);
         }
       }
-      if (!is_columns) transpose_vectors(square);
-      int32_t* words = is_columns ? get_column_word(packed, line, k / 2)
-                                  : packed.words + line * packed.pair_stride + k / 2;
-      long word_stride = is_columns ? TILE_COLUMNS : packed.pair_stride;
+      if (!panel_width) transpose_vectors(square);
+      int32_t* words = panel_width ? get_column_word(packed, line, k / 2, panel_width)
+                                   : packed.words + line * packed.pair_stride + k / 2;
+      long word_stride = panel_width ? panel_width : packed.pair_stride;
       UNROLL for (int i = 0; i < LANES; i++) AT(f32v, words + i * word_stride) = square[i];
     }
 }
@@ -186,13 +187,13 @@ INLINE long choose_strip_size(long line_count, long depth) {
                            TILE_COLUMNS);
 }
 
-INLINE void pack_lines(Lines lines, PackedLines packed, const int is_columns) {
+INLINE void pack_lines(Lines lines, PackedLines packed, const int panel_width) {
   long vector_line_count = lines.line_stride == 1 ? lines.line_count / LANES * LANES : 0;
   long strip_size = choose_strip_size(vector_line_count, lines.depth);
   for (long start = 0; start < vector_line_count; start += strip_size)
-    pack_strip(lines, start, MIN(strip_size, vector_line_count - start), packed, is_columns);
+    pack_strip(lines, start, MIN(strip_size, vector_line_count - start), packed, panel_width);
   for (long start = vector_line_count; start < lines.line_count; start += LANES)
-    pack_line_group(lines, start, packed, is_columns);
+    pack_line_group(lines, start, packed, panel_width);
 }
 
 static void pack_int16_rows(Matrix a, long k, long depth, PackedLines packed) {
@@ -203,5 +204,6 @@ static void pack_int16_rows(Matrix a, long k, long depth, PackedLines packed) {
 static void pack_int16_columns(Matrix b, long k, long depth, long column, long column_count,
                                PackedLines packed) {
   const float* data = b.data + k * b.row_stride + column * b.column_stride;
-  pack_lines((Lines){data, column_count, depth, b.column_stride, b.row_stride}, packed, 1);
+  pack_lines((Lines){data, column_count, depth, b.column_stride, b.row_stride}, packed,
+             TILE_COLUMNS);
 }

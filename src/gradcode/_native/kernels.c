@@ -4,12 +4,15 @@
 #include "field.h"
 #include "fingerprint.h"
 #include "int16_matrix.h"
+#include "masked_matrix.h"
 #include "matrix.h"
 #include "optimizer.h"
+#include "quantization.h"
 #include "rotation.h"
 
 const KernelTable KERNEL_TABLE = {
-    multiply_matrices, encode_blocks,       decode_blocks,  lift_residues,    pack_integers,
-    unpack_integers,   compute_fingerprint, measure_energy, quantize_segment, dequantize_segment,
-    optimize_segment,  skip_values,         add_terms,      update_segment,   multiply_int16,
+    multiply_matrices, encode_blocks,       decode_blocks,   lift_residues,     pack_integers,
+    unpack_integers,   compute_fingerprint, measure_energy,  quantize_segments, dequantize_segment,
+    optimize_segment,  skip_values,         add_terms,       update_segment,    multiply_int16,
+    multiply_masked,   pack_sparse_tiles,   multiply_sparse, pack_panels,       expand_bands,
 };

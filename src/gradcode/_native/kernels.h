@@ -24,6 +24,7 @@ typedef struct {
   Matrix a, b, output; /* The column stride of output is 1. */
   const float *bias;   /* One value per column, or NULL. */
   int relu, accumulate;
+  float multiplier;
 } Product;
 
 typedef struct {
@@ -33,12 +34,53 @@ typedef struct {
   int relu;
 } Int16Product;
 
+/* A left operand without its zeros, in the format of sparse_matrix.h. */
+typedef struct {
+  uint8_t *data;
+  long row_count, depth;
+  int is_int16;
+} SparseMatrix;
+
+typedef struct {
+  SparseMatrix a;
+  Matrix b, output, addend;
+} SparseProduct;
+
+/* The int16 product of a and a packed matrix of column_count columns, or its transpose. */
+typedef struct {
+  SparseMatrix a;
+  uint8_t *panels;
+  long column_count;
+  int is_transposed;
+} FactoredMatrix;
+
+/* Consecutive values of the flat gradient: those of factored if values is NULL. */
+typedef struct {
+  const float *values;
+  long length;
+  FactoredMatrix factored;
+} GradientPart;
+
 /* A row of Layout.table. */
 typedef struct {
   int64_t offset, length;              /* In the padded, rotated vector. */
   int64_t weight_offset, weight_count; /* In the flat weights. */
   int64_t row_length, first_column;    /* Of an embedding table; otherwise 0. */
 } Segment;
+
+typedef struct {
+  const Segment *segments;
+  const GradientPart *parts;
+  long segment_count, part_count;
+  const uint32_t *signs;
+  const float *scales;
+  uint64_t dither_seed;
+  int negate_dither;
+  int16_t *values;
+  /* A peak is a segment's largest magnitude before dither, in units of its scale, or NaN if the
+     rotated gradient is not finite. values and energies are meaningful only below 32767. */
+  float *energies, *peaks;
+} Quantization;
 
 /* A matrix over GF(prime), applied to the blocks from start to stop of each message. */
 typedef struct {
@@ -83,9 +125,7 @@ typedef struct {
   uint64_t (*compute_fingerprint)(const void *values, int item_size, long length,
                                   const int16_t *keys, const uint64_t *multipliers);
   double (*measure_energy)(const int32_t *values, long length);
-  float (*quantize_segment)(const Segment *segment, const float *gradient, const uint32_t *signs,
-                            float scale, uint64_t dither_seed, int negate_dither, int16_t *values,
-                            float *energy, float *scratch);
+  int (*quantize_segments)(const Quantization *job);
   void (*dequantize_segment)(const Segment *segment, const int32_t *total, const uint32_t *signs,
                              float scale, float *gradient, float *scratch);
   double (*optimize_segment)(const Segment *segment, const uint32_t *signs, float scale,
@@ -95,6 +135,11 @@ typedef struct {
   void (*update_segment)(const Segment *segment, const uint8_t *blocks, const float *weights,
                          float *new_weights);
   int (*multiply_int16)(const Int16Product *product);
+  int (*multiply_masked)(const Int16Product *product);
+  void (*pack_sparse_tiles)(Matrix a, const SparseMatrix *packed, long start, long stop);
+  void (*multiply_sparse)(const SparseProduct *product);
+  void (*pack_panels)(Matrix b, const FactoredMatrix *matrix, long start, long stop);
+  void (*expand_bands)(const FactoredMatrix *matrix, float *output, long start, long stop);
 } KernelTable;
 
 /* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */

@@ -1,11 +1,14 @@
 """The C extension. Buffers must be contiguous and aligned; their lengths are checked.
 
+The contents of tiles and panels are not checked: only the packing functions may write them.
+
 table is a range of rows of Layout.table. Per-segment buffers have one entry for each of its rows.
 """
 
 from numpy.typing import NDArray
 
-from gradcode.hashing import Buffer
+from gradcode.common.hashing import Buffer
+from gradcode.schema.task import FactoredMatrix, GradientPart
 
 BLOCK_LENGTH: int
 MIN_SEGMENT_LENGTH: int
@@ -16,10 +19,18 @@ MAX_PACKED_BLOCK_SIZE: int
 KEY_COUNT: int
 KEY_LENGTH: int
 MULTIPLIER_COUNT: int
+SPARSE_TILE_ROWS: int
 
 def get_instruction_set() -> str: ...
 def multiply_matrices(
-    a: NDArray, b: NDArray, out: NDArray, bias: NDArray | None, relu: bool, accumulate: bool, /
+    a: NDArray,
+    b: NDArray,
+    out: NDArray,
+    bias: NDArray | None,
+    relu: bool,
+    accumulate: bool,
+    multiplier: float,
+    /,
 ) -> None: ...
 def multiply_int16(
     a: NDArray,
@@ -31,6 +42,22 @@ def multiply_int16(
     mask: NDArray | None,
     /,
 ) -> None: ...
+def multiply_masked(
+    a: NDArray, b: NDArray, out: NDArray, multiplier: float, mask: NDArray, /
+) -> None: ...
+def get_packed_sizes(
+    row_count: int, depth: int, is_int16: bool, column_count: int, /
+) -> tuple[int, int, int]:
+    """Return the left operand's tile count and bytes, and the bytes of the right one's panels."""
+
+def pack_sparse_tiles(
+    a: NDArray, is_int16: bool, tiles: NDArray, start: int, stop: int, /
+) -> None: ...
+def multiply_sparse(
+    tiles: NDArray, is_int16: bool, b: NDArray, out: NDArray, addend: NDArray, /
+) -> None: ...
+def pack_panels(b: NDArray, matrix: FactoredMatrix, start: int, stop: int, /) -> None: ...
+def expand_bands(matrix: FactoredMatrix, out: NDArray, start: int, stop: int, /) -> None: ...
 def encode_blocks(
     vectors: tuple[NDArray, ...],
     coefficients: NDArray,
@@ -71,7 +98,7 @@ def quantize_segments(
     table: NDArray,
     signs: NDArray,
     scales: NDArray,
-    gradient: NDArray,
+    parts: tuple[GradientPart, ...],
     dither_seed: int,
     negate_dither: bool,
     values: NDArray,

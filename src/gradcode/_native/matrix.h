@@ -9,7 +9,6 @@ enum {
   TILE_VECTORS = LANES == 16 ? 4 : 2,
   TILE_COLUMNS = TILE_VECTORS * LANES,
   HALF_TILE = TILE_COLUMNS / 2,
-  MAX_BLOCK_DEPTH = 512,
   BLOCK_AREA = 96 * 1024, /* Floats of b that are packed at a time. */
   PREFETCH_INTERVAL = 16, /* Steps of depth between prefetches. */
   MIN_STREAMED_AREA = 256 * 1024,
@@ -18,6 +17,7 @@ enum {
 typedef struct {
   const float *bias;
   int load_output, stream_output, relu;
+  float multiplier;
 } TileOptions;
 
 /* A cursor over the cache lines of the next block of b, which loads while this one is multiplied.
@@ -95,7 +95,7 @@ INLINE void multiply_rows(const int row_count, const int vector_count, long dept
   }
   UNROLL for (int i = 0; i < row_count; i++) {
     UNROLL for (int v = 0; v < vector_count; v++) {
-      f32v sum = sums[i][v];
+      f32v sum = sums[i][v] * options.multiplier;
       if (options.bias) sum += AT(f32v, options.bias + v * LANES);
       if (options.relu) sum = (f32v)((i32v)sum & ~(sum <= 0));
       if (options.stream_output)
@@ -160,14 +160,6 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
   }
 }
 
-INLINE long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }
-
-/* Return the size of the fewest near-equal blocks of at most limit, in multiples of unit. */
-INLINE long choose_block_size(long size, long limit, long unit) {
-  size = MAX(size, 1);
-  return divide_up(divide_up(size, divide_up(size, limit / unit * unit)), unit) * unit;
-}
-
 static Prefetcher create_prefetcher(Matrix b, long row, long column, long depth, long column_count,
                                     long interval_count) {
   depth = MIN(depth, b.row_count - row), column_count = MIN(column_count, b.column_count - column);
@@ -200,7 +192,8 @@ static int multiply_matrices(const Product *product) {
       long depth = MIN(block_depth, b.row_count - k);
       int is_last = k + depth == b.row_count;
       TileOptions options = {is_last && product->bias ? product->bias + j : NULL,
-                             k > 0 || product->accumulate, is_streamed, is_last && product->relu};
+                             k > 0 || product->accumulate, is_streamed, is_last && product->relu,
+                             is_last ? product->multiplier : 1};
       Prefetcher cursor =
           create_prefetcher(b, is_last ? 0 : k + depth, is_last ? j + column_count : j, block_depth,
                             block_columns, interval_count);

@@ -1,103 +1,13 @@
 /* Python bindings: check every bound, release the GIL and call the selected kernels.
    kernels.pyi documents the arguments. Callers check element types and alignment. */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <stdlib.h>
-#include <string.h>
+#include "binding.h"
+#include "matrix_bindings.h"
 
-#include "kernels.h"
-
-static const KernelTable* kernels;
 static const char* instruction_set;
 
-/* The buffers and memory of one call, released when the variable leaves its scope. */
-typedef struct {
-  Py_buffer views[12];
-  Py_buffer* inputs;
-  long input_count;
-  void* memory;
-  Term* terms;
-} Resources;
-
-static void release_resources(Resources* resources) {
-  for (int i = 0; i < 12; i++) PyBuffer_Release(&resources->views[i]);
-  for (long i = 0; i < resources->input_count; i++) PyBuffer_Release(&resources->inputs[i]);
-  free(resources->inputs);
-  free(resources->memory);
-  free(resources->terms);
-}
-
-#define BINDING(name) static PyObject* name(PyObject* module, PyObject* arguments)
-#define PARSE(format, ...)                                               \
-  __attribute__((cleanup(release_resources))) Resources resources = {0}; \
-  Py_buffer* views = resources.views;                                    \
-  if (!PyArg_ParseTuple(arguments, format, __VA_ARGS__)) return NULL
-#define REQUIRE(condition)       \
-  if (!(condition))              \
-  return PyErr_Occurred() ? NULL \
-                          : PyErr_Format(PyExc_ValueError, "%s requires %s", __func__, #condition)
-/* The fence makes streaming stores visible to other threads. */
-#define WITHOUT_GIL(...)              \
-  Py_BEGIN_ALLOW_THREADS __VA_ARGS__; \
-  __sync_synchronize();               \
-  Py_END_ALLOW_THREADS
 #define ALLOCATE_SCRATCH()                                                     \
   if (!(resources.memory = aligned_alloc(64, SCRATCH_LENGTH * sizeof(float)))) \
   return PyErr_NoMemory()
-
-static int get_matrix(PyObject* object, int flags, Py_buffer* view, Matrix* matrix) {
-  if (PyObject_GetBuffer(object, view, flags | PyBUF_STRIDES | PyBUF_FORMAT) < 0) return 0;
-  if (view->ndim != 2 || strcmp(view->format, "f") || view->strides[0] % 4 ||
-      view->strides[1] % 4) {
-    PyErr_SetString(PyExc_ValueError, "expected an aligned two-dimensional float32 array");
-    return 0;
-  }
-  *matrix = (Matrix){view->buf, view->shape[0], view->shape[1], view->strides[0] / 4,
-                     view->strides[1] / 4};
-  return 1;
-}
-
-/* Return whether matrix has the shape of a @ b and contiguous rows. */
-static int matches_product(Matrix matrix, Matrix a, Matrix b) {
-  return matrix.row_count == a.row_count && matrix.column_count == b.column_count &&
-         (matrix.column_stride == 1 || matrix.column_count <= 1 || matrix.row_count == 0);
-}
-
-BINDING(multiply_matrices) {
-  PyObject *a, *b, *output;
-  Product product;
-  PARSE("OOOz*pp", &a, &b, &output, &views[3], &product.relu, &product.accumulate);
-  product.bias = views[3].buf;
-  REQUIRE(get_matrix(a, 0, &views[0], &product.a) && get_matrix(b, 0, &views[1], &product.b));
-  REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
-  REQUIRE(product.a.column_count == product.b.row_count);
-  REQUIRE(matches_product(product.output, product.a, product.b));
-  REQUIRE(!product.bias || views[3].len == 4 * product.b.column_count);
-  if (views[2].len == 0) Py_RETURN_NONE;
-  int status;
-  WITHOUT_GIL(status = kernels->multiply_matrices(&product));
-  if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
-  Py_RETURN_NONE;
-}
-
-BINDING(multiply_int16) {
-  PyObject *a, *b, *output, *addend, *mask;
-  Int16Product product = {0};
-  PARSE("OOOfOpO", &a, &b, &output, &product.multiplier, &addend, &product.relu, &mask);
-  REQUIRE(get_matrix(a, 0, &views[0], &product.a) && get_matrix(b, 0, &views[1], &product.b));
-  REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
-  REQUIRE(product.a.column_count == product.b.row_count);
-  REQUIRE(matches_product(product.output, product.a, product.b));
-  REQUIRE(addend == Py_None || (get_matrix(addend, 0, &views[3], &product.addend) &&
-                                matches_product(product.addend, product.a, product.b)));
-  REQUIRE(mask == Py_None || (get_matrix(mask, 0, &views[4], &product.mask) &&
-                              matches_product(product.mask, product.a, product.b)));
-  if (views[2].len == 0) Py_RETURN_NONE;
-  int status;
-  WITHOUT_GIL(status = kernels->multiply_int16(&product));
-  if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
-  Py_RETURN_NONE;
-}
 
 static int is_valid_prime(int prime) { return 53 <= prime && prime <= 4093; }
 
@@ -235,26 +145,53 @@ BINDING(measure_energies) {
   PARSE_SEGMENTS(padded_length, parameter_count);                                \
   REQUIRE(views[1].len == SIGN_TABLE_SIZE && views[2].len == 4 * segment_count); \
   const uint32_t* signs = views[1].buf;                                          \
-  const float* scales = views[2].buf;                                            \
-  ALLOCATE_SCRATCH()
+  const float* scales = views[2].buf
+
+/* Convert the tuple parts into resources->memory, and return their total length, or -1. */
+static long get_gradient_parts(PyObject* parts, Resources* resources) {
+  long count = PyTuple_Size(parts), length = 0;
+  GradientPart* part = resources->memory = calloc(count + 1, sizeof(GradientPart));
+  resources->inputs = calloc(count + 1, sizeof(Py_buffer));
+  if (!resources->inputs || !part) return PyErr_NoMemory(), -1;
+  resources->input_count = count;
+  for (long i = 0; i < count; i++, length += part++->length) {
+    PyObject* item = PyTuple_GetItem(parts, i);
+    Py_buffer* view = &resources->inputs[i];
+    if (PyTuple_Check(item)) {
+      if (!get_factored_matrix(item, view, &part->factored)) return -1;
+      part->length = part->factored.a.row_count * part->factored.column_count;
+    } else {
+      if (PyObject_GetBuffer(item, view, PyBUF_SIMPLE) < 0) return -1;
+      part->values = view->buf, part->length = view->len / 4;
+    }
+  }
+  return length;
+}
 
 BINDING(quantize_segments) {
+  PyObject* parts;
+  Quantization job;
   unsigned long long dither_seed;
-  int negate_dither;
-  PARSE("y*y*y*y*Kpw*w*w*", &views[0], &views[1], &views[2], &views[3], &dither_seed,
-        &negate_dither, &views[4], &views[5], &views[6]);
-  PARSE_ROTATION(views[4].len / 2, views[3].len / 4);
+  long parameter_count;
+  PARSE("y*y*y*O!Kpw*w*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &parts, &dither_seed,
+        &job.negate_dither, &views[4], &views[5], &views[6]);
+  REQUIRE((parameter_count = get_gradient_parts(parts, &resources)) >= 0);
+  PARSE_ROTATION(views[4].len / 2, parameter_count);
   REQUIRE(views[5].len == 4 * segment_count && views[6].len == 4 * segment_count);
-  float *energies = views[5].buf, *peaks = views[6].buf;
-  FOR_EACH_SEGMENT(peaks[i] = kernels->quantize_segment(
-                       &segments[i], views[3].buf, signs, scales[i], dither_seed, negate_dither,
-                       views[4].buf, &energies[i], resources.memory));
+  job.segments = segments, job.segment_count = segment_count;
+  job.parts = resources.memory, job.part_count = resources.input_count;
+  job.signs = signs, job.scales = scales, job.dither_seed = dither_seed;
+  job.values = views[4].buf, job.energies = views[5].buf, job.peaks = views[6].buf;
+  int status;
+  WITHOUT_GIL(status = kernels->quantize_segments(&job));
+  if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
   Py_RETURN_NONE;
 }
 
 BINDING(dequantize_segments) {
   PARSE("y*y*y*y*w*", &views[0], &views[1], &views[2], &views[3], &views[4]);
   PARSE_ROTATION(views[3].len / 4, views[4].len / 4);
+  ALLOCATE_SCRATCH();
   FOR_EACH_SEGMENT(kernels->dequantize_segment(&segments[i], views[3].buf, signs, scales[i],
                                                views[4].buf, resources.memory));
   Py_RETURN_NONE;
@@ -317,6 +254,7 @@ BINDING(optimize_segments) {
         &views[9], &views[10]);
   long padded_length = views[8].len / UPDATE_BLOCK_SIZE * BLOCK_LENGTH, block_count = 0, size = 0;
   PARSE_ROTATION(padded_length, views[4].len / 4);
+  ALLOCATE_SCRATCH();
   REQUIRE(prepare_terms(&resources, terms, &views[3]));
   REQUIRE(views[5].len == 4 * padded_length || views[5].len == 8 * padded_length);
   REQUIRE(views[6].len == views[4].len && views[7].len == views[5].len);
@@ -325,7 +263,8 @@ BINDING(optimize_segments) {
   optimizer.new_weights = views[6].buf, optimizer.new_moments = views[7].buf;
   optimizer.update = views[8].buf;
   for (long i = 0; i < segment_count; i++) block_count += segments[i].length / BLOCK_LENGTH;
-  REQUIRE(views[9].len == 8 * segment_count && views[10].len >= block_count * MAX_PACKED_BLOCK_SIZE);
+  REQUIRE(views[9].len == 8 * segment_count &&
+          views[10].len >= block_count * MAX_PACKED_BLOCK_SIZE);
   double* energies = views[9].buf;
   uint8_t* packed_total = views[10].buf;
   void* total = resources.memory;
@@ -388,22 +327,39 @@ static int select_kernels(void) {
 
 #define METHOD(name) {#name, name, METH_VARARGS}
 static PyMethodDef methods[] = {
-    METHOD(multiply_matrices),   METHOD(encode_blocks),        METHOD(decode_blocks),
-    METHOD(lift_residues),       METHOD(pack_integers),        METHOD(unpack_integers),
-    METHOD(measure_energies),    METHOD(compute_fingerprints), METHOD(quantize_segments),
-    METHOD(update_segments),     METHOD(dequantize_segments),  METHOD(optimize_segments),
-    METHOD(get_instruction_set), METHOD(multiply_int16),       METHOD(locate_segments),
-    METHOD(fingerprint_packed),  {NULL},
+    METHOD(multiply_matrices),
+    METHOD(encode_blocks),
+    METHOD(decode_blocks),
+    METHOD(lift_residues),
+    METHOD(pack_integers),
+    METHOD(unpack_integers),
+    METHOD(measure_energies),
+    METHOD(compute_fingerprints),
+    METHOD(quantize_segments),
+    METHOD(update_segments),
+    METHOD(dequantize_segments),
+    METHOD(optimize_segments),
+    METHOD(get_instruction_set),
+    METHOD(multiply_int16),
+    METHOD(locate_segments),
+    METHOD(fingerprint_packed),
+    METHOD(multiply_masked),
+    METHOD(get_packed_sizes),
+    METHOD(pack_sparse_tiles),
+    METHOD(multiply_sparse),
+    METHOD(pack_panels),
+    METHOD(expand_bands),
+    {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit_kernels(void) {
   PyObject* module = select_kernels() ? PyModule_Create(&definition) : NULL;
 #define EXPORT(name) PyModule_AddIntMacro(module, name)
-  if (module &&
-      (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
-       EXPORT(SIGN_TABLE_SIZE) || EXPORT(UPDATE_BLOCK_SIZE) || EXPORT(MAX_PACKED_BLOCK_SIZE) ||
-       EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) || EXPORT(MULTIPLIER_COUNT)))
+  if (module && (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
+                 EXPORT(SIGN_TABLE_SIZE) || EXPORT(UPDATE_BLOCK_SIZE) ||
+                 EXPORT(MAX_PACKED_BLOCK_SIZE) || EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) ||
+                 EXPORT(MULTIPLIER_COUNT) || EXPORT(SPARSE_TILE_ROWS)))
     Py_CLEAR(module);
   return module;
 }

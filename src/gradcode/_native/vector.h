@@ -5,14 +5,14 @@
 #include <stdlib.h>
 #include <string.h>
 
+#include "sizes.h"
+
 #define INLINE static inline __attribute__((always_inline))
 #ifdef __clang__
 #define UNROLL _Pragma("clang loop unroll(full)")
 #else
 #define UNROLL _Pragma("GCC unroll 32")
 #endif
-#define MIN(a, b) ((a) < (b) ? (a) : (b))
-#define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define ALIGNED __attribute__((aligned(64)))
 
 #if defined(__AVX512F__)
@@ -42,6 +42,7 @@ typedef uint32_t u32v VECTOR_OF(4 * LANES);
 #define AT(type, pointer) (*(type *)(pointer))
 
 #define CONSTANT_LANE(lane, x) (x)
+#define LANE_INDEX(lane, x) (lane)
 #ifdef __clang__
 #define SHUFFLE(a, b, index, x) __builtin_shufflevector(a, b, EACH_LANE(index, x))
 #else
@@ -56,6 +57,15 @@ INLINE f32v multiply_add(f32v a, f32v b, f32v c) {
 #else
   UNROLL for (int lane = 0; lane < LANES; lane++) c[lane] = fmaf(a[lane], b[lane], c[lane]);
   return c;
+#endif
+}
+
+/* Return a * b + c, where a * b is exact, so that fusing the two does not change the result. */
+INLINE f32v add_exact_product(f32v a, f32v b, f32v c) {
+#ifdef INTRINSIC
+  return multiply_add(a, b, c);
+#else
+  return a * b + c;
 #endif
 }
 

@@ -2,6 +2,7 @@
 
 import os
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -52,6 +53,36 @@ def run_in_ranges(function: Callable[[int, int], object], item_count: int) -> No
     finally:
         for future in futures:
             future.result()
+
+
+def run_in_chunks(
+    function: Callable[[int, int], object],
+    item_count: int,
+    min_size: int,
+    max_size: int | None = None,
+) -> None:
+    """Like run_in_ranges, but each thread takes the next range when it has finished one.
+
+    The ranges shrink toward min_size, so threads end together even if items or cores are uneven.
+    Cancellation is checked before each range.
+    """
+    ranges: deque[tuple[int, int]] = deque()
+    start, divisor = 0, 2 * _thread_count - 1
+    while start < item_count:
+        size = min_size * -(-(item_count - start) // (divisor * min_size))
+        ranges.append((start, start := min(start + min(size, max_size or size), item_count)))
+    event = getattr(_local, "event", None)
+
+    def run_ranges(_start: int, _stop: int) -> None:
+        while event is None or not event.is_set():
+            try:
+                bounds = ranges.popleft()
+            except IndexError:
+                return
+            function(*bounds)
+
+    run_in_ranges(run_ranges, len(ranges))
+    raise_if_cancelled()
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """Randomized Hadamard rotation and rounding with antithetic dither."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,17 +9,22 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
+from gradcode._native.pool import ArrayPool
 from gradcode.common.hashing import derive_seed
-from gradcode.common.parallel import run_in_ranges
+from gradcode.common.parallel import run_in_chunks, run_in_ranges
 from gradcode.compression.layout import Layout
 from gradcode.errors import InputError
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import FloatArray
+from gradcode.schema.task import FloatArray, GradientPart
 
 # The stated bound, in units of the expected L2 error. See docs/compression.md.
 ERROR_BOUND_FACTOR = 1.3
 # Below this limit, dither alone would use most of a shard's range.
 MIN_VALUE_LIMIT = 8
+# Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
+MIN_CHUNK_SEGMENTS = 8
+MAX_CHUNK_SEGMENTS = 256
+MAX_IDLE_VECTOR_COUNT = 4  # A worker releases the shards of a step together.
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,6 +83,7 @@ class Quantizer:
         self.spec = spec
         self.layout = Layout(spec.inputs.regions)
         self.value_limit = compute_value_limit(spec)
+        self._value_pool = ArrayPool(self.layout.padded_length, np.int16, MAX_IDLE_VECTOR_COUNT)
         sign_hash = blake3(f"rotation signs {spec.config.seed}".encode())
         self.signs = np.frombuffer(sign_hash.digest(kernels.SIGN_TABLE_SIZE), np.uint32)
 
@@ -89,9 +96,17 @@ class Quantizer:
     def quantize(
         self, gradient: FloatArray, version: int, shard: int, scales: FloatArray
     ) -> QuantizedShard:
+        gradient = require_vector("gradient", gradient, np.float32, self.layout.parameter_count)
+        return self.quantize_parts([gradient], version, shard, scales)
+
+    def quantize_parts(
+        self, parts: Sequence[GradientPart], version: int, shard: int, scales: FloatArray
+    ) -> QuantizedShard:
+        """Quantize the gradient that is the concatenation of the contiguous parts."""
         layout, scales = self.layout, self.check_scales(scales)
-        gradient = require_vector("gradient", gradient, np.float32, layout.parameter_count)
-        values = allocate_array(layout.padded_length, np.int16)
+        if (size := sum(part.size for part in parts)) != layout.parameter_count:
+            raise ValueError(f"parts has {size} values, expected {layout.parameter_count}")
+        values = self._value_pool.allocate_array()
         energies, peaks = np.empty_like(scales), np.empty_like(scales)
         dither_seed = derive_seed("dither", self.spec.config.seed, int(version), int(shard) // 2)
 
@@ -101,7 +116,7 @@ class Quantizer:
                 layout.table[rows],
                 self.signs,
                 scales[rows],
-                gradient,
+                tuple(parts),
                 dither_seed,
                 shard % 2 == 1,
                 values,
@@ -109,7 +124,7 @@ class Quantizer:
                 peaks[rows],
             )
 
-        run_in_ranges(quantize_range, layout.segment_count)
+        run_in_chunks(quantize_range, layout.segment_count, MIN_CHUNK_SEGMENTS, MAX_CHUNK_SEGMENTS)
         if np.isnan(peaks).any():
             raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
         if (overflows := peaks > self.value_limit - 1).any():

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Protocol, runtime_checkable
+from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,24 @@ from gradcode.common.hashing import Buffer
 FloatArray = NDArray[np.float32]
 # Returns the content with the given digest, already checked against it. May block.
 BlobReader = Callable[[str], Buffer]
+
+
+class FactoredMatrix(NamedTuple):
+    """A matrix product, or its transpose, as its factors; see _native.sparse.pack_factors."""
+
+    data: NDArray[np.uint8]
+    row_count: int
+    depth: int
+    column_count: int
+    is_transposed: bool
+
+    @property
+    def size(self) -> int:
+        return self.row_count * self.column_count
+
+
+# Consecutive values of a flat gradient.
+GradientPart = FloatArray | FactoredMatrix
 
 
 class Task(Protocol):
@@ -45,3 +63,13 @@ class ReferenceTask(Protocol):
         self, weights: FloatArray, batch: Any, gradient: NDArray[np.float64]
     ) -> None:
         """Add the batch's gradient, computed in float64, to gradient."""
+
+
+@runtime_checkable
+class FactoredTask(Protocol):
+    """A task whose gradient can be quantized without being stored."""
+
+    def compute_gradient_parts(
+        self, weights: FloatArray, batch: Any
+    ) -> tuple[list[GradientPart], float]:
+        """Return the result of compute_gradient, valid until this thread computes another."""

@@ -5,19 +5,22 @@ constant multiplier restores the size of the activations. One Adam learning rate
 model size (journal/forecaster.md).
 """
 
+from collections.abc import Callable, Iterator
 from functools import partial
 from math import isqrt, prod, sqrt
-from typing import Any
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from gradcode._native import ProductPrecision, compute_layer
+from gradcode._native import compute_layer
+from gradcode._native.arrays import Workspace
+from gradcode._native.sparse import expand_factors, multiply_sparse
 from gradcode.common.hashing import derive_seed
 from gradcode.schema.config import Precision
 from gradcode.schema.job import Region
-from gradcode.schema.task import FloatArray
+from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
+from gradcode.tasks.forecast_backward import BackwardPass, get_forward_precision
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
 QUANTILES = (0.1, 0.5, 0.9)
@@ -30,13 +33,6 @@ EMBEDDING_DEVIATION = 0.01
 EMBEDDING_MULTIPLIER = 4.0
 BLOCK_GAIN = 0.5
 OUTPUT_GAIN = 8.0  # Over the square root of the width.
-# For each model.precision: that of the forward pass and the output layer's backward products, and
-# that of the other backward products.
-PRODUCT_PRECISIONS: dict[Precision, tuple[ProductPrecision, ProductPrecision]] = {
-    "mixed": ("float32", "int16"),
-    "int16": ("int16", "int16"),
-    "float32": ("float32", "float32"),
-}
 
 
 class Architecture(Struct, frozen=True):
@@ -72,10 +68,11 @@ def choose_architecture(
 
 
 class Network:
-    """Computes on flat weights; holds no mutable state."""
+    """Computes on flat weights; its only mutable state is each thread's scratch memory."""
 
     def __init__(self, architecture: Architecture) -> None:
         self.architecture = architecture
+        self._workspace = Workspace()
         width, hidden_width = architecture.width, architecture.hidden_width
         self._feature_count = architecture.features.feature_count
         self._quantiles = np.array(architecture.quantiles, np.float32)
@@ -120,21 +117,33 @@ class Network:
         return weights
 
     def run_forward(
-        self, matrices: dict[str, FloatArray], batch: ForecastBatch, precision: ProductPrecision
+        self, matrices: dict[str, FloatArray], batch: ForecastBatch, precision: Precision
     ) -> tuple[FloatArray, list[FloatArray]]:
-        """Return [sample, horizon, quantile] and the input of each matrix product."""
+        """Return [sample, horizon, quantile] and the input of each matrix product.
+
+        The inputs are valid until this thread's next call.
+        """
         embeddings = matrices["embedding"][batch.series] * np.float32(EMBEDDING_MULTIPLIER)
         embeddings[batch.series < 0] = 0
         inputs = np.concatenate([batch.features, embeddings], axis=1)
         inputs *= self.input_multiplier
         activations = [inputs]
-        multiply = partial(compute_layer, precision=precision)
-        state = multiply(inputs, matrices["input"])
+        multiply = partial(compute_layer, precision=get_forward_precision(precision))
+
+        def get_output(name: str) -> FloatArray:
+            return self._workspace.get_array(f"{name} output", (len(inputs), self.shapes[name][1]))
+
+        state = multiply(inputs, matrices["input"], get_output("input"))
         for block in range(self.architecture.block_count):
-            up, down = matrices[f"block{block}.up"], matrices[f"block{block}.down"]
-            hidden = multiply(state, up, multiplier=self.block_multiplier, relu=True)
+            up, down = f"block{block}.up", f"block{block}.down"
+            hidden = get_output(up)
+            multiply(state, matrices[up], hidden, multiplier=self.block_multiplier, relu=True)
             activations += [state, hidden]
-            state = multiply(hidden, down, addend=state)
+            operands = hidden, matrices[down], get_output(down)
+            if precision == "mixed":
+                state = multiply_sparse(*operands, state, "float32", self._workspace)
+            else:
+                state = multiply(*operands, addend=state)
         activations.append(state)
         outputs = multiply(state, matrices["output"], multiplier=self.output_multiplier)
         return outputs.reshape(len(outputs), -1, len(self._quantiles)), activations
@@ -152,42 +161,60 @@ class Network:
         gradient: FloatArray,
         batch_size: int,
         precision: Precision,
+        on_matrix: Callable[[FloatArray], object] = lambda matrix: None,
     ) -> float:
-        """Overwrite gradient and return the pinball loss, both divided by batch_size."""
-        matrices, gradients = self.split_weights(weights), self.split_weights(gradient)
-        forward_precision, backward_precision = PRODUCT_PRECISIONS[precision]
-        outputs, activations = self.run_forward(matrices, batch, forward_precision)
+        """Overwrite gradient and return the pinball loss, both divided by batch_size.
+
+        on_matrix is called with each finished view of gradient, in the backward pass's order.
+        """
+        gradients = self.split_weights(gradient)
+        loss, parts = self._start_gradient(
+            weights, batch, batch_size, precision, gradients.__getitem__
+        )
+        for name, part in parts:
+            if isinstance(part, FactoredMatrix):
+                expand_factors(part, gradients[name])
+            on_matrix(gradients[name])
+        return loss
+
+    def compute_gradient_parts(
+        self, weights: FloatArray, batch: ForecastBatch, batch_size: int, precision: Precision
+    ) -> tuple[list[GradientPart], float]:
+        """Return the result of compute_gradient, valid until this thread computes another."""
+
+        def get_gradient(name: str) -> FloatArray:
+            return self._workspace.get_array(f"{name} gradient", self.shapes[name])
+
+        loss, parts = self._start_gradient(weights, batch, batch_size, precision, get_gradient)
+        parts_by_name = dict(parts)
+        return [parts_by_name[name] for name in self.shapes if name in parts_by_name], loss
+
+    def _start_gradient(
+        self,
+        weights: FloatArray,
+        batch: ForecastBatch,
+        batch_size: int,
+        precision: Precision,
+        get_gradient: Callable[[str], FloatArray],
+    ) -> tuple[float, Iterator[tuple[str, GradientPart]]]:
+        """Return the loss and the backward pass, which yields each matrix's gradient."""
+        matrices = self.split_weights(weights)
+        outputs, activations = self.run_forward(matrices, batch, precision)
         errors = outputs - batch.targets[:, :, None]
         slopes = (errors > 0) - self._quantiles
         slopes *= batch.has_target[:, :, None] * np.float32(1 / (batch_size * outputs[0].size))
         loss = float((slopes * errors).sum(dtype=np.float64))
-
-        def propagate_gradient(
-            name: str, output_gradient: FloatArray, **options: Any
-        ) -> FloatArray:
-            precision = forward_precision if name == "output" else backward_precision
-            multiply = partial(compute_layer, precision=precision)
-            multiply(activations.pop().T, output_gradient, gradients[name])
-            return multiply(output_gradient, matrices[name].T, **options)
-
         slopes *= self.output_multiplier
-        state_gradient = propagate_gradient("output", slopes.reshape(len(slopes), -1))
+        backward = BackwardPass(matrices, activations, precision, get_gradient, self._workspace)
+        return loss, self._run_backward(backward, slopes.reshape(len(slopes), -1), batch)
+
+    def _run_backward(
+        self, backward: BackwardPass, slopes: FloatArray, batch: ForecastBatch
+    ) -> Iterator[tuple[str, GradientPart]]:
+        yield from backward.propagate_output(slopes)
         for block in reversed(range(self.architecture.block_count)):
-            hidden_gradient = propagate_gradient(
-                f"block{block}.down",
-                state_gradient,
-                multiplier=self.block_multiplier,
-                mask=activations[-1],
-            )
-            state_gradient = propagate_gradient(
-                f"block{block}.up", hidden_gradient, addend=state_gradient
-            )
-        multiply = partial(compute_layer, precision=backward_precision)
-        multiply(activations.pop().T, state_gradient, gradients["input"])
+            yield from backward.propagate_block(block, self.block_multiplier)
+        yield from backward.propagate_input()
         if self.architecture.embedding_width:
-            rows = multiply(state_gradient, matrices["input"][self._feature_count :].T)
-            rows *= self.input_multiplier * EMBEDDING_MULTIPLIER
-            gradients["embedding"].fill(0)
-            cells = batch.series[:, None] * rows.shape[1] + np.arange(rows.shape[1])
-            np.add.at(gradients["embedding"].reshape(-1), cells.reshape(-1), rows.reshape(-1))
-        return loss
+            multiplier = self.input_multiplier * EMBEDDING_MULTIPLIER
+            yield from backward.propagate_embedding(batch.series, self._feature_count, multiplier)

@@ -13,7 +13,7 @@ from gradcode.data.dataset import FORMAT_VERSION, Dataset
 from gradcode.data.sources import merge_dataset_config
 from gradcode.data.windows import WindowReader, Windows, merge_windows
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.schema.task import BlobReader, FloatArray, GradientPart
 from gradcode.tasks.forecast_features import ForecastBatch, build_batch
 from gradcode.tasks.forecast_inputs import read_manifest
 from gradcode.tasks.forecast_model import (
@@ -63,6 +63,12 @@ class ForecastTask:
     ) -> float:
         batch_size, precision = self._spec.config.training.batch_size, self._spec.precision
         return self.network.compute_gradient(weights, batch, gradient, batch_size, precision)
+
+    def compute_gradient_parts(
+        self, weights: FloatArray, batch: ForecastBatch
+    ) -> tuple[list[GradientPart], float]:
+        batch_size, precision = self._spec.config.training.batch_size, self._spec.precision
+        return self.network.compute_gradient_parts(weights, batch, batch_size, precision)
 
     def add_reference_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: NDArray[np.float64]

@@ -2,8 +2,9 @@
 
 import threading
 import traceback
+from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 
@@ -12,13 +13,15 @@ from gradcode.common.hashing import compute_digest
 from gradcode.errors import find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import FloatArray, Task
+from gradcode.schema.task import FactoredTask, FloatArray, Task
 from gradcode.training.numerics import (
     NonFiniteGradient,
     Numerics,
     QuantizationOverflow,
     QuantizedShard,
 )
+
+MAX_PREFETCHED_COUNT = 16
 
 
 @dataclass(frozen=True)
@@ -44,6 +47,35 @@ class JobResources:
         self.numerics = Numerics(spec)
         self.layout = self.numerics.layout
         self._buffers = threading.local()
+        self._factored_task = task if isinstance(task, FactoredTask) else None
+        self._prefetched: dict[tuple[int, int], Future[Any]] = {}
+        self._prefetch_lock = threading.Lock()
+
+    def prefetch_batch(self, version: int, shard: int) -> None:
+        """Load a batch on the calling thread, for the next computation of that shard.
+
+        Any thread may call this. The last MAX_PREFETCHED_COUNT batches are kept, each until it is
+        used. A failure is ignored here; the computation loads the batch again and reports it.
+        """
+        future: Future[Any] = Future()
+        with self._prefetch_lock:
+            if self._prefetched.setdefault((version, shard), future) is not future:
+                return
+            if len(self._prefetched) > MAX_PREFETCHED_COUNT:
+                del self._prefetched[next(iter(self._prefetched))]
+        try:
+            future.set_result(self.task.load_batch(version, shard))
+        except BaseException as error:
+            future.set_exception(error)
+            if not isinstance(error, Exception):
+                raise
+
+    def _load_batch(self, version: int, shard: int) -> Any:
+        with self._prefetch_lock:
+            future = self._prefetched.pop((version, shard), None)
+        if future is None or future.exception() is not None:
+            return self.task.load_batch(version, shard)
+        return future.result()
 
     def compute_gradient(
         self, weights: FloatArray, version: int, shard: int
@@ -51,7 +83,7 @@ class JobResources:
         """Return the gradient, in a buffer that this thread's next call reuses, and the loss."""
         if not hasattr(self._buffers, "gradient"):
             self._buffers.gradient = allocate_array(self.layout.parameter_count, np.float32)
-        batch = self.task.load_batch(version, shard)
+        batch = self._load_batch(version, shard)
         loss = self.task.compute_gradient(weights, batch, self._buffers.gradient)
         return self._buffers.gradient, float(loss)
 
@@ -59,8 +91,13 @@ class JobResources:
         self, weights: FloatArray, version: int, shard: int, scales: FloatArray
     ) -> ShardResult | ShardFailure:
         try:
-            gradient, loss = self.compute_gradient(weights, version, shard)
-            return ShardResult(self.numerics.quantize(gradient, version, shard, scales), loss)
+            if self._factored_task:
+                batch = self._load_batch(version, shard)
+                parts, loss = self._factored_task.compute_gradient_parts(weights, batch)
+            else:
+                gradient, loss = self.compute_gradient(weights, version, shard)
+                parts = [gradient]
+            return ShardResult(self.numerics.quantize_parts(parts, version, shard, scales), loss)
         except QuantizationOverflow as overflow:
             segments = tuple(int(segment) for segment in overflow.segments)
             return ShardFailure("overflow", "a quantized value exceeds 16 bits", segments)

@@ -1,0 +1,63 @@
+/* A weight gradient kept as its two packed factors, and expanded a band of rows at a time. */
+#pragma once
+#include "sparse_matrix.h"
+
+enum { BAND_ROWS = SPARSE_TILE_ROWS };
+_Static_assert((int)BAND_ROWS == SPARSE_PANEL_COLUMNS, "a band is one tile or one panel");
+
+INLINE PackedLines get_panel(const FactoredMatrix* matrix, long block, long column) {
+  long index = column / SPARSE_PANEL_COLUMNS * count_sparse_blocks(&matrix->a) + block;
+  float* scales = (float*)(matrix->panels + index * get_panel_size(&matrix->a));
+  return (PackedLines){(int32_t*)(scales + SPARSE_PANEL_COLUMNS), scales,
+                       get_sparse_block_depth(&matrix->a) / 2};
+}
+
+/* Pack the panels of b from start to stop. */
+static void pack_panels(Matrix b, const FactoredMatrix* matrix, long start, long stop) {
+  long block_depth = get_sparse_block_depth(&matrix->a);
+  for (long j = start * SPARSE_PANEL_COLUMNS; j < stop * SPARSE_PANEL_COLUMNS;
+       j += SPARSE_PANEL_COLUMNS)
+    for (long k = 0; k < b.row_count; k += block_depth)
+      pack_panel(b, k, MIN(block_depth, b.row_count - k), j, get_panel(matrix, k / block_depth, j));
+}
+
+/* Write the tile of a times b that starts at row and column. */
+INLINE void multiply_factors(const FactoredMatrix* matrix, long row, long column, float* output,
+                             long output_stride, Prefetcher* cursor) {
+  for (long block = 0; block < count_sparse_blocks(&matrix->a); block++)
+    multiply_int16_tile(get_sparse_tile(&matrix->a, block, row), get_panel(matrix, block, column),
+                        matrix->column_count - column, output, output_stride, block ? output : NULL,
+                        output_stride, cursor);
+}
+
+/* Write the band of at most BAND_ROWS rows that starts at row, a multiple of BAND_ROWS. */
+static void expand_band(const FactoredMatrix* matrix, long row, float* output) {
+  long row_length = get_factored_row_length(matrix);
+  long row_count = MIN(BAND_ROWS, get_factored_row_count(matrix) - row);
+  float square[BAND_ROWS][BAND_ROWS] ALIGNED;
+  for (long j = 0; j < row_length; j += BAND_ROWS) {
+    if (!matrix->is_transposed) {
+      uintptr_t next_panel = (uintptr_t)get_panel(matrix, 0, j + BAND_ROWS).scales;
+      long size = get_panel_size(&matrix->a);
+      Prefetcher cursor = {next_panel, 0, size, 0, 1, divide_up(size / 64, BAND_ROWS)};
+      multiply_factors(matrix, row, j, output + j, row_length, &cursor);
+      continue;
+    }
+    long count = MIN(BAND_ROWS, row_length - j);
+    Prefetcher cursor = {(uintptr_t)(output + j), 0, 4 * count, 4 * row_length, row_count, 4};
+    multiply_factors(matrix, j, row, square[0], BAND_ROWS, &cursor);
+    for (long i = 0; i < row_count; i += LANES)
+      for (long column = 0; column < count; column += LANES) {
+        f32v rows[LANES];
+        UNROLL for (int n = 0; n < LANES; n++) rows[n] = AT(f32v, square[column + n] + i);
+        transpose_vectors(rows);
+        float* destination = output + i * row_length + j + column;
+        UNROLL for (int n = 0; n < LANES; n++) AT(f32v, destination + n * row_length) = rows[n];
+      }
+  }
+}
+
+static void expand_bands(const FactoredMatrix* matrix, float* output, long start, long stop) {
+  for (long row = start * BAND_ROWS; row < stop * BAND_ROWS; row += BAND_ROWS)
+    expand_band(matrix, row, output + row * get_factored_row_length(matrix));
+}

@@ -1,0 +1,65 @@
+/* Block sizes and the sizes of packed operands, which are the same for every instruction set. */
+#pragma once
+#include "kernels.h"
+
+#define MIN(a, b) ((a) < (b) ? (a) : (b))
+#define MAX(a, b) ((a) > (b) ? (a) : (b))
+
+enum {
+  MAX_BLOCK_DEPTH = 512,
+  DEPTH_UNIT = 32, /* Blocks of an int16 product are multiples of this; it defines the result. */
+  SPARSE_UNIT =
+      32, /* The weight matrix of a sparse product has sizes that are multiples of this. */
+  SPARSE_TILE_ROWS = 64,
+  SPARSE_PANEL_COLUMNS = 64,
+  SPARSE_FLOAT_DEPTH = 64, /* A float32 panel of this depth fits in the first-level cache. */
+};
+
+static inline long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }
+
+static inline long round_up(long value, long unit) { return divide_up(value, unit) * unit; }
+
+/* Return the size of the fewest near-equal blocks of at most limit, in multiples of unit. */
+static inline long choose_block_size(long size, long limit, long unit) {
+  size = MAX(size, 1);
+  return round_up(divide_up(size, divide_up(size, limit / unit * unit)), unit);
+}
+
+static inline long get_int16_block_depth(long depth) {
+  return choose_block_size(depth, MAX_BLOCK_DEPTH, DEPTH_UNIT);
+}
+
+static inline long get_sparse_block_depth(const SparseMatrix *a) {
+  return a->is_int16 ? get_int16_block_depth(a->depth) : SPARSE_FLOAT_DEPTH;
+}
+
+static inline long count_sparse_blocks(const SparseMatrix *a) {
+  return divide_up(a->depth, get_sparse_block_depth(a));
+}
+
+static inline long count_sparse_tiles(const SparseMatrix *a) {
+  return count_sparse_blocks(a) * divide_up(a->row_count, SPARSE_TILE_ROWS);
+}
+
+/* In entries. It includes slack for whole-vector stores. */
+static inline long get_sparse_tile_capacity(const SparseMatrix *a) {
+  return SPARSE_TILE_ROWS * (get_sparse_block_depth(a) >> a->is_int16) + 32;
+}
+
+/* In bytes: a scale and an end per row, and a word and an offset per entry. */
+static inline long get_sparse_tile_size(const SparseMatrix *a) {
+  return 6 * (SPARSE_TILE_ROWS + get_sparse_tile_capacity(a));
+}
+
+/* In bytes: the scales and words of one block of depth of the factor that a multiplies. */
+static inline long get_panel_size(const SparseMatrix *a) {
+  return SPARSE_PANEL_COLUMNS * (4 + 2 * get_sparse_block_depth(a));
+}
+
+static inline long get_factored_row_count(const FactoredMatrix *matrix) {
+  return matrix->is_transposed ? matrix->column_count : matrix->a.row_count;
+}
+
+static inline long get_factored_row_length(const FactoredMatrix *matrix) {
+  return matrix->is_transposed ? matrix->a.row_count : matrix->column_count;
+}

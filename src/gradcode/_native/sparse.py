@@ -1,0 +1,89 @@
+"""Products that skip the zeros of a ReLU layer, with the values of compute_layer.
+
+The sizes of a weight matrix must be multiples of 32. Outputs must have contiguous rows and overlap
+no input.
+"""
+
+from functools import partial
+
+import numpy as np
+
+from gradcode._native import ProductPrecision, kernels
+from gradcode._native.arrays import Workspace
+from gradcode._native.kernels import SPARSE_TILE_ROWS
+from gradcode.common.parallel import run_in_chunks
+from gradcode.schema.task import FactoredMatrix, FloatArray
+
+COLUMN_UNIT = 128  # The widest panel.
+# Fewer tiles or panels take less time to pack than a thread takes to wake.
+MIN_PACKED_COUNT = 16
+
+
+def _get_columns(start: int, stop: int) -> tuple[slice, slice]:
+    return slice(None), slice(start * COLUMN_UNIT, stop * COLUMN_UNIT)
+
+
+def multiply_sparse(
+    a: FloatArray,
+    b: FloatArray,
+    out: FloatArray,
+    addend: FloatArray,
+    precision: ProductPrecision,
+    workspace: Workspace,
+) -> FloatArray:
+    """Write a @ b + addend to out and return it. With "float32", a and b have contiguous rows."""
+    if a.shape != (len(out), len(b)):
+        raise ValueError(f"a has shape {a.shape}, expected {len(out), len(b)}")
+    is_int16, column_count = precision == "int16", b.shape[1]
+    tile_count, size, _ = kernels.get_packed_sizes(len(a), len(b), is_int16, column_count)
+    tiles = workspace.get_array("sparse tiles", (size,), np.uint8)
+    run_in_chunks(
+        partial(kernels.pack_sparse_tiles, a, is_int16, tiles), tile_count, MIN_PACKED_COUNT
+    )
+
+    def multiply_columns(start: int, stop: int) -> None:
+        columns = _get_columns(start, stop)
+        kernels.multiply_sparse(tiles, is_int16, b[columns], out[columns], addend[columns])
+
+    run_in_chunks(multiply_columns, -(-column_count // COLUMN_UNIT), 2)
+    return out
+
+
+def multiply_masked(
+    a: FloatArray, b: FloatArray, out: FloatArray, multiplier: float, mask: FloatArray
+) -> FloatArray:
+    """Write the int16 product multiplier * a @ b * (mask > 0) to out and return it.
+
+    b has contiguous columns.
+    """
+
+    def multiply_columns(start: int, stop: int) -> None:
+        columns = _get_columns(start, stop)
+        kernels.multiply_masked(a, b[columns], out[columns], multiplier, mask[columns])
+
+    run_in_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT), 3)
+    return out
+
+
+def pack_factors(
+    a: FloatArray, b: FloatArray, is_transposed: bool, workspace: Workspace, name: str
+) -> FactoredMatrix:
+    """Return the int16 product a @ b of a sparse a, or its transpose, in workspace's array name."""
+    (row_count, depth), column_count = a.shape, b.shape[1]
+    tile_count, tiles_size, panels_size = kernels.get_packed_sizes(
+        row_count, depth, True, column_count
+    )
+    data = workspace.get_array(name, (tiles_size + panels_size,), np.uint8)
+    matrix = FactoredMatrix(data, row_count, depth, column_count, is_transposed)
+
+    def pack_range(start: int, stop: int) -> None:
+        kernels.pack_sparse_tiles(a, True, data[:tiles_size], start, min(stop, tile_count))
+        kernels.pack_panels(b, matrix, max(start - tile_count, 0), stop - tile_count)
+
+    run_in_chunks(pack_range, tile_count - (-column_count // SPARSE_TILE_ROWS), MIN_PACKED_COUNT)
+    return matrix
+
+
+def expand_factors(matrix: FactoredMatrix, out: FloatArray) -> None:
+    """Write the values of matrix to the contiguous out."""
+    run_in_chunks(partial(kernels.expand_bands, matrix, out), -(-len(out) // SPARSE_TILE_ROWS), 2)

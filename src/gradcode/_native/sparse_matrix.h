@@ -1,0 +1,218 @@
+/* Products that skip the zeros of a ReLU layer (journal/sparse-products.md). On finite operands
+   they give the values of matrix.h and int16_matrix.h: a zero term changes no sum. */
+#pragma once
+#include "int16_matrix.h"
+
+enum {
+  PANEL_VECTORS = SPARSE_PANEL_COLUMNS / LANES,
+  /* Alternate entries add to separate sums, so that 8 additions are in flight. */
+  SUM_SET_COUNT = PANEL_VECTORS < 8 ? 2 : 1,
+  FLOAT_PANEL_VECTORS = 8,
+  FLOAT_PANEL_COLUMNS = FLOAT_PANEL_VECTORS * LANES,
+  FLOAT_STRIP_AREA = 96 * 1024, /* Outputs that stay in the cache over the whole depth. */
+};
+
+/* The nonzero words of SPARSE_TILE_ROWS rows within one block of depth. A word is a float32 value
+   or a pair of int16 values. Its offset is that of the matching row in a panel of b, in bytes. */
+typedef struct {
+  float* scales;
+  uint16_t* ends; /* The index after each row's last entry. */
+  uint32_t* words;
+  uint16_t* offsets;
+  long row_count;
+} SparseTile;
+
+INLINE SparseTile get_sparse_tile(const SparseMatrix* a, long block, long row) {
+  long index = block * divide_up(a->row_count, SPARSE_TILE_ROWS) + row / SPARSE_TILE_ROWS;
+  SparseTile tile = {(float*)(a->data + index * get_sparse_tile_size(a))};
+  tile.ends = (uint16_t*)(tile.scales + SPARSE_TILE_ROWS);
+  tile.words = (uint32_t*)(tile.ends + SPARSE_TILE_ROWS);
+  tile.offsets = (uint16_t*)(tile.words + get_sparse_tile_capacity(a));
+  tile.row_count = MIN(SPARSE_TILE_ROWS, a->row_count - row);
+  return tile;
+}
+
+/* Append the nonzero words to tile at index end, and return the new end. count is a multiple of
+   LANES. Up to LANES entries after the end are overwritten. */
+INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long count,
+                            const int panel_row_size) {
+  const uint32_t* words = source;
+#if LANES == 16
+  i32v offsets = (i32v){EACH_LANE(LANE_INDEX, 0)} * panel_row_size;
+  for (long k = 0; k < count; k += LANES, offsets += LANES * panel_row_size) {
+    __m512i values = _mm512_loadu_si512(words + k);
+    __mmask16 mask = _mm512_test_epi32_mask(values, values);
+    __m512i kept_offsets = _mm512_mask_compress_epi32(values, mask, (__m512i)offsets);
+    _mm512_storeu_si512(tile.words + end, _mm512_mask_compress_epi32(values, mask, values));
+    _mm256_storeu_si256((__m256i*)(tile.offsets + end), _mm512_cvtepi32_epi16(kept_offsets));
+    end += __builtin_popcount(mask);
+  }
+#else
+  for (long k = 0; k < count; k += LANES) UNROLL for (int lane = 0; lane < LANES; lane++) {
+      uint32_t word;
+      memcpy(&word, words + k + lane, sizeof word);
+      tile.words[end] = word, tile.offsets[end] = (k + lane) * panel_row_size;
+      end += word != 0;
+    }
+#endif
+  return end;
+}
+
+/* Pack the tiles from start to stop, numbered along the depth first. */
+static void pack_sparse_tiles(Matrix a, const SparseMatrix* packed, long start, long stop) {
+  int32_t pairs[SPARSE_TILE_ROWS * MAX_PAIR_COUNT] ALIGNED;
+  long block_depth = get_sparse_block_depth(packed), block_count = count_sparse_blocks(packed);
+  for (long index = start; index < stop; index++) {
+    long block = index % block_count, row = index / block_count * SPARSE_TILE_ROWS;
+    long k = block * block_depth, depth = MIN(block_depth, a.column_count - k), end = 0;
+    SparseTile tile = get_sparse_tile(packed, block, row);
+    Matrix rows = a;
+    rows.data += row * a.row_stride, rows.row_count = tile.row_count;
+    if (packed->is_int16)
+      pack_int16_rows(rows, k, depth, (PackedLines){pairs, tile.scales, block_depth / 2});
+    for (long i = 0; i < tile.row_count; i++) {
+      if (packed->is_int16) {
+        end = append_nonzeros(tile, end, pairs + i * block_depth / 2,
+                              round_up(divide_up(depth, 2), LANES), 4 * SPARSE_PANEL_COLUMNS);
+        if (end % SUM_SET_COUNT) tile.words[end] = 0, tile.offsets[end++] = 0;
+      } else {
+        const float* values = get_element(rows, i, k);
+        prefetch_range(values, 4 * block_depth, 4 * block_depth);
+        end = append_nonzeros(tile, end, values, depth, 4 * FLOAT_PANEL_COLUMNS);
+      }
+      tile.ends[i] = end;
+    }
+  }
+}
+
+/* Multiply tile by a panel of vector_count vectors. Each sum starts from output if is_continued;
+   addend, if not NULL, is added last. */
+INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const float* panel,
+                                float* output, long output_stride, int is_continued,
+                                const float* addend, long addend_stride, Prefetcher* cursor) {
+  for (long i = 0, entry = 0; i < tile.row_count; i++, output += output_stride) {
+    advance_prefetcher(cursor);
+    prefetch_range(output, 8 * output_stride, 4 * vector_count * LANES);
+    f32v sums[FLOAT_PANEL_VECTORS];
+    UNROLL for (int v = 0; v < vector_count; v++) {
+      sums[v] = is_continued ? AT(f32v, output + v * LANES) : (f32v){0};
+    }
+    for (long end = tile.ends[i]; entry < end; entry++) {
+      const f32v* row = (const f32v*)((const char*)panel + tile.offsets[entry]);
+      f32v factor = broadcast(get_float(tile.words[entry]));
+      UNROLL for (int v = 0; v < vector_count; v++) sums[v] = multiply_add(factor, row[v], sums[v]);
+    }
+    UNROLL for (int v = 0; v < vector_count; v++) {
+      if (addend) sums[v] += AT(const f32v, addend + i * addend_stride + v * LANES);
+      AT(f32v, output + v * LANES) = sums[v];
+    }
+  }
+}
+
+/* Continue the sums of count columns with one block of depth. */
+static void multiply_float_panel(const SparseProduct* product, long block, long column, long count,
+                                 Prefetcher* shared_cursor) {
+  float panel[SPARSE_FLOAT_DEPTH][FLOAT_PANEL_COLUMNS] ALIGNED;
+  Matrix b = product->b, output = product->output, addend = product->addend;
+  Prefetcher cursor = *shared_cursor;
+  long k = block * SPARSE_FLOAT_DEPTH, depth = MIN(SPARSE_FLOAT_DEPTH, b.row_count - k);
+  for (long i = 0; i < depth; i++)
+    for (long j = 0; j < count; j += SPARSE_UNIT)
+      memcpy(panel[i] + j, get_element(b, k + i, column + j), 4 * SPARSE_UNIT);
+  for (long row = 0; row < output.row_count; row += SPARSE_TILE_ROWS) {
+#define FLOAT_CASE(vectors)                                                               \
+  if (vectors * LANES % SPARSE_UNIT == 0 && count == vectors * LANES)                     \
+  multiply_float_tile(vectors, get_sparse_tile(&product->a, block, row), panel[0],        \
+                      get_element(output, row, column), output.row_stride, block > 0,     \
+                      k + depth == b.row_count ? get_element(addend, row, column) : NULL, \
+                      addend.row_stride, &cursor)
+    FLOAT_CASE(8);
+    FLOAT_CASE(6);
+    FLOAT_CASE(4);
+    FLOAT_CASE(2);
+  }
+  *shared_cursor = cursor;
+}
+
+static void multiply_sparse_float(const SparseProduct* product) {
+  Matrix b = product->b;
+  long row_count = product->a.row_count, block_count = count_sparse_blocks(&product->a);
+  long strip_limit = MAX(FLOAT_STRIP_AREA / row_count, FLOAT_PANEL_COLUMNS);
+  long strip_size = choose_block_size(b.column_count, strip_limit, FLOAT_PANEL_COLUMNS);
+  for (long first = 0; first < b.column_count; first += strip_size)
+    for (long block = 0; block < block_count; block++) {
+      long stop = MIN(first + strip_size, b.column_count), is_last = block == block_count - 1;
+      Prefetcher cursor = create_prefetcher(
+          b, is_last ? 0 : (block + 1) * SPARSE_FLOAT_DEPTH, is_last ? stop : first,
+          SPARSE_FLOAT_DEPTH, strip_size, row_count * divide_up(stop - first, FLOAT_PANEL_COLUMNS));
+      for (long j = first; j < stop; j += FLOAT_PANEL_COLUMNS)
+        multiply_float_panel(product, block, j, MIN(FLOAT_PANEL_COLUMNS, stop - j), &cursor);
+    }
+}
+
+/* Write tile times panel, plus addend if it is not NULL, to column_count columns of output. */
+static void multiply_int16_tile(SparseTile tile, PackedLines panel, long column_count,
+                                float* output, long output_stride, const float* addend,
+                                long addend_stride, Prefetcher* shared_cursor) {
+  Prefetcher cursor = *shared_cursor;
+  for (long i = 0, entry = 0; i < tile.row_count; i++, output += output_stride) {
+    advance_prefetcher(&cursor);
+    prefetch_range(output, 8 * output_stride, 4 * SPARSE_PANEL_COLUMNS);
+    i32v sums[SUM_SET_COUNT][PANEL_VECTORS];
+    UNROLL for (int set = 0; set < SUM_SET_COUNT; set++) {
+      UNROLL for (int v = 0; v < PANEL_VECTORS; v++) sums[set][v] = (i32v){0};
+    }
+    for (long end = tile.ends[i]; entry < end; entry += SUM_SET_COUNT) {
+      UNROLL for (int set = 0; set < SUM_SET_COUNT; set++) {
+        const i32v* row = (const i32v*)((const char*)panel.words + tile.offsets[entry + set]);
+        i32v factor = (i32v){0} + (int32_t)tile.words[entry + set];
+        UNROLL for (int v = 0; v < PANEL_VECTORS; v++) {
+          sums[set][v] = accumulate_loaded_pairs(sums[set][v], factor, row + v);
+        }
+      }
+    }
+    float row_scale = tile.scales[i];
+    UNROLL for (int v = 0; v < PANEL_VECTORS; v++) {
+      if (v * LANES == SPARSE_UNIT && column_count == SPARSE_UNIT) break;
+      UNROLL for (int set = 1; set < SUM_SET_COUNT; set++) sums[0][v] += sums[set][v];
+      f32v values = __builtin_convertvector(sums[0][v], f32v);
+      values *= row_scale * AT(f32v, panel.scales + v * LANES);
+      if (addend) values += AT(const f32v, addend + i * addend_stride + v * LANES);
+      AT(f32v, output + v * LANES) = values;
+    }
+  }
+  *shared_cursor = cursor;
+}
+
+/* Pack one block of depth of the panel that starts at column. */
+static void pack_panel(Matrix b, long k, long depth, long column, PackedLines panel) {
+  Lines lines = {b.data + k * b.row_stride + column * b.column_stride,
+                 MIN(SPARSE_PANEL_COLUMNS, b.column_count - column), depth, b.column_stride,
+                 b.row_stride};
+  pack_lines(lines, panel, SPARSE_PANEL_COLUMNS);
+}
+
+static void multiply_sparse_int16(const SparseProduct* product) {
+  int32_t words[MAX_PAIR_COUNT * SPARSE_PANEL_COLUMNS] ALIGNED;
+  float scales[SPARSE_PANEL_COLUMNS] ALIGNED;
+  PackedLines panel = {words, scales, MAX_PAIR_COUNT};
+  Matrix b = product->b, output = product->output;
+  long block_depth = get_sparse_block_depth(&product->a);
+  for (long j = 0; j < b.column_count; j += SPARSE_PANEL_COLUMNS)
+    for (long k = 0; k < b.row_count; k += block_depth) {
+      long depth = MIN(block_depth, b.row_count - k), is_last = k + depth == b.row_count;
+      Matrix addend = k ? output : product->addend;
+      Prefetcher cursor =
+          create_prefetcher(b, is_last ? 0 : k + depth, j + is_last * SPARSE_PANEL_COLUMNS,
+                            block_depth, SPARSE_PANEL_COLUMNS, output.row_count);
+      pack_panel(b, k, depth, j, panel);
+      for (long row = 0; row < output.row_count; row += SPARSE_TILE_ROWS)
+        multiply_int16_tile(get_sparse_tile(&product->a, k / block_depth, row), panel,
+                            b.column_count - j, get_element(output, row, j), output.row_stride,
+                            get_element(addend, row, j), addend.row_stride, &cursor);
+    }
+}
+
+static void multiply_sparse(const SparseProduct* product) {
+  (product->a.is_int16 ? multiply_sparse_int16 : multiply_sparse_float)(product);
+}

@@ -1,0 +1,81 @@
+"""The backward pass of the forecaster's network, in each precision."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode._native import ProductPrecision, compute_layer
+from gradcode._native.arrays import Workspace
+from gradcode._native.sparse import multiply_masked, multiply_sparse, pack_factors
+from gradcode.schema.config import Precision
+from gradcode.schema.task import FloatArray, GradientPart
+
+NamedParts = Iterator[tuple[str, GradientPart]]
+
+
+def get_forward_precision(precision: Precision) -> ProductPrecision:
+    """Return the precision of the forward pass and of the output layer's backward products."""
+    return "int16" if precision == "int16" else "float32"
+
+
+class BackwardPass:
+    """Each method consumes the last activations and yields the gradients of its matrices.
+
+    get_gradient(name) returns the array for a gradient that is not left as its factors.
+    """
+
+    def __init__(
+        self,
+        matrices: dict[str, FloatArray],
+        activations: list[FloatArray],
+        precision: Precision,
+        get_gradient: Callable[[str], FloatArray],
+        workspace: Workspace,
+    ) -> None:
+        self._matrices, self._activations, self._precision = matrices, activations, precision
+        self._get_gradient, self._workspace = get_gradient, workspace
+        self._multiply = partial(
+            compute_layer, precision="float32" if precision == "float32" else "int16"
+        )
+
+    def propagate_output(self, slopes: FloatArray) -> NamedParts:
+        multiply = partial(compute_layer, precision=get_forward_precision(self._precision))
+        state = self._activations.pop()
+        yield "output", multiply(state.T, slopes, self._get_gradient("output"))
+        # Here and below, a state's gradient overwrites the state after its last use.
+        self._state_gradient = multiply(slopes, self._matrices["output"].T, state)
+
+    def propagate_block(self, block: int, multiplier: float) -> NamedParts:
+        up, down = f"block{block}.up", f"block{block}.down"
+        hidden, state = self._activations.pop(), self._activations.pop()
+        state_gradient, workspace = self._state_gradient, self._workspace
+        hidden_gradient = workspace.get_array("hidden gradient", hidden.shape)
+        down_operands = state_gradient, self._matrices[down].T, hidden_gradient
+        up_operands = hidden_gradient, self._matrices[up].T, state
+        if self._precision == "mixed":
+            yield down, pack_factors(hidden.T, state_gradient, False, workspace, down)
+            multiply_masked(*down_operands, multiplier, hidden)
+            yield up, pack_factors(hidden_gradient.T, state, True, workspace, up)
+            multiply_sparse(*up_operands, state_gradient, "int16", workspace)
+        else:
+            yield down, self._multiply(hidden.T, state_gradient, self._get_gradient(down))
+            self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
+            yield up, self._multiply(state.T, hidden_gradient, self._get_gradient(up))
+            self._multiply(*up_operands, addend=state_gradient)
+        self._state_gradient = state
+
+    def propagate_input(self) -> NamedParts:
+        inputs = self._activations.pop()
+        yield "input", self._multiply(inputs.T, self._state_gradient, self._get_gradient("input"))
+
+    def propagate_embedding(self, series: NDArray, first_row: int, multiplier: float) -> NamedParts:
+        """The rows of the input matrix from first_row multiply the embedding."""
+        rows = self._multiply(self._state_gradient, self._matrices["input"][first_row:].T)
+        rows *= multiplier
+        gradient = self._get_gradient("embedding")
+        gradient.fill(0)
+        cells = series[:, None] * rows.shape[1] + np.arange(rows.shape[1])
+        np.add.at(gradient.reshape(-1), cells.reshape(-1), rows.reshape(-1))
+        yield "embedding", gradient
