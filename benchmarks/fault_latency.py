@@ -7,6 +7,14 @@ versions after the fault with its limit:
                   detector off: twice the clean median
   leader          SIGKILL of the leader: 5 s plus the clean median
   mass_loss       SIGKILL of 40% of the workers: 15 s
+  power_loss      the leader and its etcd member freeze, and close no connection: 5 s
+
+These faults of the leader last until the end. Their limit is 10 s until the rate is back at 80%:
+
+  isolation       it hears no worker or relay
+  slow_disk       each of its fsyncs takes 0.4 s
+  pauses          it and its etcd member are stopped for 0.4 s of every 0.5 s
+  starvation      it shares one core with 16 busy processes
 
 The case "clean" has no fault, and shows how much of the limit the machine's noise takes. Every
 saved digest is compared with a single-process run. The exit status is 1 if a limit is missed.
@@ -15,10 +23,13 @@ saved digest is compared with a single-process run. The exit status is 1 if a li
 import argparse
 import sys
 import tempfile
+import time
 from itertools import islice, pairwise
 from pathlib import Path
 from statistics import median
 from typing import Any, get_args
+
+from msgspec.structs import replace
 
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.data.blobs import open_input_reader
@@ -29,11 +40,15 @@ from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.schema.records import VersionRecord
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.testing.faults import Phase, parse_faults
+from gradcode.testing.leader_faults import LEADER_FAULTS, PRELOAD_MODULE
 from gradcode.testing.local_job import iterate_clean_digests, start_job
 
 PHASES = get_args(Phase)
-CASES = ("clean", *PHASES, "leader", "mass_loss")
+CASES = ("clean", *PHASES, "leader", "mass_loss", *LEADER_FAULTS)
 WARMUP_VERSIONS, FAULT_VERSION, LAST_VERSION = 5, 20, 35
+# The seconds before a fault of the leader, and those for which it lasts.
+CLEAN_SECONDS, FAULT_SECONDS = 6, 16
+RECOVERED_FRACTION, RECOVERY_LIMIT_SECONDS, RATE_WINDOW_SECONDS = 0.8, 10, 3
 HEADING = "case       median s    max s  max/median  limit s  refusals  result"
 
 
@@ -64,14 +79,67 @@ def list_faults(case: str, spec: JobSpec) -> list[dict[str, Any]]:
     return faults[case]
 
 
+def get_relay_count(options: argparse.Namespace, spec: JobSpec) -> int:
+    default_count = choose_relay_count(options.workers, 1, spec.inputs.parameter_count)
+    return default_count if options.relays is None else options.relays
+
+
+def run_leader_case(
+    options: argparse.Namespace, spec: JobSpec, case: str
+) -> tuple[list[VersionRecord], float]:
+    """Return the records and the Unix time at which the fault began."""
+    config = replace(spec.config, training=replace(spec.config.training, steps=10**6))
+    with tempfile.TemporaryDirectory(prefix="fault-latency-") as directory:
+        relay_count = get_relay_count(options, spec)
+        cluster = LocalCluster(
+            directory, options.workers, relay_count, preload_modules=[PRELOAD_MODULE]
+        )
+        with start_job(cluster, replace(spec, config=config), parse_faults({})):
+            next(cluster.client.watch_versions(WARMUP_VERSIONS))
+            time.sleep(CLEAN_SECONDS)
+            with LEADER_FAULTS[case](cluster, cluster.client.get_status().leader):
+                fault_time = time.time()
+                time.sleep(FAULT_SECONDS)
+            if options.verbose:
+                print(*(e for e in cluster.client.get_status().events if e.kind == "leader"))
+            return cluster.client.list_versions(), fault_time
+
+
+def report_leader_case(case: str, records: list[VersionRecord], fault_time: float) -> bool:
+    """Print when the rate was first back, and the longest interval. Return whether in time."""
+    times = [record.metrics.saved_at - fault_time for record in records]
+
+    def compute_rate(start: float, seconds: float) -> float:
+        return sum(start <= saved_at < start + seconds for saved_at in times) / seconds
+
+    clean_rate = compute_rate(-CLEAN_SECONDS, CLEAN_SECONDS)
+    recovery_seconds = min(
+        (
+            start
+            for start in times
+            if 0 <= start <= FAULT_SECONDS - RATE_WINDOW_SECONDS
+            and compute_rate(start, RATE_WINDOW_SECONDS) >= RECOVERED_FRACTION * clean_rate
+        ),
+        default=float("inf"),
+    )
+    longest = max(new - old for old, new in pairwise(times) if new > 0)
+    is_in_time = (
+        longest <= 5 if case == "power_loss" else recovery_seconds <= RECOVERY_LIMIT_SECONDS
+    )
+    print(
+        f"{case:10} {1 / clean_rate:8.3f} {longest:8.3f}  recovered at {recovery_seconds:.1f} s, "
+        f"{len({record.term for record in records})} terms  {'ok' if is_in_time else 'MISSED'}",
+        flush=True,
+    )
+    return is_in_time
+
+
 def run_case(
     options: argparse.Namespace, spec: JobSpec, case: str, seed: int
 ) -> list[VersionRecord]:
     entries = [fault | {"step": FAULT_VERSION} for fault in list_faults(case, spec)]
     faults = parse_faults({"seed": seed, "faults": entries})
-    relay_count = options.relays
-    if relay_count is None:
-        relay_count = choose_relay_count(options.workers, 1, spec.inputs.parameter_count)
+    relay_count = get_relay_count(options, spec)
     detector = {"failure_timeout": None} if case in PHASES else {}
     with tempfile.TemporaryDirectory(prefix="fault-latency-") as directory:
         cluster = LocalCluster(directory, options.workers, relay_count, faults=faults, **detector)
@@ -114,14 +182,20 @@ def main() -> None:
         inputs = prepare_inputs(config, Path(directory))
         spec = create_job_spec("fault-latency", config, inputs, options.workers)
         task = create_task(spec, open_input_reader(inputs))
-        clean_digests = list(islice(iterate_clean_digests(spec, task), LAST_VERSION))
+        digest_source, clean_digests = iterate_clean_digests(spec, task), list[str]()
         print(HEADING)
         for seed in range(options.repeats):
             for case in options.cases:
-                records = run_case(options, spec, case, seed)
-                if [record.model_digest for record in records] != clean_digests:
+                if case in LEADER_FAULTS:
+                    records, fault_time = run_leader_case(options, spec, case)
+                    missed_count += not report_leader_case(case, records, fault_time)
+                else:
+                    records = run_case(options, spec, case, seed)
+                    missed_count += not report_case(case, records, options.verbose)
+                expected_count = max(len(records), LAST_VERSION * (case not in LEADER_FAULTS))
+                clean_digests += islice(digest_source, max(expected_count - len(clean_digests), 0))
+                if [record.model_digest for record in records] != clean_digests[:expected_count]:
                     sys.exit(f"case {case} did not save the versions of a clean run")
-                missed_count += not report_case(case, records, options.verbose)
     print(f"{missed_count} of {options.repeats * len(options.cases)} runs missed their limit")
     sys.exit(bool(missed_count))
 

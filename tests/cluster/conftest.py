@@ -43,13 +43,14 @@ def start_job(tmp_path, history_file, monkeypatch):
         config = replace(config, model=replace(config.model, arguments=arguments or {}))
         spec = create_job_spec("job", config, inputs, workers)
         fault_file = parse_faults({"seed": 1, "faults": faults})
+        if arguments:
+            options["preload_modules"] = ["cluster.preload_irregular_task"]
         cluster = LocalCluster(
             directory,
             workers,
             relays,
             sites,
             fault_file if faults else None,
-            preload_modules=["cluster.preload_irregular_task"] if arguments else [],
             **options,
         )
         job_stack = stack.enter_context(ExitStack())

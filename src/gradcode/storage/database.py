@@ -15,6 +15,7 @@ import msgspec
 from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
 from gradcode.storage.entry import DivergedLog, Entry, Note, get_digest, get_index
+from gradcode.storage.health import BusyTimer
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -130,8 +131,9 @@ class DatabaseReader:
 class Database(DatabaseReader):
     """One thread calls the methods. Any thread may read the attributes, which are durable."""
 
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, sync_timer: BusyTimer | None = None) -> None:
         super().__init__(data_directory, "rwc")
+        self._sync_timer = sync_timer or BusyTimer()
         self.state = ReplicaState()
         self.heads: dict[str, Entry] = {}
         self.pruned_before: dict[str, int] = {}
@@ -176,7 +178,12 @@ class Database(DatabaseReader):
         with self._connection:
             self._query("REPLACE INTO state VALUES (0, ?, ?)", *encode_row(state))
             yield
+            with self._sync_timer:  # Timing each statement would measure the wait for the GIL.
+                self._commit()
         self.state = state
+
+    def _commit(self) -> None:
+        self._connection.commit()
 
     def update_state(self, **changes: object) -> None:
         with self._write(**changes):

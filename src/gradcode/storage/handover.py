@@ -33,15 +33,16 @@ def _reaches_far_fewer(own: Health, other: Health) -> bool:
 def _describe_slowness(own: Health, other: Health) -> str | None:
     if own.paused_fraction >= max(MIN_PAUSED_FRACTION, SLOWDOWN_FACTOR * other.paused_fraction):
         return f"is paused {own.paused_fraction:.0%} of the time, not {other.paused_fraction:.0%}"
-    if own.disk_fraction >= max(MIN_DISK_FRACTION, SLOWDOWN_FACTOR * other.disk_fraction):
-        return (
-            f"waits for its disk {own.disk_fraction:.0%} of the time, not {other.disk_fraction:.0%}"
-        )
     is_starved = own.starved_fraction >= MIN_STARVED_FRACTION
     if is_starved and own.cpu_slowdown >= SLOWDOWN_FACTOR * other.cpu_slowdown:
         return (
             f"runs {own.cpu_slowdown:.1f} times slower for lack of CPU time, "
             f"not {other.cpu_slowdown:.1f} times"
+        )
+    # This comes last, since the return from an fsync also waits for a CPU.
+    if own.disk_fraction >= max(MIN_DISK_FRACTION, SLOWDOWN_FACTOR * other.disk_fraction):
+        return (
+            f"waits for its disk {own.disk_fraction:.0%} of the time, not {other.disk_fraction:.0%}"
         )
     return None
 

@@ -165,7 +165,7 @@ class Replica:
             listen_host,
             bootstrap,
             accept_data_loss,
-            threading.main_thread().native_id or 0,
+            threading.get_native_id(),
         )
         self._bridge = _LoopBridge()
         self._service: StorageService | None = None

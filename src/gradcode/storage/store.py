@@ -56,7 +56,7 @@ class LocalStore:
 
     def _open(self, mark_directory: Path) -> None:
         try:
-            self.database = Database(self.directory)
+            self.database = Database(self.directory, self.files.sync_timer)
         except sqlite3.Error as error:
             if not is_corruption(error):
                 raise OSError(f"cannot open {self.directory / DATABASE_FILE}: {error}") from error
@@ -94,7 +94,7 @@ class LocalStore:
         logger.error("%s is corrupt; renaming it", self.directory / DATABASE_FILE)
         for path in sorted(self.directory.glob(f"{DATABASE_FILE}*")):
             path.replace(path.with_name(f"corrupt-{path.name}"))
-        self.database = Database(self.directory)
+        self.database = Database(self.directory, self.files.sync_timer)
 
     def close(self) -> None:
         self._executor.shutdown()
@@ -112,8 +112,7 @@ class LocalStore:
     def _execute(self, function: Callable[[Database], T]) -> T:
         state = self.state
         try:
-            with self.files.sync_timer:
-                return function(self.database)
+            return function(self.database)
         except sqlite3.Error as error:
             self.is_damaged |= is_corruption(error)
             self.failed_write_at = time.monotonic()
