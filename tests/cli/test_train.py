@@ -61,7 +61,9 @@ def test_train_writes_summary_model_and_report(finished_run):
     assert all(summary[key] > 0 for key in SUMMARY_NUMBERS), summary
     provenance = read_json(finished_run / "model" / "provenance.json")
     assert provenance["model_digest"] == summary["model_digest"]
-    assert summary["job_id"] in (finished_run / "report.html").read_text()
+    report = (finished_run / "report.html").read_text()
+    assert summary["job_id"] in report
+    assert f"<dd>{summary['validation_wape']:.4g}<small>at version {STEP_COUNT}<" in report
     assert not (finished_run / "processes.json").exists()
 
 

@@ -14,7 +14,7 @@ from gradcode.schema.cluster import ClusterConfig, CoordinatorAddress
 from gradcode.schema.config import JobConfig, TrainingConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.schema.records import Exclusion, JobRecord, StepMetrics, VersionRecord
-from gradcode.schema.status import ClusterStatus, Event, NodeStatus
+from gradcode.schema.status import ClusterStatus, CoordinatorStatus, Event, Incident, NodeStatus
 
 MARKUP = "\"'><script>window.injected=1</script><img src=x onerror=window.injected=1>"
 
@@ -68,7 +68,19 @@ def create_status(worker_count, saved_version, text="example", job_id="job-1"):
         nodes=nodes,
         exclusions=[Exclusion(f"{text}-3", job_id, 5, f"Wrong fingerprint ({text})", "e" * 64)],
         events=[Event(now - 60 + i, "refusal", i, f"Budget exhausted ({text})") for i in range(50)],
+        event_counts={"refusal": 50, text: 1},
+        incidents=[Incident(f"{text}-11", "slow", 3, 2, f"takes 3.1x the median ({text})")],
+        coordinators=create_coordinators("leader", "follower", "unreachable"),
     )
+
+
+def create_coordinators(*states):
+    return [
+        CoordinatorStatus(
+            f"coordinator-{index}", "site", state, None if state == "unreachable" else 10**11
+        )
+        for index, state in enumerate(states)
+    ]
 
 
 def create_example(name="lane-1"):
@@ -91,6 +103,9 @@ class FakeReplica:
     def __init__(self, streams):
         self.streams = streams
         self.read_count = 0
+
+    def list_coordinators(self):
+        return create_coordinators("unreachable", "recovering", "unreachable")
 
     def get_local_head(self, stream):
         records = self.streams.get(stream)

@@ -32,12 +32,6 @@ def test_report_is_self_contained_and_escapes_text(tmp_path):
     assert "<script" not in page and "<img" not in page and "://" not in page
 
 
-def test_report_shows_the_validation_of_the_exported_version(tmp_path):
-    path, summary = tmp_path / "report.html", {"saved_version": 9, "validation_wape": 0.25}
-    write_report(path, create_status(16, 2), create_records(9), summary, [])
-    assert "<dt>validation_wape</dt><dd>0.25<small>at version 9<" in path.read_text()
-
-
 def test_large_run_has_every_node_and_a_small_page():
     page = render_page(create_status(1000, 5000), History(create_records(5000)))
     assert len(re.findall(r'title="example-\d+:', page)) == 1000
@@ -56,7 +50,7 @@ def test_degenerate_history_gives_finite_coordinates(version_count, loss):
 
 def test_cluster_without_a_job_is_rendered():
     status = ClusterStatus("coordinator-0", 1, None, 0, "No job has been submitted.")
-    assert "No job has been submitted." in render_page(status, History())
+    assert "No job has been submitted." in render_page(status, History(), served_by="host")
 
 
 def test_downsampling_keeps_a_single_slow_step():

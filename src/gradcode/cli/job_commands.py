@@ -1,6 +1,7 @@
-"""The commands that start and end jobs: train, submit and stop."""
+"""The commands that start and end jobs: train, submit, stop and jobs."""
 
 import argparse
+import sys
 from pathlib import Path
 
 from gradcode.cli.options import (
@@ -12,6 +13,7 @@ from gradcode.cli.options import (
     create_integer_type,
     load_settings,
     parse_positive_integer,
+    print_json,
     use_all_cores,
 )
 from gradcode.errors import InputError
@@ -76,6 +78,15 @@ def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "stop", run_stop, "end the running job of a cluster")
     add_cluster_option(parser)
 
+    parser = add_command(subparsers, "jobs", run_jobs, "list the jobs of a cluster, or delete one")
+    add_cluster_option(parser, positional=True)
+    parser.add_argument(
+        "--delete",
+        metavar="ID",
+        help="delete the final model, the payloads and the inputs of a job that has ended",
+    )
+    parser.add_argument("--json", action="store_true", help="print JSON")
+
 
 def run_train(args: argparse.Namespace) -> int:
     settings = load_settings(args)
@@ -88,7 +99,7 @@ def run_train(args: argparse.Namespace) -> int:
 def run_submit(args: argparse.Namespace) -> int:
     if args.output_dir and not args.wait:
         raise InputError("--output-dir requires --wait")
-    settings = load_settings(args)
+    from gradcode.cli.failure_report import FailureReporter
     from gradcode.cli.progress import wait_for_job
     from gradcode.cli.verdict import conclude_job
     from gradcode.client import Client
@@ -97,22 +108,26 @@ def run_submit(args: argparse.Namespace) -> int:
     from gradcode.storage.run_directory import RunDirectory, create_output_directory
 
     use_all_cores()
-    client = Client(args.cluster)
     output = RunDirectory(args.output_dir) if args.output_dir else None
     if output is not None:
         create_output_directory(output.path)
         check_export_directory(output.model)
-    config = settings.config
-    if args.resume:
-        config = merge_stored_config(client.get_ledger().get_job().spec, settings)
-    job = prepare_remote_job(client, config, args.workers, args.resume)
-    first_version = 1 + (client.get_ledger().saved_version if args.resume else 0)
-    client.submit(job)
-    print(f"Submitted job {job.spec.job_id}", flush=True)
-    if not args.wait:
-        return ExitStatus.DONE
-    status = wait_for_job(Client(args.cluster, timeout=0), job)
-    return conclude_job(client, job, status, output, first_version)
+    with FailureReporter(output) as reporter:
+        settings, client = load_settings(args), Client(args.cluster)
+        config = settings.config
+        if args.resume:
+            config = merge_stored_config(client.get_ledger().get_job().spec, settings)
+        job = prepare_remote_job(client, config, args.workers, args.resume)
+        earlier_status = client.get_status()
+        first_version = 1 + (earlier_status.saved_version if args.resume else 0)
+        client.submit(job)
+        print(f"Submitted job {job.spec.job_id}", flush=True)
+        if not args.wait:
+            return ExitStatus.DONE
+        polling_client = Client(args.cluster, timeout=0)
+        reporter.set_job(polling_client, job.spec.job_id)
+        status = wait_for_job(polling_client, job, earlier_status.events)
+        return conclude_job(client, job, status, output, first_version)
 
 
 def run_stop(args: argparse.Namespace) -> int:
@@ -124,4 +139,19 @@ def run_stop(args: argparse.Namespace) -> int:
     ledger = client.get_ledger()
     job = ledger.get_job()
     print(f"Job {job.spec.job_id}: {job.state} at version {ledger.saved_version}")
+    return ExitStatus.DONE
+
+
+def run_jobs(args: argparse.Namespace) -> int:
+    from gradcode.cli.tables import format_jobs
+    from gradcode.client import Client
+
+    client = Client(args.cluster)
+    if args.delete is not None:
+        client.delete_job(args.delete)
+        print(f"Deleted job {args.delete}", file=sys.stderr)
+    if args.json:
+        print_json(client.list_jobs())
+    else:
+        print(format_jobs(client.list_jobs()))
     return ExitStatus.DONE

@@ -4,12 +4,12 @@ import shutil
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from gradcode.client import Client, ClusterUnavailable
 from gradcode.common.formatting import format_duration, format_number
 from gradcode.schema.records import JobRecord
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus, Event
 
 POLL_SECONDS = 0.25
 LOG_LINE_SECONDS = 2.0  # Between progress lines when standard error is not a terminal.
@@ -20,6 +20,8 @@ DEADLINE_GRACE_SECONDS = 2.0  # For the leader to end the job by itself.
 def format_progress(status: ClusterStatus) -> str:
     target = f"/{status.job.target_version}" if status.job else ""
     parts = [f"version {status.saved_version}{target}"]
+    if status.stalled_seconds is not None:
+        parts[0] += " | stalled"
     if status.waiting or status.loss is None:
         return f"{parts[0]} | {status.activity}"
     states = Counter(node.state for node in status.nodes if node.role == "worker")
@@ -39,18 +41,18 @@ def format_progress(status: ClusterStatus) -> str:
 class ProgressPrinter:
     """Rewrites one line on a terminal; elsewhere it appends a line every few seconds."""
 
-    def __init__(self) -> None:
+    def __init__(self, earlier_events: Iterable[Event] = ()) -> None:
         self._is_terminal = sys.stderr.isatty()
         self._line = ""
         self._line_time = -REPEAT_SECONDS
-        self._seen_events: set[tuple[float, str]] = set()
+        self._seen_events = {(event.time, event.message) for event in earlier_events}
 
     def print_status(self, status: ClusterStatus) -> None:
         for event in status.events:
             if (event.time, event.message) not in self._seen_events:
                 self.clear_line()
                 print(f"{event.kind}: {event.message}", file=sys.stderr)
-        self._seen_events = {(event.time, event.message) for event in status.events}
+        self._seen_events |= {(event.time, event.message) for event in status.events}
         self.print_line(format_progress(status))
 
     def print_line(self, line: str) -> None:
@@ -73,13 +75,17 @@ def is_past_deadline(job: JobRecord) -> bool:
 
 
 def wait_for_job(
-    client: Client, job: JobRecord, check_health: Callable[[], None] = lambda: None
+    client: Client,
+    job: JobRecord,
+    earlier_events: Iterable[Event],
+    check_health: Callable[[], None] = lambda: None,
 ) -> ClusterStatus | None:
     """Print progress until job ends or its deadline passes, and return its last status.
 
     This outlasts any outage of the cluster; check_health ends the wait by raising.
+    earlier_events predate the submission, and are not printed.
     """
-    printer, last_status = ProgressPrinter(), None
+    printer, last_status = ProgressPrinter(earlier_events), None
     try:
         while not is_past_deadline(job):
             check_health()

@@ -1,9 +1,10 @@
-"""The text output of `status` and `versions`."""
+"""The text output of `status`, `versions` and `jobs`."""
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from gradcode.common.formatting import format_number, format_time
+from gradcode.common.formatting import format_bytes, format_duration, format_number, format_time
+from gradcode.schema.ledger import JobListing
 from gradcode.schema.records import VersionRecord
 from gradcode.schema.status import ClusterStatus
 
@@ -41,8 +42,13 @@ def format_status(status: ClusterStatus, lists_all_nodes: bool) -> str:
 
 def _list_status_rows(status: ClusterStatus) -> list[tuple[str, str]]:
     rows = {"activity": status.activity}
+    if status.stalled_seconds is not None:
+        rows["stalled for"] = format_duration(status.stalled_seconds)
     if status.leader:
         rows["leader"] = f"{status.leader} (term {status.term})"
+        for item in status.coordinators:
+            space = "" if item.free_bytes is None else f", {format_bytes(item.free_bytes)} free"
+            rows[item.name] = item.state + space
     if (job := status.job) is not None:
         rows["job"] = f"{job.spec.job_id} ({job.state})"
         rows["saved version"] = f"{status.saved_version} of {job.target_version}"
@@ -78,5 +84,22 @@ def format_versions(records: Sequence[VersionRecord]) -> str:
             record.model_digest[:16],
         )
         for record in records
+    ]
+    return format_table([header, *rows])
+
+
+def format_jobs(jobs: Sequence[JobListing]) -> str:
+    header = ("JOB", "SUBMITTED", "STATE", "VERSION", "QUALITY GATE", "EXPORTABLE", "DISK")
+    rows = [
+        (
+            job.job_id,
+            format_time(job.submitted_at),
+            job.state,
+            f"{job.saved_version} of {job.target_version}",
+            job.quality_gate or "-",
+            f"{job.first_exportable_version}:{job.saved_version}" if job.saved_version else "-",
+            format_bytes(job.stored_bytes),
+        )
+        for job in jobs
     ]
     return format_table([header, *rows])

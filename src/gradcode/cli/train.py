@@ -7,11 +7,12 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from gradcode.cli.failure_report import FailureReporter
 from gradcode.cli.job_commands import DEFAULT_WORKER_COUNT
 from gradcode.cli.progress import ProgressPrinter, wait_for_job
 from gradcode.cli.verdict import conclude_job
@@ -26,7 +27,7 @@ from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import JobRecord
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus, Event
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
 from gradcode.tasks.registry import prepare_inputs
 
@@ -54,11 +55,13 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
     if not run.list_data_directories():
         choose_code(config)  # Fails before the directory is created.
     check_export_directory(run.model)
-    with run.hold_lock():
-        client = Client(run.path)
+    with run.hold_lock(), ExitStack() as stack:
+        client, reporter = Client(run.path), FailureReporter(run)
         ledger = client.get_ledger() if run.list_data_directories() else Ledger()
         if ledger.job is not None:
             config = submission.merge_stored_config(ledger.job.spec, settings)
+        else:  # The results of a stored job stay until it resumes.
+            stack.enter_context(reporter)
         previous_count = ledger.job.expected_worker_count if ledger.job else DEFAULT_WORKER_COUNT
         worker_count = args.workers or previous_count
         if args.sites > worker_count:
@@ -88,7 +91,11 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
                 f"{relay_count} relays",
                 file=sys.stderr,
             )
-            status = _run_job(cluster, job, provenance, faults)
+            earlier_events = client.get_status().events if ledger.job else []
+            if ledger.job is not None:
+                stack.enter_context(reporter)
+            reporter.set_job(client, spec.job_id)
+            status = _run_job(cluster, job, provenance, faults, earlier_events)
         else:
             print(f"Version {ledger.saved_version} is already saved", file=sys.stderr)
         return conclude_job(client, job, status, run, ledger.saved_version + 1)
@@ -115,10 +122,13 @@ def _prepare_spec(
 
 
 def _run_job(
-    cluster: LocalCluster, job: JobRecord, provenance: Provenance | None, faults: "FaultFile | None"
+    cluster: LocalCluster,
+    job: JobRecord,
+    provenance: Provenance | None,
+    faults: "FaultFile | None",
+    earlier_events: list[Event],
 ) -> ClusterStatus | None:
     with cluster:
-        cluster.run.summary_file.unlink(missing_ok=True)
         print(f"Status page: {cluster.get_status_url(COORDINATOR_NAMES[0])}", file=sys.stderr)
         client = Client(cluster.run.credentials, timeout=0)
         _submit_when_available(cluster, client, job, provenance)
@@ -129,7 +139,7 @@ def _run_job(
                 if not is_injecting():  # Otherwise a restart may be due.
                     _check_running_count(cluster, "coordinator", len(COORDINATOR_NAMES) // 2 + 1)
 
-            status = wait_for_job(client, job, check_health)
+            status = wait_for_job(client, job, earlier_events, check_health)
         if status and status.saved_version and status.job and status.job.state != "running":
             # Without this snapshot, every export applies the payloads since the previous one.
             seconds = SNAPSHOT_SECONDS_PER_PARAMETER * job.spec.inputs.parameter_count

@@ -11,13 +11,14 @@ from urllib.parse import quote
 import msgspec
 from msgspec.structs import replace
 
+from gradcode.client.outage import retry_during_outage
 from gradcode.client.remote import TRANSFER_TIMEOUT_SECONDS, ClusterUnavailable, RemoteCluster
 from gradcode.client.upload import upload_missing_blobs
 from gradcode.common.hashing import Buffer, compute_digest
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.pki.credentials import CERTIFICATE_FILE, read_cluster_config
 from gradcode.schema.job import JobSpec, redact_source_paths
-from gradcode.schema.ledger import Ledger
+from gradcode.schema.ledger import JobListing, Ledger
 from gradcode.schema.records import Exclusion, JobRecord, VersionRecord
 from gradcode.schema.status import ClusterStatus
 from gradcode.storage.run_directory import RunDirectory
@@ -32,6 +33,11 @@ __all__ = ["Client", "ClusterUnavailable"]
 Result = TypeVar("Result")
 RETRY_SECONDS = 0.1
 MAX_VERSION = 2**62
+
+
+def _check_job_id(job_id: str) -> None:
+    if not re.fullmatch("[A-Za-z0-9_-]+", job_id):
+        raise InputError(f"there is no job {job_id!r}")
 
 
 class Client:
@@ -64,9 +70,18 @@ class Client:
 
     def get_ledger(self, job_id: str | None = None) -> Ledger:
         """Return the job, its latest saved version and the exclusions. Linearizable."""
-        if job_id is not None and not re.fullmatch("[A-Za-z0-9_-]+", job_id):
-            raise InputError(f"there is no job {job_id!r}")
+        if job_id is not None:
+            _check_job_id(job_id)
         return self._retry(lambda source: source.read_ledger(job_id))
+
+    def list_jobs(self) -> list[JobListing]:
+        """Return every job that has not been deleted, oldest first."""
+        return self._retry(lambda source: source.list_jobs())
+
+    def delete_job(self, job_id: str) -> None:
+        """Delete the models, payloads and inputs of a job that has ended."""
+        _check_job_id(job_id)
+        self._send_write(f"/v1/jobs/{job_id}/deletion")
 
     def get_latest_version(self, job_id: str | None = None) -> VersionRecord | None:
         """Return the record of the latest saved version, if there is one. Linearizable."""
@@ -132,7 +147,12 @@ class Client:
         (record,) = self.list_versions(version, version, spec.job_id)
         task = create_task(spec, self.open_input_reader(spec))
         weights = self.restore_weights(spec, version)
-        validation = compute_validation_metrics(spec, task, weights)
+        try:
+            validation = compute_validation_metrics(spec, task, weights)
+        except StoreUnavailable:
+            if self.get_ledger().job == ledger.job:
+                raise
+            validation = {}  # Retention has deleted the data of this earlier job.
         export_model(self, task, weights, ledger, record, validation, Path(output_directory))
         return record
 
@@ -161,7 +181,8 @@ class Client:
 
             job = prepare_remote_job(self, job, worker_count)
         job = replace(job, spec=redact_source_paths(job.spec))
-        self._send_write("/v1/jobs", msgspec.msgpack.encode(job))
+        send_job = partial(self._send_write, "/v1/jobs", msgspec.msgpack.encode(job))
+        retry_during_outage(job.spec.inputs, send_job)
         return job
 
     def store_blob(self, data: Buffer) -> str:

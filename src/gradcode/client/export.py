@@ -71,14 +71,17 @@ def export_model(
     check_export_directory(output_directory)
     create_output_directory(output_directory.parent)
     digests = [exclusion.evidence for exclusion in ledger.exclusions]
-    spec = ledger.get_job().spec
+    job = ledger.get_job()
+    spec, verdict = job.spec, judge_quality(job.spec.config.training, record.version, validation)
+    if not validation and record == ledger.head:
+        verdict = job.quality_gate or verdict
     provenance = Provenance(
         spec.job_id,
         record.version,
         record.model_digest,
         ledger.exclusions,
         evidence={digest: bytes(client.read_blob(digest)).decode() for digest in digests},
-        quality_gate=judge_quality(spec.config.training, record.version, validation),
+        quality_gate=verdict,
         validation=dict(validation),
     )
     work_directory = Path(tempfile.mkdtemp(prefix=".export-", dir=output_directory.parent))

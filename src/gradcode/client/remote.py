@@ -9,10 +9,10 @@ import msgspec
 
 from gradcode.client.https import HttpsServer
 from gradcode.common.hashing import Buffer, compute_digest
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.job import JobSpec
-from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, Ledger
+from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, JobListing, Ledger
 from gradcode.schema.records import VersionRecord
 from gradcode.schema.status import ClusterStatus
 
@@ -50,6 +50,10 @@ class RemoteCluster:
     def read_ledger(self, job_id: str | None) -> Ledger:
         path = f"/v1/ledger?job={job_id}" if job_id else "/v1/ledger"
         return msgspec.msgpack.decode(self.send_request("GET", path), type=Ledger)
+
+    def list_jobs(self) -> list[JobListing]:
+        data = self.send_request("GET", "/v1/jobs", None, TRANSFER_TIMEOUT_SECONDS)
+        return msgspec.msgpack.decode(data, type=list[JobListing])
 
     def read_records(self, job_id: str, first: int, last: int, wait: bool) -> list[VersionRecord]:
         path = f"/v1/jobs/{job_id}/versions?first={first}&last={last}" + "&wait" * wait
@@ -128,5 +132,7 @@ def _raise_unless_transient(status: int, message: str) -> None:
         raise InputError(message)
     if status == HTTPStatus.NOT_FOUND:
         raise KeyError(message)
+    if status == HTTPStatus.BAD_GATEWAY:
+        raise StoreUnavailable(message)
     if status not in (HTTPStatus.MISDIRECTED_REQUEST, HTTPStatus.SERVICE_UNAVAILABLE):
         raise GradcodeError(message)

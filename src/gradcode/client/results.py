@@ -1,16 +1,21 @@
 """The model, summary and report of a job that has ended."""
 
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
 
 from gradcode.client.client import Client
 from gradcode.client.export import export_model
+from gradcode.client.outage import retry_during_outage
 from gradcode.client.summary import compute_summary
-from gradcode.monitoring.report import write_report
+from gradcode.monitoring.history import History
+from gradcode.monitoring.outcome import assess_outcome, list_problems
+from gradcode.monitoring.report import write_failure_report, write_report
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import judge_quality
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.records import VersionRecord
+from gradcode.schema.status import ClusterStatus, redact_status
 from gradcode.storage.run_directory import RunDirectory, write_json
 from gradcode.tasks.forecast_plot import get_validation_examples
 from gradcode.tasks.registry import create_task
@@ -30,26 +35,75 @@ def collect_results(
 
     With output, this also writes the model, the summary and the report there.
     """
-    job, version = ledger.get_job(), ledger.saved_version
-    spec = job.spec
+    spec, version = ledger.get_job().spec, ledger.saved_version
     records = client.list_versions(1, version, spec.job_id)
-    validation, examples = {}, []
-    if version:
+
+    def evaluate_model() -> tuple[dict[str, float], Sequence[Mapping[str, Any]]]:
         read_blob = client.open_input_reader(spec)
         task, weights = create_task(spec, read_blob), client.restore_weights(spec, version)
         validation = compute_validation_metrics(spec, task, weights)
-        if output is not None:
-            export_model(client, task, weights, ledger, records[-1], validation, output.model)
-            examples = get_validation_examples(spec, read_blob, weights, EXAMPLE_COUNT)
-    # An invocation that saved nothing reports the versions of the last leader.
-    measured_records = records[first_version - 1 :] or [
-        record for record in records if record.term == records[-1].term
-    ]
-    summary = compute_summary(ledger, measured_records, job.expected_worker_count, validation)
+        if output is None:
+            return validation, []
+        export_model(client, task, weights, ledger, records[-1], validation, output.model)
+        return validation, get_validation_examples(spec, read_blob, weights, EXAMPLE_COUNT)
+
+    validation, examples = retry_during_outage(spec.inputs, evaluate_model) if version else ({}, [])
+    measured_records = records[first_version - 1 :] or _select_last_run(status, records)
+    status = _apply_results(status, ledger, validation)
+    summary = _summarize_job(ledger, status, records, measured_records)
     if output is not None:
         write_json(output.summary_file, summary)
-        status = replace(status, job=job, saved_version=version, exclusions=list(ledger.exclusions))
-        verdict = judge_quality(spec.config.training, version, validation)
-        status = replace(status, quality_gate=verdict)
         write_report(output.report_file, status, records, summary, examples)
     return summary
+
+
+def write_failure_results(client: Client, job_id: str, output: RunDirectory, reason: str) -> None:
+    """Write the report of a job that has no exported model, and a summary if the job failed."""
+    ledger, status = client.get_ledger(job_id), client.get_status()
+    records = client.list_versions(1, ledger.saved_version, job_id)
+    measured_records = _select_last_run(status, records)
+    status = _apply_results(status, ledger, {})
+    if ledger.get_job().state == "failed":
+        write_json(output.summary_file, _summarize_job(ledger, status, records, measured_records))
+    write_failure_report(output.report_file, reason, status, records)
+
+
+def _select_last_run(status: ClusterStatus, records: list[VersionRecord]) -> list[VersionRecord]:
+    """Return the versions since the job's latest submission, else those of the last leader."""
+    submitted_at = status.job and status.job.submitted_at
+    return [
+        record for record in records if submitted_at and record.metrics.saved_at >= submitted_at
+    ] or [record for record in records if record.term == records[-1].term]
+
+
+def _apply_results(
+    status: ClusterStatus, ledger: Ledger, validation: dict[str, float]
+) -> ClusterStatus:
+    job, version, head = ledger.get_job(), ledger.saved_version, ledger.head
+    if status.job is None or status.job.spec.job_id != job.spec.job_id:
+        status = ClusterStatus(status.leader, status.term, job, version, "")
+    status = replace(
+        status,
+        job=job,
+        saved_version=version,
+        loss=head.metrics.loss if head else None,
+        bits_per_parameter=head.metrics.bits_mean if head else None,
+        exclusions=list(ledger.exclusions),
+        validation=validation,
+        validation_version=version,
+        quality_gate=judge_quality(job.spec.config.training, version, validation),
+    )
+    return redact_status(status)
+
+
+def _summarize_job(
+    ledger: Ledger,
+    status: ClusterStatus,
+    records: Sequence[VersionRecord],
+    measured_records: Sequence[VersionRecord],
+) -> dict[str, Any]:
+    worker_count, outcome = ledger.get_job().expected_worker_count, assess_outcome(status)
+    return compute_summary(ledger, measured_records, worker_count, status.validation) | {
+        "decision": outcome.decision if outcome else "hold",
+        "problems": list_problems(status, History(records)),
+    }

@@ -10,13 +10,16 @@ from gradcode.client.export import read_provenance
 from gradcode.common.hashing import Buffer
 from gradcode.history import reader
 from gradcode.history.blobs import read_job_blob
+from gradcode.history.jobs import JobIndex
+from gradcode.history.timeline import read_timeline
 from gradcode.schema.job import JobSpec
-from gradcode.schema.ledger import Ledger
+from gradcode.schema.ledger import JobListing, Ledger
 from gradcode.schema.records import VersionRecord
 from gradcode.schema.status import ClusterStatus, redact_status
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.storage.entry import Entry
 from gradcode.storage.offline import OfflineLog
+from gradcode.storage.retention import measure_streams
 from gradcode.storage.run_directory import RunDirectory
 
 Result = TypeVar("Result")
@@ -86,10 +89,19 @@ class StoredCluster:
             quality_gate=verdict,
             exclusions=list(ledger.exclusions),
         )
+        if job is not None:
+            status = run_coroutine(read_timeline(self.log, job.spec.job_id)).extend_status(status)
         return redact_status(status)
 
     def read_ledger(self, job_id: str | None) -> Ledger:
         return run_coroutine(reader.read_ledger(self.log, job_id))
+
+    def list_jobs(self) -> list[JobListing]:
+        usages = max(
+            map(measure_streams, self._run.list_data_directories()),
+            key=lambda usages: sum(usage.last_index for usage in usages.values()),
+        )
+        return run_coroutine(JobIndex(self.log).list_jobs(usages))
 
     def read_records(self, job_id: str, first: int, last: int, wait: bool) -> list[VersionRecord]:
         return run_coroutine(reader.read_records(self.log, job_id, first, last))

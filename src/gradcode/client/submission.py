@@ -29,6 +29,7 @@ MUTABLE_KEYS = (
     "training.quality_margin",
     "storage.snapshot_interval",
     "storage.keep_versions",
+    "storage.keep_jobs",
     "coding.audits",
     "coding.max_colluders",
     "coding.trusted_audits",

@@ -45,12 +45,12 @@ def verify_directory(
     spec = ledger.get_job().spec
     ledger.check_saved(first)
     ledger.check_saved(last)
-    if spec.config.storage.keep_versions is not None:
-        report.first_version = max(first, _find_first_replayable_version(stored, spec.job_id))
-        if report.first_version > report.last_version:
-            raise InputError(
-                f"storage.keep_versions left no step before version {report.first_version}"
-            )
+    report.first_version = max(first, _find_first_replayable_version(stored, spec.job_id))
+    if report.first_version > report.last_version:
+        raise InputError(
+            "retention (storage.keep_versions, storage.keep_jobs or a lack of space) left no step "
+            f"before version {report.first_version}"
+        )
     stored.log.max_snapshot_index = report.first_version - 1
     task = create_task(spec, stored.open_input_reader(spec))
     asyncio.run(replay_versions(spec, task, stored.log, report, on_version))

@@ -69,6 +69,10 @@ def is_remote_location(location: str) -> bool:
     return "://" in location and not location.startswith("file://")
 
 
+def has_remote_dataset(inputs: JobInputs) -> bool:
+    return is_remote_location(inputs.dataset_location or inputs.location)
+
+
 def is_listable_directory(filesystem: Any, path: str) -> bool:
     """Return False also if the policy of an object store allows reads but no listing."""
     try:

@@ -32,7 +32,7 @@ from gradcode.training.numerics import Numerics, Payload
 
 logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
-RecordType = TypeVar("RecordType", VersionRecord, ControlState)
+RecordType = TypeVar("RecordType", bound=msgspec.Struct)
 
 
 class Log(Protocol):
@@ -73,6 +73,8 @@ async def read_ledger(log: Log, job_id: str | None = None) -> Ledger:
     if entry is None:
         return Ledger()
     control = decode_entry(entry, ControlState)
+    if job_id in control.deleted_job_ids:
+        raise InputError(f"job {job_id} has been deleted")
     job = control.job if job_id is None else await _find_job(log, entry, job_id)
     # The head is read after the job's state, so that of a finished job is its last version.
     head = await log.read_head(job.spec.job_id) if job else None
@@ -123,7 +125,7 @@ async def _process_payload(log: Log, entry: Entry, process: Callable[[Buffer], R
     except (KeyError, OSError, ValueError) as error:
         raise HistoryError(
             f"the payload of version {entry.index} is corrupt, missing, or was removed by "
-            f"storage.keep_versions: {error}"
+            f"retention (storage.keep_versions, storage.keep_jobs or a lack of space): {error}"
         ) from error
 
 

@@ -11,7 +11,8 @@ from gradcode.common.formatting import format_number
 from gradcode.monitoring.history import History
 
 WIDTH, HEIGHT = 520, 220
-LEFT, RIGHT, TOP, BOTTOM = 56, 496, 10, 194
+MIN_LEFT, RIGHT, TOP, BOTTOM = 56, 486, 10, 194
+LABEL_CHARACTER_WIDTH = 11  # An upper bound, for the larger font of a narrow screen.
 MAX_POINT_COUNT = 220
 
 Column = NDArray[np.float64]
@@ -33,6 +34,14 @@ class Chart(NamedTuple):
     paths: Sequence[tuple[str, str, str]]  # Label, style and SVG path data.
     x_ticks: list[Tick]
     y_ticks: list[Tick]
+    left: int  # The width of the labels of the y axis.
+
+
+def format_tick(value: float) -> str:
+    for factor, suffix in (1e12, "T"), (1e9, "G"), (1e6, "M"):
+        if factor <= abs(value) < 1000 * factor:
+            return f"{value / factor:.5g}{suffix}"
+    return format_number(value)
 
 
 def compute_ticks(low: float, high: float, min_step: float = 1e-12) -> list[float]:
@@ -77,10 +86,11 @@ def create_chart(
     if include_zero or not len(values):
         values = np.append(values, 0)
     y_ticks = compute_ticks(values.min(), values.max())
+    left = max(MIN_LEFT, LABEL_CHARACTER_WIDTH * max(len(format_tick(y)) for y in y_ticks) + 8)
     x_range = x_ticks[0][0], x_ticks[-1][0]
 
     def scale_x(x: Any) -> Any:
-        return np.interp(x, x_range, (LEFT, RIGHT))
+        return np.interp(x, x_range, (left, RIGHT))
 
     def scale_y(y: Any) -> Any:
         return BOTTOM + (y - y_ticks[0]) / (y_ticks[-1] - y_ticks[0]) * (TOP - BOTTOM)
@@ -93,7 +103,8 @@ def create_chart(
         title,
         paths,
         [(round(float(scale_x(x)), 1), label) for x, label in x_ticks],
-        [(round(float(scale_y(y)), 1), format_number(y)) for y in y_ticks],
+        [(round(float(scale_y(y)), 1), format_tick(y)) for y in y_ticks],
+        left,
     )
 
 
@@ -102,7 +113,7 @@ def create_history_charts(history: History, bit_budget: float | None) -> list[Ch
     if history.last is None:
         return []
     x = downsample_column(history.get_column("version"))
-    x_ticks = [(v, f"{v:,.0f}") for v in compute_ticks(0, history.last.version, min_step=1)]
+    x_ticks = [(v, format_tick(v)) for v in compute_ticks(0, history.last.version, min_step=1)]
     maximum, minimum = np.fmax.reduceat, np.fmin.reduceat
 
     def create_line(label: str, column_name: str, reduce: Any = None) -> Series:

@@ -41,6 +41,7 @@ class History:
                 self._columns[name] = array("d", [0]) * self.version_count
             self._columns[name].append(value)
         self.totals["refused_steps"] += metrics.refused_count
+        self.totals["leader_changes"] += self.last is not None and self.last.term != record.term
         self.totals["ingress_bytes"] += metrics.ingress_bytes
         self.totals["egress_bytes"] += metrics.egress_bytes
         self.event_counts.update(metrics.event_counts)

@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from gradcode.monitoring.history import History
+from gradcode.monitoring.observer import HEALTHY_STATES
 from gradcode.schema.status import ClusterStatus, NodeState
 
 
@@ -42,12 +43,33 @@ def _collect_status(status: ClusterStatus) -> Iterator[Metric]:
         for state in get_args(NodeState):
             nodes.add_metric([role, site, state], counts[role, site, state])
     yield nodes
+    coordinators = status.coordinators
+    yield _create_labeled_metric(
+        "coordinator_up",
+        "1 if the leader sees the coordinator as a voting member.",
+        "coordinator",
+        {item.name: item.state in HEALTHY_STATES for item in coordinators},
+    )
+    yield _create_labeled_metric(
+        "coordinator_free_bytes",
+        "Free disk space.",
+        "coordinator",
+        {item.name: item.free_bytes for item in coordinators if item.free_bytes is not None},
+    )
     job = status.job
     yield _create_gauge("job_running", "1 if a job runs.", bool(job and job.state == "running"))
     if job is None:
         return
     yield _create_labeled_metric("job_state", "1 for the job's state.", "state", {job.state: 1})
     yield _create_gauge("waiting", "1 if the step cannot proceed.", status.waiting)
+    yield _create_gauge("stalled_seconds", "Duration of a stall.", status.stalled_seconds or 0)
+    yield _create_labeled_metric(
+        "job_events", "Events of the job.", "kind", status.event_counts, CounterMetricFamily
+    )
+    if verdict := status.quality_gate:
+        yield _create_labeled_metric(
+            "quality_gate", "1 for the verdict.", "result", {verdict.result: 1}
+        )
     yield _create_gauge("saved_version", "Latest saved version.", status.saved_version)
     yield _create_gauge("target_version", "Version at which the job ends.", job.target_version)
     yield _create_gauge("loss", "Training loss of the latest version.", status.loss)

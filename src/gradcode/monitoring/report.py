@@ -9,13 +9,16 @@ from pathlib import Path
 from typing import Any, get_args
 
 import jinja2
-from msgspec.structs import replace
 
 from gradcode.common import formatting
+from gradcode.common.atomic_files import write_atomically
 from gradcode.monitoring import charts
 from gradcode.monitoring.history import History
+from gradcode.monitoring.observer import describe_coordinator_fault
+from gradcode.monitoring.outcome import Outcome, assess_outcome, list_problems
+from gradcode.redaction import redact_text
 from gradcode.schema.records import VersionRecord
-from gradcode.schema.status import ClusterStatus, NodeState, NodeStatus, redact_status
+from gradcode.schema.status import ClusterStatus, CoordinatorStatus, Incident, NodeState, NodeStatus
 
 
 @cache
@@ -31,6 +34,8 @@ def _load_template() -> jinja2.Template:
         number=formatting.format_number,
         duration=formatting.format_duration,
         time=formatting.format_time,
+        bytes=formatting.format_bytes,
+        fault=describe_coordinator_fault,
     )
     environment.globals["geometry"] = charts
     return environment.get_template("page.html")
@@ -58,11 +63,19 @@ def render_page(
     error: str | None = None,
     summary: Mapping[str, Any] | None = None,
     examples: Sequence[Mapping[str, Any]] = (),
+    outcome: Outcome | None = None,
+    coordinators: Sequence[CoordinatorStatus] = (),
 ) -> str:
-    """Return a self-contained HTML page, which refreshes itself if served_by is given."""
+    """Return a self-contained HTML page, which refreshes itself if served_by is given.
+
+    outcome and coordinators default to those of status.
+    """
     job = status.job if status else None
     nodes = sorted(status.nodes, key=_compute_sort_key) if status else []
     state_counts = Counter(node.state for node in nodes if node.role == "worker")
+    incidents: dict[str, list[Incident]] = {}
+    for incident in status.incidents if status else ():
+        incidents.setdefault(incident.name, []).append(incident)
     bit_budget = job.spec.config.compression.bit_budget if job else None
     return _load_template().render(
         status=status,
@@ -71,13 +84,17 @@ def render_page(
         served_by=served_by,
         error=error,
         summary=summary,
+        outcome=outcome or (status and assess_outcome(status)),
+        problems=list_problems(status, history) if status else [],
+        coordinators=coordinators or (status.coordinators if status else ()),
         now=time.time(),
         bit_budget=bit_budget,
         intervals=history.compute_interval_quantiles(),
         history_charts=charts.create_history_charts(history, bit_budget),
         forecast_charts=[charts.create_forecast_chart(example) for example in examples],
         sites=_group_nodes(nodes),
-        inactive_nodes=[node for node in nodes if node.state != "active"],
+        notable_nodes=[node for node in nodes if node.state != "active" or node.name in incidents],
+        incidents=incidents,
         state_counts={state: state_counts[state] for state in get_args(NodeState)},
     )
 
@@ -90,9 +107,16 @@ def write_report(
     examples: Sequence[Mapping[str, Any]],
 ) -> None:
     """Write the HTML report of a run to path. records are in version order."""
-    # The leader's background validation may be many versions older than the exported model.
-    numbers = {key: value for key, value in summary.items() if isinstance(value, int | float)}
-    validation = {name: numbers[name] for name in status.validation if name in numbers}
-    status = replace(status, validation=validation, validation_version=summary.get("saved_version"))
-    page = render_page(redact_status(status), History(records), summary=summary, examples=examples)
-    path.write_text(page, encoding="utf-8")
+    page = render_page(status, History(records), summary=summary, examples=examples)
+    write_atomically(path, page.encode(errors="backslashreplace"))
+
+
+def write_failure_report(
+    path: Path,
+    reason: str,
+    status: ClusterStatus | None = None,
+    records: Sequence[VersionRecord] = (),
+) -> None:
+    """Write the HTML report of a run that has exported no model."""
+    page = render_page(status, History(records), outcome=Outcome("hold", redact_text(reason)))
+    write_atomically(path, page.encode(errors="backslashreplace"))

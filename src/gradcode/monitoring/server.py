@@ -80,6 +80,9 @@ class StatusEndpoints:
                     self._history,
                     served_by=self._coordinator.credentials.identity.name,
                     error=self._error,
+                    coordinators=(
+                        () if self._status else self._coordinator.replica.list_coordinators()
+                    ),
                 )
         return web.Response(
             text=self._page,

@@ -94,8 +94,10 @@ class DataConfig(Section, frozen=True):
 
 class StorageConfig(Section, frozen=True):
     snapshot_interval: PositiveCount = 100
-    # None keeps the payload of every version.
+    # None keeps the payload of every version while the disk has room (docs/retention.md).
     keep_versions: PositiveCount | None = None
+    # The most recent jobs, this one included, that keep more than their final model.
+    keep_jobs: PositiveCount = 2
 
 
 class JobConfig(Section, frozen=True):

@@ -3,11 +3,24 @@
 from msgspec import Struct
 
 from gradcode.errors import GradcodeError, InputError
-from gradcode.schema.records import Exclusion, JobRecord, VersionRecord
+from gradcode.schema.records import Exclusion, JobRecord, JobState, VersionRecord
 
 LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
 DIGEST_PAGE_SIZE = 500
 RECORD_PAGE_SIZE = 1000  # The most version records in one response.
+
+
+class JobListing(Struct, frozen=True):
+    job_id: str
+    state: JobState
+    submitted_at: float | None  # Unix time.
+    saved_version: int
+    target_version: int
+    model_digest: str | None
+    quality_gate: str | None
+    # These two describe the coordinator that answers.
+    first_exportable_version: int
+    stored_bytes: int  # Payloads and snapshots.
 
 
 class Ledger(Struct, frozen=True):

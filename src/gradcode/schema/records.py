@@ -11,6 +11,7 @@ RECORD_FORMAT = 1
 # Each entry of this stream is a whole ControlState. Each job has a stream named by its job_id,
 # whose entry N is the VersionRecord of version N, with one blob: the payload.
 CONTROL_STREAM = "control"
+TIMELINE_SUFFIX = ".timeline"  # After a job_id, it names the stream of the job's events.
 
 JobState = Literal["running", "finished", "stopped", "deadline", "failed"]
 
@@ -61,6 +62,7 @@ class JobRecord(Struct, frozen=True):
     invalid_version: int | None = None  # A saved version that late dissent proved wrong.
     data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
     quality_gate: QualityVerdict | None = None  # Set by the leader soon after the job has ended.
+    submitted_at: float | None = None  # Unix time of the latest submit or resume, on the leader.
 
 
 class ControlState(Struct, frozen=True):
@@ -69,4 +71,5 @@ class ControlState(Struct, frozen=True):
     groups: dict[str, int] = field(default_factory=dict)
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
     revoked: tuple[str, ...] = ()
+    deleted_job_ids: tuple[str, ...] = ()
     format: int = RECORD_FORMAT

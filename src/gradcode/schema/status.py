@@ -12,6 +12,8 @@ from gradcode.schema.records import Exclusion, JobRecord
 NodeState = Literal[
     "joining", "syncing", "active", "slow", "probation", "gone", "incompatible", "excluded"
 ]
+# The message of such an event starts with the name of a node.
+INCIDENT_KINDS = ("gone", "slow", "probation")
 
 
 class NodeStatus(Struct):
@@ -31,6 +33,23 @@ class Event(Struct):
     message: str
 
 
+class CoordinatorStatus(Struct):
+    name: str
+    site: str
+    state: Literal["leader", "follower", "recovering", "unreachable"]
+    free_bytes: int | None = None  # On the file system of its data directory.
+
+
+class Incident(Struct):
+    """All events of one of INCIDENT_KINDS about one node."""
+
+    name: str
+    kind: str
+    count: int
+    last_version: int
+    last_reason: str
+
+
 class ClusterStatus(Struct):
     leader: str
     term: int
@@ -47,7 +66,11 @@ class ClusterStatus(Struct):
     quality_gate: QualityVerdict | None = None  # Of saved_version, once the job has ended.
     nodes: list[NodeStatus] = field(default_factory=list)
     exclusions: list[Exclusion] = field(default_factory=list)
-    events: list[Event] = field(default_factory=list)  # The most recent, oldest first.
+    events: list[Event] = field(default_factory=list)  # The job's most recent, oldest first.
+    event_counts: dict[str, int] = field(default_factory=dict)  # Of the whole job, by kind.
+    incidents: list[Incident] = field(default_factory=list)
+    coordinators: list[CoordinatorStatus] = field(default_factory=list)
+    stalled_seconds: float | None = None  # Since the last saved version, if that is unusually long.
 
 
 def redact_status(status: ClusterStatus) -> ClusterStatus:
@@ -58,4 +81,7 @@ def redact_status(status: ClusterStatus) -> ClusterStatus:
         activity=redact_text(status.activity),
         nodes=[replace(node, detail=redact_text(node.detail)) for node in status.nodes],
         events=[replace(event, message=redact_text(event.message)) for event in status.events],
+        incidents=[
+            replace(item, last_reason=redact_text(item.last_reason)) for item in status.incidents
+        ],
     )

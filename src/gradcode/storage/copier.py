@@ -128,7 +128,11 @@ class Copier:
 
     async def _adopt_pruning(self, stream: str, index: int) -> None:
         """If a peer has pruned the blobs of entry index, copy the snapshot that replaces them."""
-        for listing in await self._list_peer_snapshots(stream):
+        listings = await self._list_peer_snapshots(stream)
+        if len(listings) == len(self._peers) and not any(item.snapshots for item in listings):
+            # Either nothing is pruned, or the stream's blobs and snapshots have been deleted.
+            await self._store.prune_blobs(stream, min(item.pruned_before for item in listings))
+        for listing in listings:
             for snapshot in reversed(listing.snapshots if listing.pruned_before > index else []):
                 try:
                     data = await self._download_snapshot(stream, snapshot)
@@ -233,7 +237,7 @@ class Copier:
             digests = await peer.call("pins", offset, list[str])
             if not digests:
                 raise Unavailable(f"{peer.name} has lost its pins after offset {offset}")
-            if missing := await self._store.find_unpinned(digests):
+            if missing := await self._store.find_unpinned(list(filter(None, digests))):
                 await run_all(map(copy, missing))
                 await self._store.add_pins(fence, missing)
             self._pin_offsets[incarnation] = offset + len(digests)

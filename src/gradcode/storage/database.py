@@ -113,10 +113,11 @@ class DatabaseReader:
         }
 
     def list_pins(self, offset: int, count: int) -> list[str]:
+        """Return the digests at the positions after offset; "" stands for a removed pin."""
         rows = self._query(
             "SELECT digest FROM pins WHERE position > ? ORDER BY position LIMIT ?", offset, count
         )
-        return [digest.decode(errors="replace") for (digest,) in rows]
+        return [(digest or b"").decode(errors="replace") for (digest,) in rows]
 
     def find_unpinned(self, digests: Sequence[str]) -> list[str]:
         statement = "SELECT 1 FROM pins WHERE digest = ?"
@@ -245,6 +246,12 @@ class Database(DatabaseReader):
             for digest in added:
                 self._query("INSERT INTO pins (digest) VALUES (?)", digest)
         self.pin_count += len(added)
+
+    def remove_pins(self, digests: Sequence[str]) -> None:
+        """The rows stay, because peers copy pins by position."""
+        with self._write():
+            for digest in digests:
+                self._query("UPDATE pins SET digest = NULL WHERE digest = ?", digest)
 
     def prune_references(self, stream: str, before_index: int) -> list[str]:
         """Drop the references of entries below before_index. Return the unreferenced blobs."""

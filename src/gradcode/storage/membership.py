@@ -87,6 +87,7 @@ class Membership:
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
             bootstrap=self.bootstrap,
             accept_data_loss=self.accept_data_loss,
+            free_bytes=self._store.get_free_bytes(),
         )
 
     def get_inventory(self) -> Inventory:

@@ -33,6 +33,7 @@ class Status(Struct, frozen=True):
     bootstrap: bool = False
     accept_data_loss: bool = False
     health: Health | None = None  # None unless a job is running.
+    free_bytes: int | None = None
 
 
 class Inventory(Struct, frozen=True):

@@ -9,7 +9,7 @@ import concurrent.futures
 import sys
 import threading
 import time
-from collections.abc import Coroutine, Iterable, Sequence
+from collections.abc import Coroutine, Iterable, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -19,6 +19,8 @@ import uvloop
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.credentials import Credentials
+from gradcode.schema.status import CoordinatorStatus
+from gradcode.storage import retention
 from gradcode.storage.entry import (
     MAX_BODY_SIZE,
     MAX_NOTE_SIZE,
@@ -327,3 +329,25 @@ class Replica:
     async def prune_blobs(self, stream: str, before_index: int) -> None:
         """Delete local blobs of entries below before_index and not after the oldest snapshot."""
         await self._bridge.run(self._get_service().prune_blobs(stream, before_index))
+
+    async def compact_stream(self, stream: str, keeps_last_snapshot: bool) -> None:
+        """See retention.compact_stream."""
+        store = self._get_service().store
+        await self._bridge.run(retention.compact_stream(store, stream, keeps_last_snapshot))
+
+    async def delete_pins(self, offset: int, kept: Set[str], used_before: float) -> int:
+        """See retention.delete_pins."""
+        store = self._get_service().store
+        return await self._bridge.run(retention.delete_pins(store, offset, kept, used_before))
+
+    def list_coordinators(self) -> list[CoordinatorStatus]:
+        """Return the health of the three replicas, as this one sees it."""
+        statuses, coordinators = self._get_service().get_statuses(), []
+        for address in self._credentials.cluster.coordinators:
+            item = CoordinatorStatus(address.name, address.site, "unreachable")
+            if status := statuses[address.name]:
+                item.state, item.free_bytes = "recovering", status.free_bytes
+                if status.generation and status.has_quorum:
+                    item.state = "leader" if address.name == self.leader_name else "follower"
+            coordinators.append(item)
+        return coordinators

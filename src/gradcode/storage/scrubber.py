@@ -40,7 +40,7 @@ class Scrubber:
                             await self._verify_blob(digest)
                 await asyncio.sleep(0.05)
         for offset in range(0, self._store.database.pin_count, BATCH_SIZE):
-            for digest in await self._store.list_pins(offset, BATCH_SIZE):
+            for digest in filter(None, await self._store.list_pins(offset, BATCH_SIZE)):
                 await self._verify_blob(digest)
 
     def _delete_if_old(self, digest: str) -> None:

@@ -17,6 +17,7 @@ from gradcode.storage.entry import DivergedLog, Entry, Unavailable, get_index
 from gradcode.storage.health import SAMPLE_INTERVAL_S, HealthMonitor
 from gradcode.storage.majority import MajorityWriter, hash_blob, list_buffers
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
+from gradcode.storage.messages import Status
 from gradcode.storage.peers import Peer, Traffic
 from gradcode.storage.scrubber import ORPHAN_AGE_S, SCRUB_INTERVAL_S, Scrubber
 from gradcode.storage.server import StorageServer
@@ -175,6 +176,11 @@ class StorageService:
         except OSError as error:
             raise Unavailable(f"cannot store blob {digest} on a majority: {error!r}") from error
         return digest
+
+    def get_statuses(self) -> dict[str, Status | None]:
+        """Return the latest status of each replica by name, and None if it does not answer."""
+        own = self.membership.get_status()
+        return {own.name: own} | {peer.name: peer.status for peer in self._peers}
 
     async def prune_blobs(self, stream: str, before_index: int) -> None:
         if snapshots := await asyncio.to_thread(self.store.files.list_snapshots, stream):

@@ -1,6 +1,7 @@
 """The coordinators' HTTPS API for operators. docs/formats.md lists the routes."""
 
 import asyncio
+import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
@@ -12,12 +13,14 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gradcode.common.hashing import Buffer
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.history.reader import read_input_blob, read_ledger, read_records, restore_weights
+from gradcode.history.retention import RESERVED_BYTES
 from gradcode.pki.credentials import get_peer_identity
 from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
 from gradcode.schema.records import JobRecord
 from gradcode.storage.database import DatabaseReader
+from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.entry import DIGEST_PATTERN, LeadershipLost, Unavailable
 from gradcode.storage.files import FileStore
 
@@ -71,13 +74,17 @@ def _get_version(request: web.Request, key: str) -> int:
 
 
 def _find_stored_blobs(data_directory: Path, digests: list[str]) -> list[str]:
-    """Return those of digests that this replica has pinned, and whose file is intact."""
+    """Return those of digests that this replica has pinned, and whose file is intact.
+
+    This marks them as used, so that retention keeps them for the job that is being submitted.
+    """
     with closing(DatabaseReader(data_directory)) as reader:
         pinned_digests = set(digests).difference(reader.find_unpinned(digests))
     files, stored_digests = FileStore(data_directory), []
     for digest in pinned_digests:
         with suppress(OSError):
             files.read_blob(digest)
+            os.utime(files.get_blob_path(digest))
             stored_digests.append(digest)
     return stored_digests
 
@@ -97,7 +104,9 @@ class OperatorApi:
             [
                 web.get("/v1/status", self._get_status),
                 web.get("/v1/ledger", self._get_ledger),
+                web.get("/v1/jobs", self._list_jobs),
                 web.post("/v1/jobs", self._submit_job),
+                web.post(f"{JOB_PATH}/deletion", self._delete_job),
                 web.get(f"{JOB_PATH}/versions", self._list_versions),
                 web.get(f"{JOB_PATH}/weights", self._get_weights),
                 web.post("/v1/stop", self._stop_job),
@@ -137,6 +146,8 @@ class OperatorApi:
             raise web.HTTPMisdirectedRequest(text="not the leader", headers=headers) from error
         except Unavailable as error:
             raise web.HTTPServiceUnavailable(text=str(error)) from error
+        except StoreUnavailable as error:
+            raise web.HTTPBadGateway(text=str(error)) from error
         except (InputError, msgspec.DecodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from error
         except GradcodeError as error:
@@ -170,6 +181,13 @@ class OperatorApi:
         await self._coordinator.submit_job(record)
         return web.Response()
 
+    async def _list_jobs(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._coordinator.retention.list_jobs())
+
+    async def _delete_job(self, request: web.Request) -> web.Response:
+        await self._coordinator.delete_job(request.match_info["job_id"])
+        return web.Response()
+
     async def _stop_job(self, request: web.Request) -> web.Response:
         await self._coordinator.stop_job()
         return web.Response()
@@ -179,12 +197,19 @@ class OperatorApi:
         return web.Response()
 
     async def _store_blob(self, request: web.Request) -> web.Response:
+        free_sizes = [item.free_bytes for item in self._replica.list_coordinators()]
+        if sum(size is None or size > RESERVED_BYTES for size in free_sizes) < MAJORITY:
+            raise InputError(
+                "the job's inputs do not fit on the coordinators' disks; put the dataset at a URL, "
+                "or free space with `gradcode jobs --delete ID`"
+            )
         return _encode_response(await self._replica.store_blob(await request.read()))
 
     async def _list_stored_blobs(self, request: web.Request) -> web.Response:
         digests = msgspec.msgpack.decode(await request.read(), type=DigestPage)
         directory = self._coordinator.data_directory
-        return _encode_response(await asyncio.to_thread(_find_stored_blobs, directory, digests))
+        async with self._coordinator.retention.pin_lock:
+            return _encode_response(await asyncio.to_thread(_find_stored_blobs, directory, digests))
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         digest = request.match_info["digest"]

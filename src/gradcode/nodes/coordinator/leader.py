@@ -12,12 +12,12 @@ from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.history.reader import check_checkpoint, decode_entry
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
+from gradcode.nodes.coordinator.recorder import TimelineRecorder
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
-from gradcode.protocol.leader.events import EventLog
 from gradcode.protocol.leader.step import OpenAudit
 from gradcode.protocol.messages import (
     CoordinatorInput,
@@ -67,7 +67,7 @@ class Leader:
             credentials, sessions.send_frame, leadership, meter
         )
         self.control = ControlWriter(self._environment, state)
-        self._events = EventLog(time.time)
+        self.events = TimelineRecorder(replica, leadership, self._get_own_status)
         self._core: LeaderCore | None = None
         self._final_status: ClusterStatus | None = None  # Of the job that ended last.
         self._load_error: Exception | None = None  # Why the running job has no core.
@@ -77,7 +77,7 @@ class Leader:
     async def run(self) -> None:
         """Lead until the term ends, which raises LeadershipLost."""
         environment, term = self._environment, self._leadership.term
-        self._events.add_event(
+        self.events.add_event(
             "leader",
             self._get_saved_version(),
             f"{self._name} leads term {term}: {self._leadership.start_reason}",
@@ -86,6 +86,7 @@ class Leader:
             self._leadership.lost.wait(), lambda: environment.fail(LeadershipLost("the term ended"))
         )
         environment.start_task(self._take_over(), lambda: None)
+        environment.start_task(self.events.run(), lambda: None)
         self._sessions.handler = self
         try:
             await environment.failure
@@ -115,7 +116,9 @@ class Leader:
                 await self._await_job_end(self._core)
             self._check_versions_are_valid(spec.job_id)  # Dissent may have halted it meanwhile.
             inherited = {exclusion.name: exclusion for exclusion in record.inherited_exclusions}
-            record = replace(record, data_loss_id=self._leadership.data_loss_id)
+            await self.events.flush_changes()  # These events belong to the previous job.
+            data_loss_id = self._leadership.data_loss_id
+            record = replace(record, data_loss_id=data_loss_id, submitted_at=time.time())
             await self._update_control(
                 job=replace(record, state="running", message="", probe_digest=job.probe_digest),
                 groups=self.control.latest.groups if is_resumed else {},
@@ -133,6 +136,17 @@ class Leader:
                 self._load_error = None
                 self._offer_job()
 
+    async def delete_job(self, job_id: str) -> None:
+        """Mark a job as deleted. Each coordinator then frees its space."""
+        async with self._job_lock:
+            state = self.control.latest
+            if (job := state.job) and job.spec.job_id == job_id:
+                if job.state == "running" or self._core:
+                    raise InputError(f"job {job_id} is running; stop it first")
+                job = self._final_status = None
+            deleted_job_ids = tuple(dict.fromkeys((*state.deleted_job_ids, job_id)))
+            await self._update_control(job=job, deleted_job_ids=deleted_job_ids)
+
     async def revoke(self, name: str) -> None:
         revoked = self.control.latest.revoked
         await self._update_control(revoked=tuple(dict.fromkeys((*revoked, name))))
@@ -140,6 +154,9 @@ class Leader:
 
     def get_status(self) -> ClusterStatus:
         """Return the live state. The coordinator adds the saved state from the ledger."""
+        return self.events.extend_status(self._get_own_status())
+
+    def _get_own_status(self) -> ClusterStatus:
         state, core = self.control.saved, self._core
         status = ClusterStatus(self._name, self._leadership.term, state.job, 0, "no job is running")
         if core:
@@ -159,7 +176,9 @@ class Leader:
             status.validation_version = self._validation.validation_version
             status.validation = self._validation.validation or {}
         status.quality_gate = state.job.quality_gate if state.job else None
-        status.events = list(self._events.recent)
+        status.saved_version = self._get_saved_version()
+        status.exclusions = list(state.exclusions.values())
+        status.coordinators = self._replica.list_coordinators()
         return status
 
     def handle_join(self, session: Session) -> None:
@@ -267,12 +286,14 @@ class Leader:
             raise
         except Exception as error:
             self._load_error = error
+            message = f"{self._name} cannot load the job: {error}"
+            self.events.add_event("stall", self._get_saved_version(), message)
             self._environment.start_task(self._resign_unless_resolved(error), lambda: None)
             if is_takeover:
                 return
             raise
         term, self._final_status = self._leadership.term, None
-        self._core = LeaderCore(self._environment, term, self.control, self._events, start)
+        self._core = LeaderCore(self._environment, term, self.control, self.events, start)
         self._meter.take_bytes()
         self._offer_job()
         self._environment.start_task(self._run_ticks(self._core), lambda: None)
@@ -310,7 +331,7 @@ class Leader:
                 # This process was stalled. Replies that wait in its sockets are not late.
                 await asyncio.sleep(MAX_TICK_DELAY_SECONDS)
             core.handle_tick()
-        self._final_status, self._core = self.get_status(), None
+        self._final_status, self._core = self._get_own_status(), None
         self._environment.set_job(None)
         self._offer_job()
 

@@ -15,6 +15,7 @@ from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.coordinator.api import serve_api
 from gradcode.nodes.coordinator.environment import TrafficMeter
 from gradcode.nodes.coordinator.leader import Leader
+from gradcode.nodes.coordinator.retention import Retention
 from gradcode.nodes.coordinator.sessions import LIMITS_BY_ROLE, Sessions
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.nodes.links import CoordinatorLinks
@@ -85,6 +86,7 @@ class Coordinator:
         self._thread_count = thread_count or min(get_core_count(), MAX_DEFAULT_THREADS)
         self._sessions = Sessions(credentials, self.replica, lambda: self.control, failure_timeout)
         self._standby = Standby(self.replica, lambda: self.control)
+        self.retention = Retention(self.replica, data_directory)
         self._meter = TrafficMeter(self.replica)
         self._leader: Leader | None = None
         self._local_control: tuple[int, ControlState | None] = (0, None)
@@ -108,6 +110,8 @@ class Coordinator:
         """Return the status if this coordinator leads. Its saved state is linearizable."""
         self._get_leader()
         ledger = await read_ledger(self.replica)
+        if ledger.job and ledger.job.state != "running":  # `train` stops the cluster next.
+            await asyncio.shield(self._get_leader().events.flush_changes())
         if self.replica.leader_name != self.credentials.identity.name:  # As of that read.
             raise NotLeader(f"{self.credentials.identity.name} is no longer the leader")
         return _apply_ledger(self._get_leader().get_status(), ledger)
@@ -132,7 +136,15 @@ class Coordinator:
         return _apply_ledger(status, await read_ledger(self.replica))
 
     async def submit_job(self, record: JobRecord) -> None:
-        await asyncio.shield(self._get_leader().submit_job(record))
+        leader = self._get_leader()
+        await self.retention.check_job_fits(record)
+        await asyncio.shield(leader.submit_job(record))
+
+    async def delete_job(self, job_id: str) -> None:
+        leader = self._get_leader()
+        if not self.control or job_id not in self.control.deleted_job_ids:
+            await read_ledger(self.replica, job_id)  # Raises InputError for an unknown job.
+            await asyncio.shield(leader.delete_job(job_id))
 
     async def stop_job(self) -> None:
         await self.read_status()  # An idle ex-leader would report success without a write.
@@ -162,6 +174,7 @@ class Coordinator:
                 )
                 tasks.create_task(self._standby.run(self._is_validator))
                 tasks.create_task(self._send_reports())
+                tasks.create_task(self.retention.run())
                 tasks.create_task(self._campaign())
         finally:
             self._peers.close()

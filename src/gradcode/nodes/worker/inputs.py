@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from gradcode.common.hashing import Buffer
-from gradcode.data.blobs import create_store_error, is_remote_location, open_input_reader
+from gradcode.data.blobs import create_store_error, has_remote_dataset, open_input_reader
 from gradcode.data.disk_cache import open_block_cache
 from gradcode.errors import find_store_error
 from gradcode.nodes.downloads import BlobCache, BlobNotFound, Downloader
@@ -45,7 +45,7 @@ class InputSource:
     def open_reader(self, inputs: JobInputs) -> BlobReader:
         """Return a reader that raises StoreUnavailable. Call the reader outside the event loop."""
         loop, read_from_location = asyncio.get_running_loop(), open_input_reader(inputs)
-        is_remote = is_remote_location(inputs.dataset_location or inputs.location)
+        is_remote = has_remote_dataset(inputs)
 
         def read_blob(digest: str) -> Buffer:
             data: Buffer | None = self._disk_cache.read_blob(digest)

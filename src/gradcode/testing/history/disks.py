@@ -10,7 +10,7 @@ from gradcode.client import Client
 from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
 from gradcode.history.reader import decode_entry
-from gradcode.schema.records import CONTROL_STREAM, ControlState, VersionRecord
+from gradcode.schema.records import CONTROL_STREAM, TIMELINE_SUFFIX, ControlState, VersionRecord
 from gradcode.storage.database import DatabaseReader
 from gradcode.storage.entry import Entry, get_digest
 from gradcode.storage.files import FileStore
@@ -57,7 +57,8 @@ def dump_disk(data_directory: Path, output_directory: Path, name: str, label: st
         jobs = {state.job.spec.job_id: state.job for state in states if state.job}
         exclusions = states[-1].exclusions.values() if states else ()
         rows: list[Row] = [Excluded(item.name, item.reason) for item in exclusions]
-        for job_id in sorted(jobs.keys() | streams.keys()):
+        job_streams = {stream for stream in streams if not stream.endswith(TIMELINE_SUFFIX)}
+        for job_id in sorted(jobs.keys() | job_streams):
             rows.append(Job(job_id, jobs.get(job_id)))
             entries, pruned_before = streams.get(job_id, ({}, 0))
             for index, entry in sorted(entries.items()):

@@ -1,0 +1,130 @@
+"""Derives timeline entries from successive statuses of a leader. It has no I/O and no clock."""
+
+from msgspec.structs import replace
+
+from gradcode.common.formatting import format_bytes, format_duration
+from gradcode.history.timeline import Timeline, TimelineEntry
+from gradcode.schema.status import ClusterStatus, CoordinatorStatus, Event, NodeStatus
+
+ABSENT_STATES = ("gone", "excluded", "incompatible")
+HEALTHY_STATES = ("leader", "follower")
+RECONNECT_SECONDS = 10.0  # For a node to find a new leader.
+UNHEALTHY_SECONDS = 3.0  # A shorter fault of a coordinator is not an event.
+LOW_DISK_BYTES = 10**9
+# A job stalls if it saves no version for STALL_INTERVAL_COUNT mean intervals, and at least
+# MIN_STALL_SECONDS. Before the rate is known, it stalls after START_STALL_SECONDS, or after
+# START_WAIT_SECONDS if the leader names something that it waits for.
+STALL_INTERVAL_COUNT, MIN_STALL_SECONDS, START_STALL_SECONDS = 5, 5.0, 60.0
+START_WAIT_SECONDS = 15.0
+
+
+class JobObserver:
+    """Observes one job during one term. Times are Unix times."""
+
+    def __init__(self, timeline: Timeline, now: float) -> None:
+        self._timeline = timeline
+        self._started_at = self._progress_at = now
+        self._version: int | None = None
+        self._is_running = False
+        self._stall: tuple[bool, str] | None = None  # The reported status.waiting and activity.
+        self._unhealthy_since: dict[str, float] = {}
+        self._events: list[tuple[str, str]] = []  # Kind and message.
+
+    def observe_status(
+        self, status: ClusterStatus, events: list[Event], now: float
+    ) -> TimelineEntry:
+        """Apply events and the changes in status to the timeline, and return them as an entry."""
+        was_running = self._is_running
+        self._is_running = status.job is not None and status.job.state == "running"
+        self._events = []
+        if self._is_running and not was_running:
+            self._started_at = self._progress_at = now
+        self._observe_progress(status, now)
+        # A node that leaves after the end of the job is not part of the job's timeline.
+        nodes = self._observe_nodes(status, now) if self._is_running or was_running else []
+        coordinators = [item for item in status.coordinators if self._has_changed(item, now)]
+        version = status.saved_version
+        events = events + [Event(now, kind, version, message) for kind, message in self._events]
+        entry = TimelineEntry(events, nodes, coordinators)
+        self._timeline.apply_entry(entry)
+        return entry
+
+    def extend_status(self, status: ClusterStatus, now: float) -> ClusterStatus:
+        """Return status with the timeline, and without a rate if the job has stalled."""
+        live_names = {node.name for node in status.nodes}
+        status = self._timeline.extend_status(status)
+        status.nodes = [
+            node if node.name in live_names or node.state in ABSENT_STATES else _mark_gone(node)
+            for node in status.nodes
+        ]
+        if self._stall and status.saved_version == self._version:
+            status.stalled_seconds, status.waiting = now - self._progress_at, True
+            status.steps_per_hour, status.projected_finish = 0.0, None
+        return status
+
+    def _observe_progress(self, status: ClusterStatus, now: float) -> None:
+        seconds = now - self._progress_at
+        if status.saved_version != self._version or not self._is_running:
+            if self._stall and self._is_running:
+                message = f"saving resumed after {format_duration(seconds)}"
+                self._events.append(("stall_end", message))
+            self._version, self._progress_at, self._stall = status.saved_version, now, None
+            return
+        timeout = START_WAIT_SECONDS if status.waiting else START_STALL_SECONDS
+        if status.steps_per_hour:
+            timeout = max(STALL_INTERVAL_COUNT * 3600 / status.steps_per_hour, MIN_STALL_SECONDS)
+        if (self._stall is None and seconds > timeout) or self._has_new_reason(status):
+            self._stall = status.waiting, status.activity
+            self._events.append(("stall", status.activity))
+
+    def _has_new_reason(self, status: ClusterStatus) -> bool:
+        """Return whether status explains a stall that was reported without a reason."""
+        return self._stall is not None and status.waiting and not self._stall[0]
+
+    def _observe_nodes(self, status: ClusterStatus, now: float) -> list[NodeStatus]:
+        known_nodes = self._timeline.nodes
+        nodes = {node.name: _remove_transient_state(node) for node in status.nodes}
+        exclusions = {exclusion.name: exclusion.reason for exclusion in status.exclusions}
+        may_reconnect = self._is_running and now - self._started_at < RECONNECT_SECONDS
+        for name, node in known_nodes.items():
+            if name in exclusions:
+                nodes[name] = replace(node, state="excluded", detail=exclusions[name])
+            elif name not in nodes and node.state not in ABSENT_STATES and not may_reconnect:
+                nodes[name] = _mark_gone(node)
+                if self._is_running or now - self._started_at < RECONNECT_SECONDS:
+                    self._events.append(("gone", f"{name} is not connected to the leader"))
+        return [node for name, node in nodes.items() if known_nodes.get(name) != node]
+
+    def _has_changed(self, coordinator: CoordinatorStatus, now: float) -> bool:
+        """Return whether the timeline needs coordinator, and add an event if its health changed."""
+        name, known = coordinator.name, self._timeline.coordinators.get(coordinator.name)
+        if fault := describe_coordinator_fault(coordinator):
+            if now - self._unhealthy_since.setdefault(name, now) < UNHEALTHY_SECONDS:
+                return False
+        else:
+            self._unhealthy_since.pop(name, None)
+        if bool(fault) != bool(known and describe_coordinator_fault(known)):
+            kind = "coordinator_fault" if fault else "coordinator_recovery"
+            self._events.append((kind, fault or f"{name} is healthy again"))
+            return True
+        return known is None or known.state != coordinator.state
+
+
+def describe_coordinator_fault(coordinator: CoordinatorStatus) -> str:
+    """Return a clause that starts with the name of coordinator, or "" if it is healthy."""
+    if coordinator.state not in HEALTHY_STATES:
+        return f"{coordinator.name} is {coordinator.state}"
+    if coordinator.free_bytes is not None and coordinator.free_bytes < LOW_DISK_BYTES:
+        return f"{coordinator.name} has only {format_bytes(coordinator.free_bytes)} of disk space"
+    return ""
+
+
+def _remove_transient_state(node: NodeStatus) -> NodeStatus:
+    """The other states and the durations change with every step; incidents record them."""
+    if node.state in ABSENT_STATES:
+        return replace(node, shard_seconds=None)
+    return NodeStatus(node.name, node.role, node.site, "active", node.group)
+
+
+def _mark_gone(node: NodeStatus) -> NodeStatus:
+    return replace(node, state="gone", detail="not connected to the leader")

@@ -1,0 +1,97 @@
+"""What a report says first: whether the model may ship, and what went wrong."""
+
+from collections.abc import Iterator, Sequence
+from typing import Literal
+
+from msgspec import Struct
+
+from gradcode.common.formatting import format_duration
+from gradcode.monitoring.history import History
+from gradcode.monitoring.observer import describe_coordinator_fault
+from gradcode.schema.status import ClusterStatus
+
+Decision = Literal["ship", "unchecked", "hold"]
+HEADLINES: dict[Decision, str] = {
+    "ship": "The model may ship",
+    "unchecked": "No quality gate has checked the model",
+    "hold": "Do not ship a model from this run",
+}
+INCIDENT_PHRASES = {"gone": "Disconnected", "slow": "Slow", "probation": "On probation"}
+MAX_LISTED_NAMES = 8
+MAX_LISTED_STALLS = 3
+
+
+class Outcome(Struct, frozen=True):
+    decision: Decision
+    reason: str
+
+    @property
+    def headline(self) -> str:
+        return HEADLINES[self.decision]
+
+
+def assess_outcome(status: ClusterStatus) -> Outcome | None:
+    """Return None unless a job has ended."""
+    job, verdict = status.job, status.quality_gate
+    if job is None or job.state == "running":
+        return None
+    progress = f"version {status.saved_version:,} of {job.target_version:,}"
+    if job.state == "failed":
+        return Outcome("hold", f"The job failed after {progress}: {job.message}")
+    if job.state != "finished":
+        cause = "The deadline ended" if job.state == "deadline" else "An operator stopped"
+        return Outcome("hold", f"{cause} the job at {progress}.")
+    if verdict is None:
+        return Outcome("unchecked", f"The job finished {progress}, and is not yet validated.")
+    if verdict.result == "off":
+        return Outcome("unchecked", f"The job finished {progress}; {verdict.reason}.")
+    decision: Decision = "ship" if verdict.result == "passed" else "hold"
+    return Outcome(decision, f"The quality gate {verdict.result}: {verdict.reason}.")
+
+
+def _format_names(label: str, names: Sequence[str]) -> str:
+    shown = sorted(names, key=lambda name: (len(name), name))[:MAX_LISTED_NAMES]
+    remainder = f" and {len(names) - len(shown):,} more" if len(names) > len(shown) else ""
+    return f"{label} ({len(names):,}): {', '.join(shown)}{remainder}"
+
+
+def _list_stalls(status: ClusterStatus) -> Iterator[str]:
+    stalls: dict[int, str] = {}  # By version. A later event has the more specific reason.
+    for event in status.events:
+        if event.kind == "stall":
+            stalls[event.version] = event.message
+        elif event.kind == "stall_end" and stalls:
+            stalls[next(reversed(stalls))] += f"; {event.message}"
+    for version, message in list(stalls.items())[-MAX_LISTED_STALLS:]:
+        yield f"Stalled after version {version:,}: {message}"
+    if len(stalls) > MAX_LISTED_STALLS:
+        yield f"Earlier stalls: at least {len(stalls) - MAX_LISTED_STALLS}"
+
+
+def list_problems(status: ClusterStatus, history: History) -> list[str]:
+    """Return one line for each kind of fault of the job, the most serious first."""
+    if status.job is None:
+        return []
+    problems, job_id = [], status.job.spec.job_id
+    if liars := [item.name for item in status.exclusions if item.job_id == job_id]:
+        problems.append(_format_names("Excluded for lying", liars))
+    if names := [node.name for node in status.nodes if node.state == "incompatible"]:
+        problems.append(_format_names("Incompatible", names))
+    problems += _list_stalls(status)
+    faults = [event.message for event in status.events if event.kind == "coordinator_fault"]
+    current_faults = list(filter(None, map(describe_coordinator_fault, status.coordinators)))
+    problems += [f"Coordinator fault: {fault}" for fault in current_faults]
+    problems += [
+        f"Earlier coordinator fault: {fault}"
+        for fault in dict.fromkeys(faults)
+        if fault not in current_faults
+    ]
+    if count := history.totals["leader_changes"]:
+        longest = format_duration(history.compute_interval_quantiles().get(1.0))
+        problems.append(f"Leader changes: {count:,}; the longest step of the job took {longest}")
+    if count := history.totals["refused_steps"]:
+        problems.append(f"Refused and repeated steps: {count:,}")
+    for kind, phrase in INCIDENT_PHRASES.items():
+        if names := [item.name for item in status.incidents if item.kind == kind]:
+            problems.append(_format_names(f"{phrase} at some time", names))
+    return problems

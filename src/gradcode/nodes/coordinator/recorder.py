@@ -1,0 +1,76 @@
+"""Writes the leader's events and node states to the job's timeline, off the path of a step."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from gradcode.history.timeline import TimelineEntry, read_timeline
+from gradcode.monitoring.observer import JobObserver
+from gradcode.protocol.leader.events import EventLog
+from gradcode.redaction import redact_struct
+from gradcode.schema.records import TIMELINE_SUFFIX
+from gradcode.schema.status import ClusterStatus, Event
+from gradcode.storage.replica import Leadership, Replica, Unavailable
+
+FLUSH_SECONDS = 0.5  # A leader that crashes loses the events of at most this time.
+# With messages of up to 2,000 characters, an entry stays below storage.entry.MAX_BODY_SIZE.
+MAX_ITEMS_PER_ENTRY = 50
+
+
+class TimelineRecorder(EventLog):
+    def __init__(
+        self, replica: Replica, leadership: Leadership, get_status: Callable[[], ClusterStatus]
+    ) -> None:
+        """get_status returns the leader's own view, which this term alone has produced."""
+        super().__init__(time.time)
+        self._replica, self._leadership, self._get_status = replica, leadership, get_status
+        self._job_id: str | None = None
+        self._observer: JobObserver | None = None
+        self._pending_events: list[Event] = []
+        self._lock = asyncio.Lock()
+
+    def add_event(self, kind: str, version: int, message: str) -> None:
+        super().add_event(kind, version, message)
+        self._pending_events.append(self.recent[-1])
+
+    async def run(self) -> None:
+        while True:
+            await self.flush_changes()
+            await asyncio.sleep(FLUSH_SECONDS)
+
+    async def flush_changes(self) -> None:
+        """Store the pending events and the changes of the nodes' states."""
+        async with self._lock:
+            if (job := self._get_status().job) is None:
+                return
+            job_id = job.spec.job_id
+            if self._observer is None or job_id != self._job_id:
+                try:
+                    timeline = await read_timeline(self._replica, job_id)
+                except Unavailable:
+                    return  # The job does not depend on its timeline, so the term goes on.
+                self._job_id, self._observer = job_id, JobObserver(timeline, time.time())
+            status = self._get_status()
+            if status.job is None or status.job.spec.job_id != job_id:
+                return
+            events, self._pending_events = self._pending_events, []
+            for entry in _split_entry(self._observer.observe_status(status, events, time.time())):
+                body = msgspec.msgpack.encode(redact_struct(entry))
+                await self._leadership.append(job_id + TIMELINE_SUFFIX, body)
+
+    def extend_status(self, status: ClusterStatus) -> ClusterStatus:
+        if self._observer and status.job and status.job.spec.job_id == self._job_id:
+            status = self._observer.extend_status(status, time.time())
+        status.events += self._pending_events
+        return status
+
+
+def _split_entry(entry: TimelineEntry) -> list[TimelineEntry]:
+    count = max(len(entry.events), len(entry.nodes), len(entry.coordinators))
+    spans = (slice(i, i + MAX_ITEMS_PER_ENTRY) for i in range(0, count, MAX_ITEMS_PER_ENTRY))
+    return [
+        TimelineEntry(entry.events[span], entry.nodes[span], entry.coordinators[span])
+        for span in spans
+    ]

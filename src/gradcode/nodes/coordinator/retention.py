@@ -1,0 +1,141 @@
+"""Applies the retention policy to this coordinator's disk. Each coordinator does so by itself."""
+
+import asyncio
+import logging
+import shutil
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+from gradcode.common.atomic_files import write_atomically
+from gradcode.history.inputs import list_export_inputs, list_training_inputs
+from gradcode.history.jobs import JobIndex
+from gradcode.history.reader import read_input_blob, restore_checkpoint
+from gradcode.history.retention import check_disk_space, plan_retention
+from gradcode.schema.job import JobSpec
+from gradcode.schema.ledger import JobListing
+from gradcode.schema.records import CONTROL_STREAM, JobRecord
+from gradcode.schema.task import BlobReader
+from gradcode.storage.entry import get_index
+from gradcode.storage.replica import Replica
+from gradcode.storage.retention import StreamUsage, measure_streams
+from gradcode.tasks.registry import create_task
+from gradcode.training.chain import encode_checkpoint
+from gradcode.training.numerics import Numerics
+
+logger = logging.getLogger(__name__)
+PASS_SECONDS = 1.0
+RETRY_SECONDS = 30.0
+SWEEP_SECONDS = 3600.0  # A peer that was down can bring back inputs that were deleted here.
+
+
+class Retention:
+    def __init__(self, replica: Replica, data_directory: Path) -> None:
+        # Held while a blob is marked as used, and while a batch of unused blobs is deleted.
+        self.pin_lock = asyncio.Lock()
+        self._replica, self._data_directory = replica, data_directory
+        self._index = JobIndex(replica)
+        self._retry_times: dict[str, float] = {}  # By the name of an operation that has failed.
+        self._swept_state: object = None
+
+    async def list_jobs(self) -> list[JobListing]:
+        return await self._index.list_jobs(await self._measure_streams())
+
+    async def check_job_fits(self, job: JobRecord) -> None:
+        await self._read_local_control()
+        jobs, usages = self._index.list_undeleted_jobs(), await self._measure_streams()
+        check_disk_space(job, jobs, usages, self._replica.list_coordinators())
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(PASS_SECONDS)
+            if self._replica.is_ready:
+                await self._try_operation("apply the retention policy", self.apply_policy)
+
+    async def apply_policy(self) -> None:
+        await self._read_local_control()
+        jobs, deleted_ids = self._index.list_undeleted_jobs(), self._index.control.deleted_job_ids
+        usages = await self._measure_streams()
+        plan = plan_retention(jobs, usages, shutil.disk_usage(self._data_directory).free)
+        for job_id in usages.keys() & deleted_ids:
+            if (usage := usages[job_id]).snapshot_indices or _has_payloads(usage):
+                await self._replica.compact_stream(job_id, keeps_last_snapshot=False)
+                logger.info("deleted the payloads and snapshots of job %s", job_id)
+        for job_id in sorted(usages.keys() & plan.compacted_job_ids):
+            usage = usages[job_id]
+            if usage.snapshot_indices != (usage.last_index,) or _has_payloads(usage):
+                operation = partial(self._compact_job, self._index.jobs[job_id].spec, usage)
+                await self._try_operation(f"compact job {job_id}", operation)
+        if plan.prunes_latest_job:
+            await self._replica.prune_blobs(jobs[-1].spec.job_id, jobs[-1].target_version)
+        if plan.expired_job_ids or deleted_ids:
+            operation = partial(self._delete_inputs, jobs, plan.expired_job_ids)
+            await self._try_operation("delete unused inputs", operation)
+
+    async def _try_operation(self, name: str, operation: Callable[[], Awaitable[None]]) -> None:
+        """A failure only keeps data that could be deleted, so it is logged and retried later."""
+        if time.monotonic() >= self._retry_times.get(name, 0):
+            try:
+                await operation()
+            except Exception as error:
+                logger.warning("cannot %s: %s", name, error)
+                self._retry_times[name] = time.monotonic() + RETRY_SECONDS
+
+    async def _read_local_control(self) -> None:
+        await self._index.read_control(get_index(self._replica.get_local_head(CONTROL_STREAM)))
+
+    async def _measure_streams(self) -> dict[str, StreamUsage]:
+        return await asyncio.to_thread(measure_streams, self._data_directory)
+
+    def _open_reader(self, spec: JobSpec) -> BlobReader:
+        return partial(read_input_blob, self._replica, asyncio.get_running_loop(), spec.inputs)
+
+    async def _compact_job(self, spec: JobSpec, usage: StreamUsage) -> None:
+        """Replace the payloads of an ended job by a snapshot of its last version."""
+        replica, job_id = self._replica, spec.job_id
+        if (version := get_index(await replica.read_head(job_id))) != usage.last_index:
+            return  # The local log was still catching up.
+        try:
+            await replica.compact_stream(job_id, keeps_last_snapshot=True)
+        except OSError:
+            numerics = Numerics(spec)
+            task = await asyncio.to_thread(create_task, spec, self._open_reader(spec))
+            checkpoint = await restore_checkpoint(numerics, task, replica, job_id, version)
+            buffers = await asyncio.to_thread(encode_checkpoint, numerics, checkpoint)
+            await replica.write_snapshot(job_id, version, buffers)
+            await replica.compact_stream(job_id, keeps_last_snapshot=True)
+        logger.info("job %s now keeps only version %d", job_id, version)
+
+    async def _delete_inputs(self, jobs: Sequence[JobRecord], expired_ids: set[str]) -> None:
+        """Delete the uploaded blobs that no job needs and no submission in progress has used."""
+        submitted_at = max(job.submitted_at or 0.0 for job in self._index.jobs.values())
+        state = submitted_at, len(jobs), expired_ids, time.monotonic() // SWEEP_SECONDS
+        if state == self._swept_state:
+            return
+        kept = {exclusion.evidence for exclusion in self._index.control.exclusions.values()}
+        for job in jobs:
+            spec, read_blob = job.spec, self._open_reader(job.spec)
+            if spec.job_id in expired_ids:
+                kept |= await asyncio.to_thread(self._load_export_inputs, spec, read_blob)
+            else:
+                kept |= await asyncio.to_thread(list_training_inputs, spec, read_blob)
+            kept.update(exclusion.evidence for exclusion in job.inherited_exclusions)
+        offset, previous_offset = 0, -1
+        while offset > previous_offset:
+            async with self.pin_lock:
+                previous_offset = offset
+                offset = await self._replica.delete_pins(offset, kept, submitted_at)
+        self._swept_state = state
+
+    def _load_export_inputs(self, spec: JobSpec, read_blob: BlobReader) -> set[str]:
+        """Return list_export_inputs(spec), through a cache on disk."""
+        path = self._data_directory / "export-inputs" / spec.job_id
+        if not path.exists():
+            digests = list_export_inputs(spec, read_blob, self._data_directory / "tmp")
+            write_atomically(path, "\n".join(digests).encode())
+        return set(path.read_text().split())
+
+
+def _has_payloads(usage: StreamUsage) -> bool:
+    return usage.pruned_before <= usage.last_index
