@@ -1,5 +1,6 @@
 """Builds PyTorch tasks for tests. As a script, prints the digest of one task's gradient."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -14,6 +15,30 @@ from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.tasks.registry import create_task, list_blobs, prepare_inputs
 
 MODELS_FILE = Path(__file__).parent / "pytorch" / "models.py"
+# Correctly rounded float32 functions, as glibc has them from release 2.41.
+ROUNDED_FUNCTIONS = [
+    "erf",
+    "expm1",
+    "log1p",
+    "tanh",
+    "sinh",
+    "cosh",
+    "lgamma",
+    "asinh",
+    "tan",
+    "log10",
+]
+LIBRARY_SOURCE = "#include <math.h>\n" + "".join(
+    f"float {name}f(float x) {{ return {name}(x); }}\n" for name in ROUNDED_FUNCTIONS
+)
+
+
+def build_rounded_library(directory):
+    """Return a library that, preloaded, stands in for another release of the C library."""
+    library = directory / "rounded.so"
+    command = ["cc", "-xc", "-", "-fno-builtin", "-shared", "-fPIC", "-lm", "-o", library]
+    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
+    return library
 
 
 def prepare_job(directory, function, arguments=None, warm_start=None, file=MODELS_FILE, **sections):

@@ -18,6 +18,7 @@ __all__ = [
     "Training",
     "WindowDataset",
     "mask_loss",
+    "read_state_dict",
     "write_forecasts",
 ]
 
@@ -118,6 +119,13 @@ class History:
     def create_embedding(self, width: int) -> SeriesEmbedding:
         """Return an embedding table for the "series" input."""
         return SeriesEmbedding(self.series_count, width)
+
+
+def read_state_dict(model_directory: str | Path) -> dict[str, Any]:
+    """Return the tensors and the extra state of an export, for load_state_dict. Runs no code."""
+    from gradcode.tasks.pytorch_export import read_export
+
+    return read_export(str(model_directory)).state
 
 
 def write_forecasts(model_directory: str | Path, table: str | Path, output: str | Path) -> None:

@@ -99,3 +99,61 @@ def create_faulty_model(fault):
         "raising_loss": (model, lambda *batch: loss(*batch) + {}["missing"], dataset),
         "batch_size": (model, raise_on_one_batch_size, dataset),
     }[fault]
+
+
+class RootModel(nn.Linear):
+    def forward(self, inputs):
+        outputs = super().forward(inputs)
+        return outputs / torch.sqrt(outputs.square().mean(1, keepdim=True) + inputs[:, :2].square())
+
+
+class TransformedDataset:
+    def __init__(self, function):
+        self.function, self.samples = function, create_regression_data(300)
+
+    def __len__(self):
+        return len(self.samples)
+
+    def __getitem__(self, index):
+        inputs, targets = self.samples[index]
+        return self.function(inputs - 3), targets
+
+
+def create_root_model():
+    """Stock PyTorch gives it other bits with another CPU vendor, instruction set or C library."""
+    dataset = TransformedDataset(lambda x: functional.gelu(x) + functional.softplus(x))
+    return nn.Sequential(nn.Linear(8, 64), RootModel(64, 2)), nn.MSELoss(), dataset
+
+
+def create_model_with_operator(expression, location):
+    def apply_expression(x):
+        return x + eval(expression, {"torch": torch, "x": x})
+
+    model, loss, dataset, _ = create_mlp()
+    if location == "factory":
+        apply_expression(dataset.tensors[0])
+    elif location == "dataset":
+        dataset = TransformedDataset(apply_expression)
+    else:
+        model.register_forward_hook(lambda module, inputs, outputs: apply_expression(outputs))
+    return model, loss, dataset
+
+
+class StatefulModel(nn.Linear):
+    def __init__(self, state):
+        super().__init__(8, 2)
+        self.state = state
+
+    def forward(self, inputs):
+        return super().forward(inputs) * self.state["scale"]
+
+    def get_extra_state(self):
+        return self.state
+
+    def set_extra_state(self, state):
+        self.state = state
+
+
+def create_stateful_model(scale, has_object=False):
+    state = {"scale": scale, 7: [torch.arange(3), None, object() if has_object else "text"]}
+    return nn.Sequential(StatefulModel(state)), nn.MSELoss(), create_regression_data(300)

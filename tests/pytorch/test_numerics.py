@@ -15,13 +15,7 @@ from gradcode._native import multiply_matrices
 from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.errors import GradcodeError
 from gradcode.tasks import pytorch_numerics
-from gradcode.tasks.pytorch_numerics import compute_reproducibly
-
-# Correctly rounded float32 functions, as glibc has them from release 2.41.
-ROUNDED_FUNCTIONS = ["erf", "expm1", "log1p", "tanh", "sinh", "cosh", "lgamma"]
-LIBRARY_SOURCE = "#include <math.h>\n" + "".join(
-    f"float {name}f(float x) {{ return {name}(x); }}\n" for name in ROUNDED_FUNCTIONS
-)
+from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
 
 
 @pytest.fixture(scope="module")
@@ -37,9 +31,7 @@ def specs(tmp_path_factory):
 def test_gradient_bits_do_not_depend_on_the_machine(
     specs, tmp_path, capability, instruction_set, thread_count
 ):
-    library = tmp_path / "rounded.so"
-    command = ["cc", "-xc", "-", "-fno-builtin", "-shared", "-fPIC", "-lm", "-o", library]
-    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
+    library = torch_jobs.build_rounded_library(tmp_path)
     environment = os.environ | {
         "ATEN_CPU_CAPABILITY": capability,
         "MKL_CBWR": "AUTO",
@@ -92,7 +84,7 @@ def test_gradient_matches_unmodified_pytorch(tmp_path):
 def test_products_use_the_native_kernel():
     a, b, bias = torch.randn(2, 70, 300), torch.randn(2, 40, 300).mT, torch.randn(40)
     expected = torch.from_numpy(multiply_matrices(a[1].numpy(), b[1].numpy()))
-    with compute_reproducibly(0):
+    with compute_reproducibly(0, OperatorPolicy()):
         assert torch.equal(a[1] @ b[1], expected)
         assert torch.equal((a @ b)[1], expected)
         assert torch.equal(torch.addmm(bias, a[1], b[1]), expected + bias)
@@ -115,7 +107,7 @@ def test_dropout_depends_on_seed_version_and_shard(tmp_path):
 
 
 def test_dropout_keeps_the_expected_fraction():
-    with compute_reproducibly(0):
+    with compute_reproducibly(0, OperatorPolicy()):
         masks = [torch.dropout(torch.ones(100_001), 0.3, train=True) != 0 for _ in range(2)]
     assert masks[0].float().mean().item() == pytest.approx(0.7, abs=0.01)
     assert (masks[0] & masks[1]).float().mean().item() == pytest.approx(0.49, abs=0.01)

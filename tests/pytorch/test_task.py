@@ -14,7 +14,7 @@ from gradcode.cli.main import main
 from gradcode.common.parallel import get_thread_count, set_thread_count
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
-from gradcode.torch import mask_loss, write_forecasts
+from gradcode.torch import mask_loss, read_state_dict, write_forecasts
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -236,3 +236,26 @@ def test_exception_during_training_shows_the_source_line(tmp_path):
         compute_gradient(task, task.create_weights())
     text = "".join(traceback.format_exception(caught.value))
     assert 'raise ArithmeticError("the batch has 33 samples")' in text
+
+
+def test_extra_state_survives_export_and_warm_start(tmp_path):
+    task = load_task(prepare_job(tmp_path, "create_stateful_model", {"scale": 3}))
+    weights = task.create_weights()
+    assert set(export_task(task, weights, tmp_path / "model")) == {"0.weight", "0.bias"}
+    model = runpy.run_path(MODELS_FILE)["create_stateful_model"](scale=1)[0]
+    model.load_state_dict(read_state_dict(tmp_path / "model"))
+    tensor, *others = model[0].state[7]
+    assert (model[0].state["scale"], tensor.tolist(), others) == (3, [0, 1, 2], [None, "text"])
+    spec = prepare_job(tmp_path, "create_stateful_model", {"scale": 1}, warm_start=tmp_path)
+    assert compute_gradient(load_task(spec), weights)[0] == compute_gradient(task, weights)[0]
+
+
+def test_extra_state_that_cannot_be_exported_is_refused_before_training(tmp_path):
+    with pytest.raises(InputError, match="get_extra_state returns a value of type object"):
+        prepare_job(tmp_path, "create_stateful_model", {"scale": 1, "has_object": True})
+
+
+def test_version_without_a_local_label_is_accepted(tmp_path, monkeypatch):
+    monkeypatch.setattr(torch, "__version__", type(torch.__version__)("2.13.0"))
+    task = load_task(prepare_job(tmp_path, "create_mlp"))
+    assert np.isfinite(compute_gradient(task, task.create_weights())[1]).all()

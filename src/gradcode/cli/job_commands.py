@@ -1,4 +1,4 @@
-"""The commands that start and end jobs: train, submit, stop and jobs."""
+"""The commands that control jobs: train, submit, stop, jobs and readmit."""
 
 import argparse
 import sys
@@ -87,6 +87,10 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     parser.add_argument("--json", action="store_true", help="print JSON")
 
+    parser = add_command(subparsers, "readmit", run_readmit, "lift the exclusion of a node")
+    parser.add_argument("names", metavar="NAME", nargs="+")
+    add_cluster_option(parser)
+
 
 def run_train(args: argparse.Namespace) -> int:
     settings = load_settings(args)
@@ -154,4 +158,14 @@ def run_jobs(args: argparse.Namespace) -> int:
         print_json(client.list_jobs())
     else:
         print(format_jobs(client.list_jobs()))
+    return ExitStatus.DONE
+
+
+def run_readmit(args: argparse.Namespace) -> int:
+    from gradcode.client import Client
+
+    client = Client(args.cluster)
+    for name in args.names:
+        client.readmit(name)
+        print(f"Readmitted {name}; it joins when it is started again")
     return ExitStatus.DONE

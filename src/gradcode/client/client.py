@@ -202,6 +202,10 @@ class Client:
         """Refuse the credentials of name from now on."""
         self._send_write(f"/v1/revocations/{quote(name, safe='')}")
 
+    def readmit(self, name: str) -> None:
+        """Lift the exclusion of name. The ledger's readmissions record who did so, and when."""
+        self._send_write(f"/v1/readmissions/{quote(name, safe='')}")
+
     def _is_active(self) -> bool:
         """Return whether new versions can appear."""
         return self._run is None or self._run.is_locked()

@@ -7,13 +7,13 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
+from gradcode.common.atomic_files import replace_directory
 from gradcode.data.blobs import read_file
 from gradcode.errors import InputError
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import QualityVerdict, judge_quality
 from gradcode.schema.records import Exclusion, VersionRecord
 from gradcode.schema.task import FloatArray, Task
-from gradcode.storage.files import sync_directory
 from gradcode.storage.run_directory import create_output_directory, write_json
 
 if TYPE_CHECKING:
@@ -90,9 +90,6 @@ def export_model(
         new_directory.mkdir()
         task.export(weights, new_directory)  # Fsyncs each file, as write_json does.
         write_json(new_directory / PROVENANCE_FILE, provenance)
-        if output_directory.exists():
-            output_directory.rename(work_directory / "old")
-        new_directory.rename(output_directory)
-        sync_directory(output_directory.parent)
+        replace_directory(new_directory, output_directory)
     finally:
         shutil.rmtree(work_directory)

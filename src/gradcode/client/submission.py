@@ -14,7 +14,7 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
 from gradcode.job_file import PATH_KEYS, JobSettings, flatten_config, replace_values
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
+from gradcode.schema.job import JOB_REVISION, JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.records import JobRecord
 from gradcode.tasks.registry import list_blobs, prepare_inputs
 
@@ -127,7 +127,9 @@ def prepare_remote_job(
     if worker_count == 0:
         raise InputError("no worker is connected; start the workers first or pass --workers")
     with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:
-        inputs = prepare_inputs(config, Path(work_directory))
+        inputs = prepare_inputs(
+            config, Path(work_directory), stored.revision if stored else JOB_REVISION
+        )
         if stored is None:
             spec = create_job_spec(create_job_id(), config, inputs, worker_count)
         else:

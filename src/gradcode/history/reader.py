@@ -79,7 +79,8 @@ async def read_ledger(log: Log, job_id: str | None = None) -> Ledger:
     # The head is read after the job's state, so that of a finished job is its last version.
     head = await log.read_head(job.spec.job_id) if job else None
     record = decode_entry(head, VersionRecord) if head else None
-    return Ledger(job, record, tuple(control.exclusions.values()), control.revoked)
+    exclusions = tuple(control.exclusions.values())
+    return Ledger(job, record, exclusions, control.revoked, control.readmissions)
 
 
 async def _find_job(log: Log, entry: Entry, job_id: str) -> JobRecord:

@@ -51,6 +51,7 @@ class Probe(Message, frozen=True):
     seconds: float
     platform: str
     error: str = ""
+    checks: dict[str, str] = {}  # The other values of the join test; see nodes/probe.py.
 
 
 class RelayAddress(Struct, frozen=True, array_like=True):
@@ -239,6 +240,7 @@ class Denylist(Message, frozen=True):
     """The excluded and revoked names, which a relay does not serve."""
 
     names: tuple[str, ...]
+    readmission_count: int = 0  # Lists with equal counts only grow; a higher count replaces them.
 
 
 class Withdraw(Message, frozen=True):

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from gradcode.errors import GradcodeError, InputError
-from gradcode.schema.records import Exclusion, JobRecord, JobState, VersionRecord
+from gradcode.schema.records import Exclusion, JobRecord, JobState, Readmission, VersionRecord
 
 LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
 DIGEST_PAGE_SIZE = 500
@@ -28,6 +28,7 @@ class Ledger(Struct, frozen=True):
     head: VersionRecord | None = None  # The latest saved version of job.
     exclusions: tuple[Exclusion, ...] = ()
     revoked: tuple[str, ...] = ()
+    readmissions: tuple[Readmission, ...] = ()
 
     @property
     def saved_version(self) -> int:

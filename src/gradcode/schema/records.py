@@ -49,6 +49,12 @@ class Exclusion(Struct, frozen=True):
     evidence: str  # Digest of a JSON blob: the signed statement and the recomputed value.
 
 
+class Readmission(Struct, frozen=True):
+    exclusion: Exclusion  # The lifted one. No warm start brings it back.
+    operator: str
+    time: float  # Unix time.
+
+
 class JobRecord(Struct, frozen=True):
     spec: JobSpec
     target_version: int
@@ -59,6 +65,7 @@ class JobRecord(Struct, frozen=True):
     # From the warm-start model. submit_job adds them to ControlState.exclusions.
     inherited_exclusions: tuple[Exclusion, ...] = ()
     probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
+    probe_checks: dict[str, str] = {}  # Likewise. A resume sets them anew.
     invalid_version: int | None = None  # A saved version that late dissent proved wrong.
     data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
     quality_gate: QualityVerdict | None = None  # Set by the leader soon after the job has ended.
@@ -72,4 +79,5 @@ class ControlState(Struct, frozen=True):
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
     revoked: tuple[str, ...] = ()
     deleted_job_ids: tuple[str, ...] = ()
+    readmissions: tuple[Readmission, ...] = ()
     format: int = RECORD_FORMAT

@@ -203,7 +203,8 @@ class Network:
         errors = outputs - batch.targets[:, :, None]
         slopes = (errors > 0) - self._quantiles
         slopes *= batch.has_target[:, :, None] * np.float32(1 / (batch_size * outputs[0].size))
-        loss = float((slopes * errors).sum(dtype=np.float64))
+        # Workers sign the loss. Unlike sum, cumsum has one order in every release of NumPy.
+        loss = float((slopes * errors).cumsum(dtype=np.float64)[-1])
         slopes *= self.output_multiplier
         backward = BackwardPass(matrices, activations, precision, get_gradient, self._workspace)
         return loss, self._run_backward(backward, slopes.reshape(len(slopes), -1), batch)

@@ -28,8 +28,9 @@ except ModuleNotFoundError as error:
 
 from gradcode.tasks.pytorch_export import Export, load_export, read_export
 from gradcode.tasks.pytorch_model import Factory, FlatModel, Tensors, call_factory, uses_history
-from gradcode.tasks.pytorch_numerics import get_torch_version
+from gradcode.tasks.pytorch_numerics import OperatorPolicy, get_torch_version
 from gradcode.tasks.pytorch_predict import load_torch_forecaster
+from gradcode.tasks.pytorch_state import encode_extra_state, read_extra_state
 from gradcode.tasks.pytorch_task import (
     Batch,
     TorchManifest,
@@ -92,12 +93,14 @@ def _inherit_features(features: FeatureSpec, export: Export | None) -> FeatureSp
     )
 
 
-def _run_trial(model: FlatModel, weights: FloatArray, buffers: Tensors) -> bool:
+def _run_trial(
+    model: FlatModel, weights: FloatArray, buffers: Tensors, policy: OperatorPolicy
+) -> bool:
     """Compute one gradient twice, and return whether a forward pass changes the buffers."""
     gradients = np.empty((2, len(weights)), np.float32)
     for gradient in gradients:
-        batch = Batch(draw_samples(model.training.dataset, TRIAL_BATCH_SIZE, 0), 1, 0)
-        loss = compute_batch_gradient(model, weights, buffers, batch, 1, gradient)
+        batch = Batch(draw_samples(model.training.dataset, TRIAL_BATCH_SIZE, 0, policy), 1, 0)
+        loss = compute_batch_gradient(model, weights, buffers, batch, 1, gradient, policy)
         if not (np.isfinite(loss) and np.isfinite(gradient).all()):
             raise InputError(
                 f"the first loss ({loss}) or its gradient is not finite; if targets can be NaN, "
@@ -111,12 +114,12 @@ def _run_trial(model: FlatModel, weights: FloatArray, buffers: Tensors) -> bool:
     return any(not torch.equal(new, buffers[name]) for name, new in model.read_buffers().items())
 
 
-def prepare_torch_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
+def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
     """Build and try the model, then store its source and its initial tensors as blobs."""
     location, source = str(work_directory.resolve()), f"model.factory = {config.model.factory!r}"
     with _report_model_errors(source):
         factory = _read_factory(config)
-        function = factory.load_function()
+        function = factory.load_function(OperatorPolicy(revision))
         if config.data.path is not None and not uses_history(function):
             raise InputError("data.path is set, but the function has no parameter named history")
     try:
@@ -129,13 +132,19 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
         features = _inherit_features(choose_features(config, dataset), export)
         history = History(dataset, features, dataset.manifest.series_count)
     with _report_model_errors(source):
-        training = call_factory(function, factory.arguments, history, config.seed)
+        training = call_factory(
+            function, factory.arguments, history, config.seed, OperatorPolicy(revision)
+        )
         if export is not None:
             load_export(training.model, export, dataset.list_series_ids() if dataset else [])
         model = FlatModel(training)
         weights, buffers = model.read_weights(), model.read_buffers()
         frozen_parameters = model.read_frozen_parameters()
-        has_changing_buffers = _run_trial(model, weights, buffers)
+        extra_state = read_extra_state(training.model)
+        encoded_extra_state = encode_extra_state(extra_state)  # Fails now, not at the export.
+        policy = OperatorPolicy(revision, "refuse")
+        has_changing_buffers = _run_trial(model, weights, buffers, policy)
+    has_loaded_extra_state = bool(extra_state) and export is not None and revision > 1
     manifest = TorchManifest(
         FORMAT_VERSION,
         get_torch_version(),
@@ -149,6 +158,10 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
         sample_count=count_samples(training.dataset),
         dataset=dataset.digest if dataset else None,
         features=features,
+        uses_c_library=policy.has_used_c_library,
+        extra_state=tuple(write_chunks(location, encoded_extra_state))
+        if has_loaded_extra_state
+        else (),
     )
     digest = write_blob(location, msgspec.json.encode(manifest))
     return JobInputs(digest, model.regions, location, dataset_location)
@@ -167,5 +180,6 @@ def create_torch_task(spec: JobSpec, read_blob: BlobReader) -> Task:
 def list_torch_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:
     manifest = read_manifest(inputs, read_blob)
     chunks = [*manifest.initial_weights, *manifest.frozen_parameters, *manifest.buffers]
+    chunks += manifest.extra_state
     dataset_blobs = Dataset(manifest.dataset, read_blob).list_blobs() if manifest.dataset else []
     return list(dict.fromkeys([inputs.manifest, manifest.source, *chunks])), dataset_blobs

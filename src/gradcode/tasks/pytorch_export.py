@@ -14,8 +14,16 @@ from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
-from gradcode.tasks.pytorch_model import Factory, Tensors, copy_tensors
+from gradcode.tasks.pytorch_model import Factory, copy_tensors
+from gradcode.tasks.pytorch_state import (
+    decode_extra_state,
+    encode_extra_state,
+    read_extra_state,
+    select_loadable_state,
+)
 from gradcode.torch import SeriesEmbedding
+
+EXTRA_STATE_FILE = "extra_state.msgpack"
 
 
 class HistoryDescription(Struct, frozen=True):
@@ -31,11 +39,12 @@ class ExportDescription(Struct, frozen=True):
     function_name: str
     arguments: dict[str, Any]
     history: HistoryDescription | None
+    revision: int = 1  # Of the job.
 
 
 class Export(Struct, frozen=True):
     directory: str
-    tensors: Tensors
+    state: dict[str, Any]  # Tensors, and the extra state of modules.
     description: ExportDescription | None  # None for a plain safetensors file.
 
     @property
@@ -44,17 +53,30 @@ class Export(Struct, frozen=True):
 
 
 def write_export(
-    directory: Path, module: torch.nn.Module, factory: Factory, history: HistoryDescription | None
+    directory: Path,
+    module: torch.nn.Module,
+    factory: Factory,
+    history: HistoryDescription | None,
+    revision: int,
 ) -> None:
     metadata = {"format": "pt", "format_version": str(FORMAT_VERSION)}
     description = ExportDescription(
-        FORMAT_VERSION, factory.file_name, factory.function_name, factory.arguments, history
+        FORMAT_VERSION,
+        factory.file_name,
+        factory.function_name,
+        factory.arguments,
+        history,
+        revision,
     )
+    state = module.state_dict()
+    tensors = {key: value for key, value in state.items() if isinstance(value, torch.Tensor)}
     files = {
-        WEIGHTS_FILE: safetensors.torch.save(copy_tensors(module.state_dict()), metadata),
+        WEIGHTS_FILE: safetensors.torch.save(copy_tensors(tensors), metadata),
         factory.file_name: factory.source,
         TORCH_DESCRIPTION_FILE: msgspec.json.encode(description),
     }
+    if extra_state := {key: value for key, value in state.items() if key not in tensors}:
+        files[EXTRA_STATE_FILE] = encode_extra_state(extra_state)
     for name, data in files.items():
         write_file(str(directory), name, data)
 
@@ -77,13 +99,15 @@ def read_export(location: str) -> Export:
     )
     if document is None:
         return Export(directory, tensors, None)
+    if (extra_state := read_file(directory, EXTRA_STATE_FILE)) is not None:
+        tensors |= decode_extra_state(extra_state)
     path = f"{directory}/{TORCH_DESCRIPTION_FILE}"
     return Export(directory, tensors, decode_document(document, ExportDescription, path))
 
 
 def load_export(module: torch.nn.Module, export: Export, series_ids: list[str]) -> None:
     """Load export into module. The embedding row of a new series keeps its initial value."""
-    tensors = dict(export.tensors)
+    tensors = select_loadable_state(module, read_extra_state(module) | export.state)
     if export.history is not None:
         old_rows = {series_id: row for row, series_id in enumerate(export.history.series_ids)}
         rows = [row for row, series_id in enumerate(series_ids) if series_id in old_rows]

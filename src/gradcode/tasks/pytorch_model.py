@@ -17,7 +17,7 @@ from gradcode.common.hashing import compute_digest, derive_seed
 from gradcode.errors import InputError
 from gradcode.schema.job import Region
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.pytorch_numerics import compute_reproducibly
+from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
 from gradcode.torch import History, Training, WindowDataset
 
 HISTORY_PARAMETER = "history"
@@ -36,7 +36,7 @@ class Factory(Struct, frozen=True):
     def __str__(self) -> str:
         return f"{self.file_name}:{self.function_name}"
 
-    def load_function(self) -> Callable[..., Any]:
+    def load_function(self, policy: OperatorPolicy) -> Callable[..., Any]:
         """Run the source as a new module, and return the factory function."""
         module = ModuleType(f"gradcode_model_{compute_digest(self.source)[:12]}")
         module.__file__ = path = f"{module.__name__}/{self.file_name}"
@@ -44,7 +44,7 @@ class Factory(Struct, frozen=True):
         lines = io.StringIO(self.source.decode(encoding), newline=None).readlines()
         linecache.cache[path] = (len(self.source), None, lines, path)  # Source for tracebacks.
         sys.modules[module.__name__] = module
-        with compute_reproducibly(0):
+        with compute_reproducibly(0, policy):
             exec(compile(self.source, path, "exec"), module.__dict__)
         function = getattr(module, self.function_name, None)
         if not callable(function):
@@ -65,7 +65,11 @@ def _check_dataset(dataset: Any, field: str) -> None:
 
 
 def call_factory(
-    function: Callable[..., Any], arguments: Mapping[str, Any], history: History | None, seed: int
+    function: Callable[..., Any],
+    arguments: Mapping[str, Any],
+    history: History | None,
+    seed: int,
+    policy: OperatorPolicy,
 ) -> Training:
     if history is not None:
         arguments = {**arguments, HISTORY_PARAMETER: history}
@@ -73,7 +77,7 @@ def call_factory(
         inspect.signature(function).bind(**arguments)
     except TypeError as error:
         raise InputError(f"model.arguments do not fit the function: {error}") from error
-    with compute_reproducibly(derive_seed("factory", seed)):
+    with compute_reproducibly(derive_seed("factory", seed), policy):
         result = function(**arguments)
     if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
         raise InputError("the function must return (model, loss, dataset[, validation])")

@@ -9,32 +9,26 @@ import platform
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from functools import cache, partial
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import torch
 from torch.nn.attention import SDPBackend, sdpa_kernel
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
 
-from gradcode._native import multiply_matrices
-from gradcode.errors import GradcodeError
-from gradcode.schema.task import FloatArray
+from gradcode.common.hashing import compute_digest
+from gradcode.errors import GradcodeError, InputError
+from gradcode.schema.job import JOB_REVISION
+from gradcode.tasks import pytorch_kernels as kernels
+from gradcode.tasks import pytorch_operators as operators
 
 CPU_CAPABILITY = "avx2" if platform.machine() == "x86_64" else "default"
 os.environ.update(ATEN_CPU_CAPABILITY=CPU_CAPABILITY, MKL_CBWR="COMPATIBLE")
 
-# Operators that call float32 functions of the C library whose rounding differs between releases.
-FLOAT64_OPERATORS = frozenset(
-    """
-    acosh asinh atan2 atanh binary_cross_entropy celu cosh elu gelu gelu_backward igamma igammac
-    logaddexp logaddexp2 mish mish_backward polygamma sinh softplus special_chebyshev_polynomial_t
-    special_log_ndtr special_shifted_chebyshev_polynomial_t special_shifted_chebyshev_polynomial_u
-    special_shifted_chebyshev_polynomial_v special_shifted_chebyshev_polynomial_w special_xlog1py
-    """.split()  # noqa: SIM905
-)
-# Below this many multiply-adds per matrix, a loop over a batch of matrices is slower than MKL.
-MIN_BATCHED_OPERATIONS = 1 << 16
+Portability = Literal["portable", "c_library", "unknown"]
 
 aten = torch.ops.aten
 # The random generators and backend switches belong to the process, not to a thread.
@@ -42,7 +36,7 @@ _lock = threading.RLock()
 
 
 def get_torch_version() -> str:
-    return torch.__version__.partition("+")[0]
+    return str(torch.__version__).partition("+")[0]  # msgspec cannot encode a subclass of str.
 
 
 def check_numerics(expected_version: str) -> None:
@@ -59,95 +53,163 @@ def check_numerics(expected_version: str) -> None:
         )
 
 
-def _is_dense_float32(*tensors: torch.Tensor) -> bool:
-    return all(
-        tensor.dtype is torch.float32 and tensor.layout is torch.strided and tensor.numel()
-        for tensor in tensors
-    )
-
-
-def _get_array(tensor: torch.Tensor) -> FloatArray:
-    return tensor.numpy(force=True)
-
-
-def _is_native_product(a: torch.Tensor, b: torch.Tensor, rank: int) -> bool:
-    """Return False also for invalid shapes, so that PyTorch raises its usual error."""
-    is_valid = a.ndim == b.ndim == rank and a.shape[-1] == b.shape[-2]
-    return is_valid and a.shape[:-2] == b.shape[:-2] and _is_dense_float32(a, b)
-
-
-def _run_mm(a: torch.Tensor, b: torch.Tensor) -> torch.Tensor:
-    if not _is_native_product(a, b, 2):
-        return torch.mm(a, b)
-    result = torch.empty(a.shape[0], b.shape[1], dtype=torch.float32)
-    multiply_matrices(_get_array(a), _get_array(b), result.numpy())
-    return result
-
-
-def _run_addmm(bias: torch.Tensor, a: torch.Tensor, b: torch.Tensor, **scales: Any) -> torch.Tensor:
-    if scales or not (_is_native_product(a, b, 2) and _is_dense_float32(bias)):
-        return torch.addmm(bias, a, b, **scales)
-    if bias.shape != b.shape[1:]:
-        return _run_mm(a, b).add_(bias)
-    result = torch.empty(a.shape[0], b.shape[1], dtype=torch.float32)
-    multiply_matrices(_get_array(a), _get_array(b), result.numpy(), bias=_get_array(bias))
-    return result
-
-
-def _run_bmm(a: torch.Tensor, b: torch.Tensor) -> torch.Tensor:
-    if not _is_native_product(a, b, 3) or a.shape[1:].numel() * b.shape[2] < MIN_BATCHED_OPERATIONS:
-        return torch.bmm(a, b)
-    result = torch.empty(*a.shape[:2], b.shape[2], dtype=torch.float32)
-    for matrices in zip(_get_array(a), _get_array(b), result.numpy(), strict=True):
-        multiply_matrices(*matrices)
-    return result
-
-
-def _run_bernoulli(
-    tensor: torch.Tensor, p: float = 0.5, generator: torch.Generator | None = None
-) -> torch.Tensor:
-    """Fill a dropout mask without MKL's generator, which not every build of PyTorch has."""
-    if not 0 <= p <= 1:
-        raise ValueError(f"probability p = {p} is not between 0 and 1")
-    seed = int(torch.randint(2**63 - 1, (), generator=generator))
-    numbers = np.random.PCG64(seed).random_raw(tensor.numel() // 2 + 1).view(np.uint32)
-    mask = numbers[: tensor.numel()] < round(p * 2**32)
-    return tensor.copy_(torch.from_numpy(mask.view(np.uint8)).view(tensor.shape))
-
-
-def _run_in_float64(operator: Any, *arguments: Any, **options: Any) -> torch.Tensor:
-    tensors = [argument for argument in arguments if isinstance(argument, torch.Tensor)]
-    if not _is_dense_float32(*tensors):
-        return operator(*arguments, **options)
-    is_in_place = operator.overloadpacket.__name__.endswith("_")
-    widened = [item.double() if isinstance(item, torch.Tensor) else item for item in arguments]
-    result = operator(*widened, **options)
-    return tensors[0].copy_(result) if is_in_place else result.float()
-
-
 _REPLACEMENTS: dict[Any, Callable[..., torch.Tensor]] = {
-    aten.mm.default: _run_mm,
-    aten.addmm.default: _run_addmm,
-    aten.bmm.default: _run_bmm,
-    aten.bernoulli_.float: _run_bernoulli,
+    aten.mm.default: kernels.run_mm,
+    aten.addmm.default: kernels.run_addmm,
+    aten.bmm.default: kernels.run_bmm,
+    aten.bernoulli_.float: kernels.fill_bernoulli,
+}
+# From revision 2.
+_LATER_REPLACEMENTS: dict[Any, Callable[..., Any]] = {
+    aten.native_batch_norm.default: kernels.run_batch_norm,
+    aten.normal_.default: kernels.fill_normal,
+    aten.exponential_.default: kernels.fill_exponential,
 }
 
 
 @cache
-def _select_implementation(operator: Any) -> Callable[..., Any]:
-    name = operator.overloadpacket.__name__.removesuffix("_")
-    if name in FLOAT64_OPERATORS and not any(item.is_out for item in operator._schema.arguments):
-        return partial(_run_in_float64, operator)
+def get_operator_name(operator: Any) -> str:
+    name = operator.overloadpacket.__name__
+    if operator.namespace != "aten":
+        return f"{operator.namespace}::{name}"
+    return name if name.endswith("__") else name.removesuffix("_")
+
+
+def _list_output_names(operator: Any) -> list[str]:
+    return [item.name for item in operator._schema.arguments if item.is_out]
+
+
+@cache
+def _select_first_revision(operator: Any) -> Callable[..., Any]:
+    is_listed = get_operator_name(operator) in operators.FLOAT64_OPERATORS
+    if is_listed and not _list_output_names(operator):
+        return partial(kernels.run_in_float64, operator)
     return _REPLACEMENTS.get(operator, operator)
 
 
+def _run_function(operator: Any, function: Any, *arguments: Any, **options: Any) -> Any:
+    """Give function, which returns new tensors, the in-place or out= form that operator has."""
+    outputs = [options.pop(name) for name in _list_output_names(operator)]
+    result = function(*arguments, **options)
+    if operator.overloadpacket.__name__.endswith("_"):
+        return arguments[0].copy_(result)
+    for output, value in zip(outputs, tree_leaves(result), strict=False):
+        output.resize_(value.shape).copy_(value)
+    return result if not outputs else outputs[0] if len(outputs) == 1 else tuple(outputs)
+
+
+@cache
+def _select_replacement(operator: Any) -> Callable[..., Any] | None:
+    name = get_operator_name(operator)
+    if replacement := _REPLACEMENTS.get(operator) or _LATER_REPLACEMENTS.get(operator):
+        return replacement
+    if name in kernels.FUNCTIONS:
+        return partial(_run_function, operator, kernels.FUNCTIONS[name])
+    if name in operators.VECTORIZED_OPERATORS:
+        return partial(
+            _run_function, operator, partial(kernels.run_vectorized, getattr(aten, name))
+        )
+    return None
+
+
+def has_real_types(values: Any) -> bool:
+    """Return whether no tensor or dtype among values is complex, quantized or a narrow float."""
+    for value in values:
+        if isinstance(value, list | tuple):
+            if not has_real_types(value):
+                return False
+        elif isinstance(dtype := getattr(value, "dtype", value), torch.dtype):
+            if dtype.is_complex or (dtype.is_floating_point and dtype.itemsize < 4):
+                return False
+        elif isinstance(value, complex):
+            return False
+    return True
+
+
+def select_implementation(
+    operator: Any, arguments: Any, options: dict[str, Any]
+) -> tuple[Callable[..., Any], Portability]:
+    name, replacement = get_operator_name(operator), _select_replacement(operator)
+    if name in operators.GENERIC_OPERATORS and replacement is None:
+        return operator, "portable"
+    if not has_real_types((*arguments, *options.values())):
+        is_complex = isinstance(arguments[0], torch.Tensor) and arguments[0].is_complex()
+        is_listed = is_complex and name in operators.COMPLEX_OPERATORS
+        return operator, "c_library" if is_listed else "unknown"
+    if replacement is not None or name in operators.REAL_OPERATORS:
+        return replacement or operator, "portable"
+    return operator, "c_library" if name in operators.C_LIBRARY_OPERATORS else "unknown"
+
+
+@dataclass
+class OperatorPolicy:
+    """How a job treats the operators that are not portable, and a record of their use."""
+
+    revision: int = JOB_REVISION
+    # "digest" records their results for the join test; it is for code that runs only once.
+    action: Literal["allow", "digest", "refuse"] = "allow"
+    allows_c_library: bool = True
+    has_used_c_library: bool = False
+    result_digests: list[str] = field(default_factory=list)
+
+    def run_operator(self, operator: Any, arguments: Any, options: dict[str, Any]) -> Any:
+        if self.revision == 1:
+            return _select_first_revision(operator)(*arguments, **options)
+        implementation, portability = select_implementation(operator, arguments, options)
+        if portability == "portable" or self.action == "allow":
+            return implementation(*arguments, **options)
+        if self.action == "refuse":
+            self._check_operator(operator, arguments, portability)
+        result = implementation(*arguments, **options)
+        if self.action == "digest":
+            tensors = [item for item in tree_leaves(result) if isinstance(item, torch.Tensor)]
+            self.result_digests += map(_compute_tensor_digest, tensors)
+        return result
+
+    def _check_operator(self, operator: Any, arguments: Any, portability: Portability) -> None:
+        if portability == "c_library" and self.allows_c_library:
+            self.has_used_c_library = True
+            return
+        dtypes = {str(item.dtype) for item in tree_leaves(arguments) if hasattr(item, "dtype")}
+        reason = (
+            "depends on the C library, but the trial batch before the job did not use it"
+            if portability == "c_library"
+            else "is not known to give the same bits on every machine"
+        )
+        raise InputError(
+            f"the operator {operator} on {', '.join(sorted(dtypes)) or 'no tensor'} {reason}, so "
+            "honest workers could disagree; express it with other operators (docs/pytorch.md)"
+        )
+
+
+def _compute_tensor_digest(tensor: torch.Tensor) -> str:
+    dense = tensor.detach().to_dense().resolve_conj().resolve_neg().reshape(-1)
+    packed = dense.clone(memory_format=torch.contiguous_format)
+    return compute_digest(packed.view(torch.uint8).numpy().data)
+
+
+@cache
+def _is_composite(operator: Any) -> bool:
+    """Return whether operator is unlisted, and PyTorch defines it by other operators."""
+    is_listed = select_implementation(operator, (), {})[1] != "unknown"
+    key = "CompositeImplicitAutograd"
+    return not is_listed and torch._C._dispatch_has_kernel_for_dispatch_key(operator.name(), key)
+
+
 class _ReproducibleMode(TorchDispatchMode):
+    def __init__(self, policy: OperatorPolicy) -> None:
+        super().__init__()
+        self._policy = policy
+
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
         return False  # The default wrapper imports torch._dynamo, which is large.
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        return _select_implementation(func)(*args, **(kwargs or {}))
+        if self._policy.revision > 1 and _is_composite(func):  # As under torch.inference_mode.
+            with self:
+                return func.decompose(*args, **(kwargs or {}))
+        return self._policy.run_operator(func, args, kwargs or {})
 
 
 @contextmanager
@@ -161,7 +223,7 @@ def seed_generators(seed: int) -> Iterator[None]:
 
 
 @contextmanager
-def compute_reproducibly(seed: int) -> Iterator[None]:
+def compute_reproducibly(seed: int, policy: OperatorPolicy) -> Iterator[None]:
     """Make the results of PyTorch operators a function of their inputs and of seed only."""
     with (
         seed_generators(seed),
@@ -169,6 +231,6 @@ def compute_reproducibly(seed: int) -> Iterator[None]:
         torch.backends.mkldnn.flags(enabled=False, allow_tf32=None),
         torch.backends.nnpack.flags(enabled=False),
         sdpa_kernel(SDPBackend.MATH),
-        _ReproducibleMode(),
+        _ReproducibleMode(policy),
     ):
         yield

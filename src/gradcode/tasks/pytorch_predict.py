@@ -12,7 +12,7 @@ from gradcode.tasks.forecast_model import ForecastModel, ModelDescription
 from gradcode.tasks.forecast_network import Architecture, Network
 from gradcode.tasks.pytorch_export import load_export, read_export
 from gradcode.tasks.pytorch_model import Factory, call_factory
-from gradcode.tasks.pytorch_numerics import compute_reproducibly
+from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch_task import compute_point_forecast
 from gradcode.torch import History, Training, WindowDataset
 
@@ -20,8 +20,8 @@ from gradcode.torch import History, Training, WindowDataset
 class _TorchNetwork(Network):
     """A network whose weights are in its module and whose only quantile is the point forecast."""
 
-    def __init__(self, training: Training, series_count: int) -> None:
-        self._training = training
+    def __init__(self, training: Training, series_count: int, policy: OperatorPolicy) -> None:
+        self._training, self._policy = training, policy
         self.architecture = Architecture(
             training.dataset.features,
             series_count,
@@ -34,7 +34,7 @@ class _TorchNetwork(Network):
 
     def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
         *inputs, _ = self._training.dataset.build_tensors(batch)
-        with compute_reproducibly(0), torch.no_grad():
+        with compute_reproducibly(0, self._policy), torch.no_grad():
             forecast = compute_point_forecast(self._training, self._training.model(*inputs), batch)
         if forecast is None:
             raise InputError("the model's output is not [sample, horizon]; set Training.forecast")
@@ -50,17 +50,18 @@ def load_torch_forecaster(location: str) -> ForecastModel:
     if (source := read_file(export.directory, description.file_name)) is None:
         raise InputError(f"{export.directory}/{description.file_name} does not exist")
     factory = Factory(description.file_name, description.function_name, source, {})
-    series_count = len(history.series_ids)
+    series_count, policy = len(history.series_ids), OperatorPolicy(description.revision)
     training = call_factory(
-        factory.load_function(),
+        factory.load_function(policy),
         description.arguments,
         History(None, history.features, series_count),
         seed=0,
+        policy=policy,
     )
     if not isinstance(training.dataset, WindowDataset):
         raise InputError(f"{factory} does not train on history.create_windows")
     load_export(training.model.eval(), export, history.series_ids)
-    network = _TorchNetwork(training, series_count)
+    network = _TorchNetwork(training, series_count, policy)
     model_description = ModelDescription(
         FORMAT_VERSION,
         parameters=sum(parameter.numel() for parameter in training.model.parameters()),

@@ -11,13 +11,14 @@ import torch
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.common.hashing import derive_seed
+from gradcode.common.hashing import compute_object_digest, derive_seed
 from gradcode.data.blobs import read_chunks
 from gradcode.data.dataset import Dataset, decode_document
 from gradcode.data.sources import merge_dataset_config
 from gradcode.errors import GradcodeError, InputError
 from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.tasks.c_library import describe_c_library
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch, build_batch
 from gradcode.tasks.forecaster import forecast_seasonal_naive
 from gradcode.tasks.pytorch_export import HistoryDescription, write_export
@@ -28,7 +29,13 @@ from gradcode.tasks.pytorch_model import (
     call_factory,
     collate_samples,
 )
-from gradcode.tasks.pytorch_numerics import check_numerics, compute_reproducibly, seed_generators
+from gradcode.tasks.pytorch_numerics import (
+    OperatorPolicy,
+    check_numerics,
+    compute_reproducibly,
+    seed_generators,
+)
+from gradcode.tasks.pytorch_state import decode_extra_state, select_loadable_state
 from gradcode.torch import History, Training, WindowDataset
 
 # With the default momentum of batch normalization, 0.1% of the initial statistics remains.
@@ -37,7 +44,7 @@ CALIBRATION_BATCH_SIZE = 128
 VALIDATION_BATCH_SIZE = 256
 
 
-class TorchManifest(Struct, frozen=True, tag_field="task", tag="pytorch"):
+class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
     format_version: int
     torch_version: str
     file_name: str
@@ -51,6 +58,8 @@ class TorchManifest(Struct, frozen=True, tag_field="task", tag="pytorch"):
     sample_count: int | None  # None for the windows of a history.
     dataset: str | None
     features: FeatureSpec | None
+    uses_c_library: bool = False  # The trial batch ran an operator whose bits depend on it.
+    extra_state: tuple[str, ...] = ()  # Chunks; only after a warm start.
 
 
 class Batch(Struct, frozen=True):
@@ -63,15 +72,24 @@ def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:
     return decode_document(read_blob(inputs.manifest), TorchManifest, "the job manifest")
 
 
-def draw_samples(dataset: Any, sample_count: int, seed: int) -> Sequence[Any]:
+def read_samples(
+    dataset: Any, indices: list[int], seed: int, policy: OperatorPolicy
+) -> Sequence[Any]:
+    # Revision 1 runs the dataset's code with PyTorch's own choice of kernels.
+    with seed_generators(seed) if policy.revision == 1 else compute_reproducibly(seed, policy):
+        return collate_samples(dataset, indices)
+
+
+def draw_samples(
+    dataset: Any, sample_count: int, seed: int, policy: OperatorPolicy
+) -> Sequence[Any]:
     """Return a batch drawn with replacement from all of dataset, a pure function of seed."""
     if isinstance(dataset, WindowDataset):
         series = range(dataset.reader.dataset.manifest.series_count)
         windows = dataset.reader.sample_windows(series, sample_count, seed)
         return dataset.build_tensors(build_batch(dataset.features, windows))
     indices = np.random.PCG64(seed).random_raw(sample_count) % np.uint64(len(dataset))
-    with seed_generators(seed):
-        return collate_samples(dataset, indices.tolist())
+    return read_samples(dataset, indices.tolist(), seed, policy)
 
 
 def compute_batch_gradient(
@@ -81,12 +99,13 @@ def compute_batch_gradient(
     batch: Batch,
     batch_size: int,
     gradient: FloatArray,
+    policy: OperatorPolicy,
 ) -> float:
     """Overwrite gradient and return the loss, weighted by the batch's share of batch_size."""
     with seed_generators(batch.seed):
         model.load_state(weights, buffers, is_training=True)
         values = deepcopy(batch.values)  # A model may modify its inputs in place.
-        with compute_reproducibly(batch.seed), torch.enable_grad():
+        with compute_reproducibly(batch.seed, policy), torch.enable_grad():
             loss = model.compute_loss(values)[1] * (batch.sample_count / batch_size)
             loss.backward()
         model.move_gradient(gradient)
@@ -117,8 +136,13 @@ class TorchTask:
         if manifest.dataset is not None and manifest.features is not None:
             self._dataset = Dataset(manifest.dataset, read_blob)
             history = History(self._dataset, manifest.features, self._dataset.manifest.series_count)
-        function = self._factory.load_function()
-        self._training = call_factory(function, arguments, history, spec.config.seed)
+        self._factory_policy = OperatorPolicy(spec.revision, "digest")
+        self._training_policy = OperatorPolicy(spec.revision, "refuse", manifest.uses_c_library)
+        self._validation_policy = OperatorPolicy(spec.revision)  # No worker signs its results.
+        function = self._factory.load_function(self._factory_policy)
+        self._training = call_factory(
+            function, arguments, history, spec.config.seed, self._factory_policy
+        )
         self._model = FlatModel(self._training)
         if self._model.regions != spec.inputs.regions:
             raise GradcodeError(f"{self._factory} builds a different model on this machine")
@@ -129,6 +153,19 @@ class TorchTask:
             )
         self._model.load_frozen_parameters(self._read_tensors(manifest.frozen_parameters))
         self._buffers = self._read_tensors(manifest.buffers)
+        if manifest.extra_state:
+            module = self._model.module
+            state = decode_extra_state(read_chunks(read_blob, list(manifest.extra_state)))
+            module.load_state_dict(select_loadable_state(module, state), strict=False)
+
+    def describe_platform(self) -> dict[str, str]:
+        """Return what must be equal on all machines, although one gradient may not reveal it."""
+        if self._spec.revision == 1:
+            return {}
+        return {
+            "C library": describe_c_library(self._manifest.uses_c_library),
+            "factory result": compute_object_digest(self._factory_policy.result_digests),
+        }
 
     def _read_tensors(self, chunks: list[str]) -> Tensors:
         return safetensors.torch.load(read_chunks(self._read_blob, chunks))
@@ -147,14 +184,14 @@ class TorchTask:
         else:
             batch_version = 0 if config.training.fixed_batches else version
             seed = derive_seed("batch", config.seed, batch_version, shard)
-            values = draw_samples(dataset, sample_count, seed)
+            values = draw_samples(dataset, sample_count, seed, self._training_policy)
         return Batch(values, sample_count, derive_seed("dropout", config.seed, version, shard))
 
     def compute_gradient(self, weights: FloatArray, batch: Batch, gradient: FloatArray) -> float:
         check_numerics(self._manifest.torch_version)
         batch_size = self._spec.config.training.batch_size
         return compute_batch_gradient(
-            self._model, weights, self._buffers, batch, batch_size, gradient
+            self._model, weights, self._buffers, batch, batch_size, gradient, self._training_policy
         )
 
     def _calibrate_buffers(self, weights: FloatArray) -> Tensors:
@@ -162,8 +199,10 @@ class TorchTask:
         buffers = self._buffers
         for index in range(CALIBRATION_BATCH_COUNT * self._manifest.has_changing_buffers):
             seed = derive_seed("calibration", self._spec.config.seed, index)
-            values = draw_samples(self._training.dataset, CALIBRATION_BATCH_SIZE, seed)
-            with compute_reproducibly(seed), torch.no_grad():
+            values = draw_samples(
+                self._training.dataset, CALIBRATION_BATCH_SIZE, seed, self._validation_policy
+            )
+            with compute_reproducibly(seed, self._validation_policy), torch.no_grad():
                 self._model.load_state(weights, buffers, is_training=True)
                 self._model.compute_loss(values)
                 buffers = self._model.read_buffers()
@@ -173,9 +212,7 @@ class TorchTask:
         dataset = self._training.validation
         for start in range(0, len(dataset), VALIDATION_BATCH_SIZE):
             indices = list(range(start, min(start + VALIDATION_BATCH_SIZE, len(dataset))))
-            with seed_generators(start):
-                values = collate_samples(dataset, indices)
-            yield values, len(indices)
+            yield read_samples(dataset, indices, start, self._validation_policy), len(indices)
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         """Return validation_loss, and for a point forecast of a history also the two WAPEs."""
@@ -185,7 +222,7 @@ class TorchTask:
             return self._evaluate_windows(dataset, weights) if has_windows else {}
         buffers, total_loss = self._calibrate_buffers(weights), 0.0
         for values, sample_count in self._iterate_validation_batches():
-            with compute_reproducibly(0), torch.no_grad():
+            with compute_reproducibly(0, self._validation_policy), torch.no_grad():
                 self._model.load_state(weights, buffers, is_training=False)
                 total_loss += self._model.compute_loss(values)[1].item() * sample_count
         return {"validation_loss": total_loss / len(self._training.validation)}
@@ -196,7 +233,7 @@ class TorchTask:
         total_loss, sample_count, totals = 0.0, 0, np.zeros(4)
         for windows in dataset.reader.iterate_validation_windows():
             batch = build_batch(features, windows)
-            with compute_reproducibly(0), torch.no_grad():
+            with compute_reproducibly(0, self._validation_policy), torch.no_grad():
                 self._model.load_state(weights, buffers, is_training=False)
                 outputs, loss = self._model.compute_loss(dataset.build_tensors(batch))
                 median = compute_point_forecast(self._training, outputs, batch)
@@ -230,7 +267,9 @@ class TorchTask:
         buffers = self._calibrate_buffers(weights)
         with seed_generators(0):
             self._model.load_state(weights, buffers, is_training=False)
-            write_export(output_directory, self._model.module, self._factory, history)
+            write_export(
+                output_directory, self._model.module, self._factory, history, self._spec.revision
+            )
 
 
 def count_samples(dataset: Any) -> int | None:

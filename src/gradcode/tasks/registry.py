@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.job import JOB_REVISION, JobInputs, JobSpec
 from gradcode.schema.task import BlobReader, Task
 from gradcode.tasks.forecast_inputs import (
     MANIFEST_PREFIX,
@@ -13,7 +13,9 @@ from gradcode.tasks.forecast_inputs import (
 from gradcode.tasks.forecaster import ForecastTask
 
 
-def prepare_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
+def prepare_inputs(
+    config: JobConfig, work_directory: Path, revision: int = JOB_REVISION
+) -> JobInputs:
     """Validate the data and the model of a job, and write their blobs to work_directory.
 
     A prepared dataset is used in place. Equal content gives an equal manifest digest.
@@ -22,7 +24,7 @@ def prepare_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
         return prepare_forecast_inputs(config, work_directory)
     from gradcode.tasks.pytorch import prepare_torch_inputs
 
-    return prepare_torch_inputs(config, work_directory)
+    return prepare_torch_inputs(config, work_directory, revision)
 
 
 def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:

@@ -9,7 +9,6 @@ from typing import Any, Literal
 import numpy as np
 
 from gradcode._native.arrays import allocate_array
-from gradcode.common.hashing import compute_digest
 from gradcode.errors import find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
@@ -107,10 +106,3 @@ class JobResources:
             if store_error := find_store_error(error):
                 return ShardFailure("unavailable", str(store_error))
             return ShardFailure("error", redact_text(traceback.format_exc()))
-
-    def compute_probe(self, initial_weights: FloatArray, scales: FloatArray) -> str | ShardFailure:
-        """Return the digest of the known gradient that every compatible machine reproduces."""
-        result = self.compute_shard(initial_weights, 1, 0, scales)
-        if isinstance(result, ShardFailure):
-            return result
-        return compute_digest(result.quantized.values.data)

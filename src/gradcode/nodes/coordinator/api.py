@@ -111,6 +111,7 @@ class OperatorApi:
                 web.get(f"{JOB_PATH}/weights", self._get_weights),
                 web.post("/v1/stop", self._stop_job),
                 web.post("/v1/revocations/{name}", self._revoke_name),
+                web.post("/v1/readmissions/{name}", self._readmit_name),
                 web.post("/v1/blobs", self._store_blob),
                 web.post("/v1/blobs/stored", self._list_stored_blobs),
                 web.get(f"/v1/blobs/{{digest:{DIGEST_PATTERN}}}", self._get_blob),
@@ -194,6 +195,11 @@ class OperatorApi:
 
     async def _revoke_name(self, request: web.Request) -> web.Response:
         await self._coordinator.revoke(request.match_info["name"])
+        return web.Response()
+
+    async def _readmit_name(self, request: web.Request) -> web.Response:
+        operator = get_peer_identity(request.get_extra_info("ssl_object")).name
+        await self._coordinator.readmit(request.match_info["name"], operator)
         return web.Response()
 
     async def _store_blob(self, request: web.Request) -> web.Response:

@@ -9,12 +9,13 @@ import msgspec
 from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import InputError
 from gradcode.history.reader import check_checkpoint, decode_entry
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
 from gradcode.nodes.coordinator.recorder import TimelineRecorder
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import Standby
+from gradcode.nodes.probe import check_coordinator, check_probe
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
@@ -32,7 +33,7 @@ from gradcode.protocol.messages import (
     WorkerStepMessage,
 )
 from gradcode.schema.quality import judge_quality
-from gradcode.schema.records import ControlState, JobRecord, VersionRecord
+from gradcode.schema.records import ControlState, JobRecord, Readmission, VersionRecord
 from gradcode.schema.status import ClusterStatus, NodeStatus
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 
@@ -72,6 +73,7 @@ class Leader:
         self._final_status: ClusterStatus | None = None  # Of the job that ended last.
         self._load_error: Exception | None = None  # Why the running job has no core.
         self._validation = FollowerReport(0, 0)
+        self._probe_checks: dict[str, str] = {}  # What the workers of the job must report.
         self._job_lock = asyncio.Lock()  # Serializes the start and the end of jobs.
 
     async def run(self) -> None:
@@ -109,18 +111,24 @@ class Leader:
             if not is_resumed and self._replica.get_local_head(spec.job_id):
                 raise InputError(f"job {spec.job_id} has ended and another job has run since")
             job = await self._standby.get_job(spec)
-            if previous and is_resumed and previous.probe_digest != job.probe_digest:
-                raise GradcodeError(f"{self._name} computes different bits than job {spec.job_id}")
+            if previous and is_resumed:
+                check_coordinator(
+                    self._name, previous, job.probe_digest, job.probe_checks, is_submission=True
+                )
             if self._core:
                 self._core.pipeline.end_job("running", "")  # It restarts with the new record.
                 await self._await_job_end(self._core)
             self._check_versions_are_valid(spec.job_id)  # Dissent may have halted it meanwhile.
-            inherited = {exclusion.name: exclusion for exclusion in record.inherited_exclusions}
             await self.events.flush_changes()  # These events belong to the previous job.
             data_loss_id = self._leadership.data_loss_id
             record = replace(record, data_loss_id=data_loss_id, submitted_at=time.time())
+            lifted = {readmission.exclusion for readmission in self.control.latest.readmissions}
+            inherited = {
+                item.name: item for item in record.inherited_exclusions if item not in lifted
+            }
+            record = replace(record, probe_digest=job.probe_digest, probe_checks=job.probe_checks)
             await self._update_control(
-                job=replace(record, state="running", message="", probe_digest=job.probe_digest),
+                job=replace(record, state="running", message=""),
                 groups=self.control.latest.groups if is_resumed else {},
                 exclusions={**inherited, **self.control.latest.exclusions},
             )
@@ -150,6 +158,22 @@ class Leader:
     async def revoke(self, name: str) -> None:
         revoked = self.control.latest.revoked
         await self._update_control(revoked=tuple(dict.fromkeys((*revoked, name))))
+        self._sessions.enforce_denials()
+
+    async def readmit(self, name: str, operator: str) -> None:
+        """Lift the exclusion of name. Repeating the call changes nothing."""
+        state = self.control.latest
+        exclusions, readmissions = dict(state.exclusions), state.readmissions
+        if name in state.revoked:
+            raise InputError(f"the credentials of {name} are revoked; enroll it under a new name")
+        if exclusion := exclusions.pop(name, None):
+            readmissions += (Readmission(exclusion, operator, time.time()),)
+        elif all(readmission.exclusion.name != name for readmission in readmissions):
+            raise InputError(f"{name} is not excluded")
+        await self._update_control(exclusions=exclusions, readmissions=readmissions)
+        if exclusion:
+            message = f"{operator} lifted the exclusion of {name}"
+            self.events.add_event("readmission", self._get_saved_version(), message)
         self._sessions.enforce_denials()
 
     def get_status(self) -> ClusterStatus:
@@ -205,6 +229,8 @@ class Leader:
             elif isinstance(message, StatusRequest):
                 session.connection.send(StatusReply(), msgspec.msgpack.encode(self.get_status()))
         elif self._core and isinstance(message, CoreMessage):
+            if isinstance(message, Probe):
+                message = check_probe(self._probe_checks, message)
             self._core.handle_message(session.name, message, payload, wire_size)
         elif isinstance(message, Subscription):
             self._environment.chunk_feed.add_subscription(session.name, message.parent_id)
@@ -231,7 +257,10 @@ class Leader:
             self.control.update(job=replace(job, quality_gate=verdict))
 
     def _list_idle_nodes(self, final: ClusterStatus) -> list[NodeStatus]:
-        nodes = {n.name: n for n in final.nodes if n.state in ("excluded", "incompatible")}
+        exclusions = self.control.latest.exclusions
+        nodes = {
+            n.name: n for n in final.nodes if n.state == "incompatible" or n.name in exclusions
+        }
         groups = {node.name: node.group for node in final.nodes}
         for name, session in self._sessions.by_name.items():
             peer = session.connection.peer
@@ -309,10 +338,10 @@ class Leader:
         record = self.control.saved.job
         assert record is not None
         job = await self._standby.get_job(record.spec)
-        if job.probe_digest != record.probe_digest:
-            raise GradcodeError(
-                f"{self._name} computes different bits for the job's known gradient"
-            )
+        check_coordinator(self._name, record, job.probe_digest, job.probe_checks)
+        self._probe_checks = job.probe_checks
+        if not record.probe_checks:  # Release 0.1.0 stored none.
+            await self._update_control(job=replace(record, probe_checks=job.probe_checks))
         if head := self._replica.get_local_head(record.spec.job_id):
             await self._standby.advance_job(job, head.index)
             await asyncio.to_thread(

@@ -155,6 +155,9 @@ class Coordinator:
             raise InputError(f"{name} is a coordinator, whose credentials cannot be revoked")
         await self._get_leader().revoke(name)
 
+    async def readmit(self, name: str, operator: str) -> None:
+        await self._get_leader().readmit(name, operator)
+
     async def run(self) -> None:
         set_thread_count(self._thread_count)
         credentials = self.credentials

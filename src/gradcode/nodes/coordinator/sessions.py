@@ -40,6 +40,7 @@ LIMITS_BY_ROLE = {
 }
 INPUT_CACHE_BYTES = 256 << 20
 MAX_QUEUED_REQUESTS = 4096
+EMPTY_DENYLIST = Denylist(())
 MAX_HOST_LENGTH = 253
 MAX_CONNECTIONS_WITHOUT_HELLO = 4  # For each identity.
 
@@ -55,7 +56,7 @@ class Session:
     connection: Connection
     address: RelayAddress | None
     silent_heartbeats: int = 0
-    denylist: tuple[str, ...] = ()
+    denylist: Denylist = EMPTY_DENYLIST
     is_syncing: bool = False
     requested_digests: deque[str] = field(default_factory=deque)
     blob_task: asyncio.Task[None] | None = None
@@ -161,10 +162,11 @@ class Sessions:
         for name in self.by_name.keys() & names:
             self.send_frame(name, Dismissal(self._find_denial(name) or ""))
             self._remove_session(name)
+        denylist = Denylist(names, len(control.readmissions) if control else 0)
         for session in self.by_name.values():
-            if session.address and session.denylist != names:
-                session.denylist = names
-                session.connection.send(Denylist(names))
+            if session.address and session.denylist != denylist:
+                session.denylist = denylist
+                session.connection.send(denylist)
 
     def _find_denial(self, name: str) -> str | None:
         control = self._get_control()

@@ -14,8 +14,9 @@ from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
-from gradcode.errors import GradcodeError, StoreUnavailable
+from gradcode.errors import GradcodeError
 from gradcode.history.reader import apply_entry, read_input_blob, restore_checkpoint
+from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
@@ -27,7 +28,7 @@ from gradcode.training.chain import (
     create_checkpoint,
     encode_checkpoint,
 )
-from gradcode.training.shard import JobResources, ShardFailure
+from gradcode.training.shard import JobResources
 
 logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.2
@@ -42,6 +43,7 @@ class LoadedJob:
     resources: JobResources
     probe_scales: FloatArray
     probe_digest: str
+    probe_checks: dict[str, str]
     checkpoint: Checkpoint  # Always of a saved version.
     snapshot_version: int = 0
     current_at: float = -math.inf  # A time at which the log had no version after checkpoint.
@@ -56,11 +58,8 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
     except Exception as error:
         raise GradcodeError(f"shard 0 of version 1: {traceback.format_exc()}") from error
     scales = resources.numerics.get_scales(checkpoint.state, None)
-    probe = resources.compute_probe(checkpoint.state.weights, scales)
-    if isinstance(probe, ShardFailure):
-        error_type = StoreUnavailable if probe.kind == "unavailable" else GradcodeError
-        raise error_type(f"shard 0 of version 1: {probe.detail}")
-    return LoadedJob(resources, scales, probe, checkpoint)
+    probe = compute_probe(resources, checkpoint.state.weights, scales)
+    return LoadedJob(resources, scales, probe.digest, probe.checks, checkpoint)
 
 
 def release_idle_memory(job: LoadedJob) -> None:
@@ -148,8 +147,7 @@ class Standby:
         ):
             return
         job = await self.get_job(record.spec)
-        if job.probe_digest != record.probe_digest:
-            raise GradcodeError("this machine computes different bits for the job's known gradient")
+        check_coordinator("this coordinator", record, job.probe_digest, job.probe_checks)
         while self.is_following:
             head, read_at = self._replica.get_local_head(record.spec.job_id), time.monotonic()
             if head is None or head.index <= job.checkpoint.state.version:

@@ -72,6 +72,7 @@ class Relay:
         self._workers: dict[str, Connection] = {}
         self._awaited: dict[Connection, set[str]] = {}
         self._denied_names: frozenset[str] = frozenset()
+        self._readmission_count = 0
         self._is_receipt_scheduled = False
 
     def create_core(self, environment: Environment, spec: JobSpec) -> RelayCore:
@@ -167,7 +168,10 @@ class Relay:
                 spec = message.spec
                 self._core = self.create_core(self._environment, spec) if spec else None
                 self._chunk_feed.clear_chunks()
-            case Denylist():
+            case Denylist() if message.readmission_count >= self._readmission_count:
+                if message.readmission_count > self._readmission_count:
+                    self._denied_names = frozenset()
+                self._readmission_count = message.readmission_count
                 self._denied_names |= set(message.names)
                 for worker in self._denied_names & self._workers.keys():
                     self._workers[worker].close()

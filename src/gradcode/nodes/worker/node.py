@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import platform
-import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,9 +11,10 @@ import numpy as np
 from gradcode._native import get_instruction_set
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.parallel import get_core_count, set_thread_count
-from gradcode.errors import GradcodeError, StoreUnavailable
+from gradcode.errors import GradcodeError
 from gradcode.nodes.downloads import Downloader
 from gradcode.nodes.links import CoordinatorLinks, Link
+from gradcode.nodes.probe import compute_probe
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.nodes.worker.weight_client import WeightClient
@@ -42,7 +42,7 @@ from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.registry import create_task
-from gradcode.training.shard import JobResources, ShardFailure
+from gradcode.training.shard import JobResources
 from gradcode.transport.connection import FrameLimits
 
 logger = logging.getLogger(__name__)
@@ -194,23 +194,19 @@ class Worker:
             f"numpy {np.__version__}"
         )
 
-        def compute_probe() -> tuple[JobResources, str, FloatArray, Probe]:
+        def run_join_test() -> tuple[JobResources, str, FloatArray, Probe]:
             job = JobResources(spec, create_task(spec, read_blob))
             weights = job.task.create_weights()
-            started_at = time.monotonic()
-            result = job.compute_probe(weights, probe_scales)
-            if isinstance(result, ShardFailure) and result.kind == "unavailable":
-                raise StoreUnavailable(result.detail)
-            digest, error = (
-                ("", result.detail) if isinstance(result, ShardFailure) else (result, "")
+            result = compute_probe(job, weights, probe_scales)
+            probe = Probe(
+                spec.job_id, result.digest, result.seconds, description, "", result.checks
             )
-            probe = Probe(spec.job_id, digest, time.monotonic() - started_at, description, error)
             return job, compute_digest(weights.data), weights, probe
 
         loop, executor = asyncio.get_running_loop(), self._environment.executors["gradient"]
         try:
             job, weights_id, weights, self._probe = await retry_during_outage(
-                lambda: loop.run_in_executor(executor, compute_probe)
+                lambda: loop.run_in_executor(executor, run_join_test)
             )
         except Exception:
             error = redact_text(traceback.format_exc())

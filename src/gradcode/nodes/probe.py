@@ -1,0 +1,113 @@
+"""The join test: what a machine must have in common with a job before it may compute for it.
+
+Machines check each other by equality, so an honest machine with other bits would look like a liar.
+"""
+
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Protocol, runtime_checkable
+
+import numpy as np
+from msgspec.structs import replace
+
+import gradcode
+from gradcode.common.hashing import compute_digest, compute_object_digest
+from gradcode.errors import GradcodeError, StoreUnavailable
+from gradcode.protocol.messages import Probe
+from gradcode.schema.records import JobRecord
+from gradcode.schema.task import FloatArray
+from gradcode.training.shard import JobResources, ShardFailure
+
+SOURCE_SUFFIXES = (".py", ".c", ".h")
+RELEASE_CHECK = "gradcode release"
+GRADIENT_CHECK = "unquantized gradient digest"
+DISPLAYED_LENGTH = 32
+
+
+def _compute_release_digest() -> str:
+    root = Path(gradcode.__file__).parent
+    paths = sorted(path for path in root.rglob("*") if path.suffix in SOURCE_SUFFIXES)
+    files = [(str(path.relative_to(root)), compute_digest(path.read_bytes())) for path in paths]
+    return compute_object_digest(files)
+
+
+# Computed at import: an upgrade on disk does not change the code of a running process.
+RELEASE_DIGEST = _compute_release_digest()
+
+
+@runtime_checkable
+class PlatformDependentTask(Protocol):
+    def describe_platform(self) -> dict[str, str]: ...
+
+
+@dataclass(frozen=True)
+class ProbeResult:
+    digest: str  # Of the quantized gradient. Equal in every release that opens the job.
+    checks: dict[str, str]  # All other values that must be equal, by name.
+    seconds: float  # The time of one shard.
+
+
+def compute_probe(job: JobResources, weights: FloatArray, scales: FloatArray) -> ProbeResult:
+    """Compute shard 0 of version 1 from the initial weights, or raise GradcodeError."""
+    started_at = time.monotonic()
+    result = job.compute_shard(weights, 1, 0, scales)
+    seconds = time.monotonic() - started_at
+    if isinstance(result, ShardFailure):
+        error_type = StoreUnavailable if result.kind == "unavailable" else GradcodeError
+        raise error_type(f"shard 0 of version 1: {result.detail}")
+    # Quantization hides nearly every difference in the last bits.
+    gradient = np.empty_like(weights)
+    job.task.compute_gradient(weights, job.task.load_batch(1, 0), gradient)
+    checks = {
+        RELEASE_CHECK: RELEASE_DIGEST,
+        **(job.task.describe_platform() if isinstance(job.task, PlatformDependentTask) else {}),
+        GRADIENT_CHECK: compute_digest(gradient.data),
+        "loss": float(result.loss).hex(),
+        "segment energy digest": compute_digest(result.quantized.energies.tobytes()),
+    }
+    return ProbeResult(compute_digest(result.quantized.values.data), checks, seconds)
+
+
+def describe_difference(expected: Mapping[str, str], actual: Mapping[str, str]) -> str | None:
+    """Return the first check of expected that actual fails, as a clause about the machine."""
+    for name, value in expected.items():
+        if (actual_value := actual.get(name, "unknown")) != value:
+            return (
+                f"its {name} is {actual_value[:DISPLAYED_LENGTH]}, but the job's is "
+                f"{value[:DISPLAYED_LENGTH]}"
+            )
+    return None
+
+
+def check_probe(expected: Mapping[str, str], probe: Probe) -> Probe:
+    """Return probe, or a failed probe that names the difference from expected."""
+    if probe.error or (difference := describe_difference(expected, probe.checks)) is None:
+        return probe
+    return replace(probe, digest="", error=f"{difference}: {probe.platform}")
+
+
+def check_coordinator(
+    name: str,
+    record: JobRecord,
+    digest: str,
+    checks: Mapping[str, str],
+    is_submission: bool = False,
+) -> None:
+    """Raise GradcodeError unless a coordinator with this probe may compute for the job of record.
+
+    A submission that resumes a job moves it to the coordinator's release and platform, provided
+    that the gradient keeps its bits.
+    """
+    expected = record.probe_checks
+    if is_submission:
+        expected = {key: value for key, value in expected.items() if key == GRADIENT_CHECK}
+    difference = describe_difference(expected, checks)
+    if difference is None and digest != record.probe_digest:
+        difference = "it computes different bits for the job's known gradient"
+    if difference is not None:
+        advice = "" if is_submission else "; after an upgrade of all nodes, run `submit --resume`"
+        raise GradcodeError(
+            f"{name} is incompatible with job {record.spec.job_id}: {difference}{advice}"
+        )

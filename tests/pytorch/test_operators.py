@@ -1,0 +1,129 @@
+"""Operators are replaced, allowed or refused so that every machine computes the same bits."""
+
+import json
+import os
+import platform
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from pytorch.operator_samples import RANDOM, REPLACED, compute_digests, compute_results
+from torch_jobs import build_rounded_library, load_task, prepare_job
+
+from gradcode.errors import InputError
+from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
+
+DIRECTORY = Path(__file__).parent
+needs_mkl = pytest.mark.skipif(
+    platform.machine() != "x86_64" or not torch.backends.mkl.is_available(), reason="needs MKL"
+)
+needs_qemu = pytest.mark.skipif(not shutil.which("qemu-x86_64"), reason="needs qemu-user")
+
+
+def assert_close(actual, expected, tolerance, message):
+    for pair in zip(actual, expected, strict=True):
+        arrays = [tensor.numpy() for tensor in pair]
+        np.testing.assert_allclose(*arrays, tolerance, tolerance, err_msg=message, strict=True)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64], ids=str)
+def test_replacements_match_unmodified_pytorch(dtype):
+    for name, function in REPLACED.items():
+        with compute_reproducibly(0, OperatorPolicy(action="refuse", allows_c_library=False)):
+            actual = compute_results(function, dtype)
+        tolerance = 100 * torch.finfo(dtype).eps
+        expected = compute_results(function, dtype)
+        assert_close(actual, expected, tolerance, name)
+
+
+@pytest.mark.parametrize("name", ["sqrt", "log", "log2", "log10", "asin", "acos", "atan", "tan"])
+def test_replacements_keep_special_values_and_types(name):
+    special = torch.tensor([0, -0.0, 1, -1, 8, 1e-40, torch.inf, -torch.inf, torch.nan])
+    for x in [special, special.double(), torch.arange(3), torch.tensor(0.5), torch.empty(0, 2)]:
+        expected = getattr(torch, name)(x)
+        with compute_reproducibly(0, OperatorPolicy()):
+            actual = [getattr(torch, name)(x), getattr(torch, name)(x, out=expected.new_empty(0))]
+        assert_close(actual, [expected] * 2, 1e-6, str(x))
+
+
+def test_logarithm_of_a_power_of_its_base_is_an_integer():
+    exponents = torch.arange(23, dtype=torch.float64)
+    with compute_reproducibly(0, OperatorPolicy()):
+        for base, function in [(2, torch.log2), (10, torch.log10)]:
+            powers = torch.tensor([float(base**index) for index in range(23)], dtype=torch.float64)
+            assert torch.equal(function(powers), exponents)
+
+
+@pytest.mark.parametrize("name", RANDOM)
+def test_random_replacements_keep_the_distribution(name):
+    with compute_reproducibly(0, OperatorPolicy()):
+        actual = compute_results(RANDOM[name], torch.float32)[0]
+    expected = compute_results(RANDOM[name], torch.float32)[0]
+    assert actual.std().item() == pytest.approx(expected.std().item(), rel=0.06)
+    assert actual.mean().item() == pytest.approx(expected.mean().item(), abs=0.1)
+
+
+def prepare_expression(directory, expression, location):
+    arguments = {"expression": expression, "location": location}
+    return prepare_job(directory, "create_model_with_operator", arguments)
+
+
+@pytest.mark.parametrize("location", ["forward", "dataset"])
+@pytest.mark.parametrize(
+    ("expression", "operator"),
+    [("torch.eye(3).matrix_exp().sum()", "matrix_exp"), ("x.bfloat16().exp()", "exp.*bfloat16")],
+)
+def test_unlisted_operator_is_refused_before_training(tmp_path, expression, operator, location):
+    with pytest.raises(InputError, match=f"{operator}.*same bits on every machine"):
+        prepare_expression(tmp_path, expression, location)
+
+
+def test_composite_operator_is_allowed_in_inference_mode():
+    with compute_reproducibly(0, OperatorPolicy(action="refuse")), torch.inference_mode():
+        assert torch.nn.functional.linear(torch.ones(1, 3), torch.ones(1, 3)).item() == 3
+
+
+def test_join_test_covers_what_one_gradient_may_not_reveal(tmp_path):
+    def describe_platform(expression, location):
+        return load_task(prepare_expression(tmp_path, expression, location)).describe_platform()
+
+    def list_differences(expression, location):
+        actual = describe_platform(expression, location)
+        return [name for name, value in portable.items() if actual[name] != value]
+
+    portable = describe_platform("x.sin()", "forward")
+    assert list_differences("x.asinh()", "forward") == ["C library"]
+    assert list_differences("torch.eye(3).matrix_exp().sum()", "factory") == ["factory result"]
+
+
+def compute_digests_in_process(*prefix, **environment):
+    command = [*prefix, sys.executable, DIRECTORY / "operator_samples.py"]
+    return json.loads(subprocess.check_output(command, env=os.environ | environment))
+
+
+@pytest.mark.long
+@needs_mkl
+@needs_qemu
+@pytest.mark.parametrize("model", ["Skylake-Client", "EPYC-Rome"])
+def test_bits_are_equal_on_an_emulated_cpu(model):
+    assert compute_digests_in_process("qemu-x86_64", "-cpu", model) == compute_digests()
+
+
+@pytest.mark.long
+def test_bits_are_equal_with_another_c_library(tmp_path):
+    library = str(build_rounded_library(tmp_path))
+    assert compute_digests_in_process(LD_PRELOAD=library) == compute_digests()
+
+
+@pytest.mark.long
+@needs_mkl
+def test_listed_operators_call_no_machine_dependent_function():
+    rows = json.loads(subprocess.check_output([sys.executable, DIRECTORY / "operator_audit.py"]))
+    assert sum(portability == "portable" for _, _, portability, _ in rows) > 500
+    assert [row for row in rows if row[2] == "portable" and row[3]] == []
+    uses_mkl = [row for row in rows if any(name.startswith("vm") for name in row[3])]
+    assert {portability for _, _, portability, _ in uses_mkl} == {"unknown"}
