@@ -38,7 +38,8 @@ def start_job(tmp_path, history_file, monkeypatch):
     def start(*faults, workers=16, relays=0, sites=1, settings=(), arguments=None, **options):
         directory = tmp_path / options.pop("name", "run")
         settings = DEFAULT_SETTINGS | {"data.path": str(history_file)} | dict(settings)
-        config = load_job_config(None, [f"{k}={json.dumps(v)}" for k, v in settings.items()])
+        overrides = [f"{k}={json.dumps(v)}" for k, v in settings.items() if v is not None]
+        config = load_job_config(None, overrides)
         inputs = prepare_inputs(config, directory / "inputs")
         config = replace(config, model=replace(config.model, arguments=arguments or {}))
         spec = create_job_spec("job", config, inputs, workers)

@@ -1,0 +1,106 @@
+"""Honest machines that differ are never excluded, and an operator can lift an exclusion."""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
+from importlib.util import find_spec
+from pathlib import Path
+
+import psutil
+import pytest
+from cluster.cluster_fixtures import SMALL_CODE
+from msgspec.structs import replace
+from torch_jobs import MODELS_FILE, build_rounded_library
+
+import gradcode
+from gradcode.cli.main import main
+from gradcode.errors import InputError
+
+pytestmark = pytest.mark.long
+
+
+@contextmanager
+def restart_worker(job, name, *prefix, **environment):
+    """Run the worker as a command, with another emulator or environment than the other nodes."""
+    job.cluster.kill(name)
+    job.wait_for_state(name, "gone")
+    credentials = job.cluster.get_credentials_directory(name)
+    command = [*prefix, sys.executable, "-m", "gradcode", "worker", credentials, "--threads=1"]
+    with subprocess.Popen(command, env=os.environ | environment) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_worker_with_one_changed_constant_is_incompatible(start_job, tmp_path):
+    package = shutil.copytree(Path(gradcode.__file__).parent, tmp_path / "other" / "gradcode")
+    with (package / "training" / "optimizer.py").open("a") as file:
+        file.write("EPSILON = 1e-7\n")
+    job = start_job(workers=5, settings=SMALL_CODE)
+    job.wait_for_version(2)
+    with restart_worker(job, "worker-0", PYTHONPATH=str(package.parent)) as process:
+        assert "its gradcode release is" in job.wait_for_state("worker-0", "incompatible").detail
+        assert process.wait() == 1
+    job.wait_for_more_versions()
+    job.finish()
+
+
+@pytest.mark.skipif(not find_spec("torch"), reason="needs PyTorch")
+@pytest.mark.parametrize("difference", ["vendor", "instruction_set_and_c_library"])
+def test_pytorch_worker_on_another_machine_computes_and_is_not_excluded(
+    start_job, tmp_path, difference
+):
+    prefix, environment = [], {}
+    if difference != "vendor":
+        library = str(build_rounded_library(tmp_path))
+        environment = {"ONEDNN_MAX_CPU_ISA": "AVX2", "LD_PRELOAD": library}
+    elif shutil.which("qemu-x86_64"):
+        prefix = ["qemu-x86_64", "-cpu", "Skylake-Client"]
+    else:
+        pytest.skip("needs qemu-user")
+    # Without slack for a straggler, no step is saved without the worker that differs.
+    settings = {"model.factory": f"{MODELS_FILE}:create_root_model", "data.path": None}
+    settings |= {"coding.max_stragglers": 0, "coding.max_liars": 1, "training.batch_size": 32}
+    job = start_job(workers=3, settings=settings, failure_timeout=None)
+    job.wait_for_version(1)
+    with restart_worker(job, "worker-0", *prefix, **environment):
+        job.wait_for_state("worker-0", "joining", "syncing", "active", "slow")
+        job.cluster.kill("worker-1")
+        for _ in range(10):
+            job.wait_for_more_versions(15)
+        assert job.stop()[1] == set()
+
+
+def test_readmitted_worker_rejoins_and_no_warm_start_excludes_it_again(start_job):
+    fault = {"kind": "lie", "workers": ["worker-0"], "until_step": 3}
+    job = start_job(fault, workers=5, relays=1, settings=SMALL_CODE)
+    job.wait_for_exclusions(["worker-0"])
+    job.cluster.wait_for_exit("worker-0")
+    (exclusion,) = job.client.get_ledger().exclusions
+    leader = job.wait_for_version(6).leader
+    with pytest.raises(InputError, match="worker-1 is not excluded"):
+        job.client.readmit("worker-1")
+    assert main(["readmit", "worker-0", "worker-0", f"--cluster={job.cluster.directory}"]) == 0
+    job.cluster.kill(leader)
+    (readmission,) = job.client.get_ledger().readmissions
+    assert (readmission.exclusion, readmission.operator) == (exclusion, "operator")
+
+    job.cluster.start_node("worker-0")
+    job.wait_for_state("worker-0", "active")
+    relay = psutil.Process(job.cluster.get_pid("relay-0"))
+    worker = psutil.Process(job.cluster.get_pid("worker-0"))
+
+    def list_relay_connections():
+        return {c.raddr for c in relay.net_connections()} & {
+            c.laddr for c in worker.net_connections()
+        }
+
+    connections = job.wait_until(lambda _: list_relay_connections())
+    job.wait_for_more_versions(20)
+    assert connections <= list_relay_connections()
+    job.client.submit(replace(job.client.get_ledger().job, inherited_exclusions=(exclusion,)))
+    job.wait_for_more_versions()
+    job.finish()
