@@ -84,3 +84,39 @@ overlaps with no further step, which inflates so short a run; gradcode now runs 
 - At 32 ranks torchft's preemption run did not finish within about 75 to 100 s, twice (collective
   timeouts of 1.7 s and 3.5 s). The cause is unknown, and there is no figure for that case.
 - torchft 0.2.0 does not import with opentelemetry-sdk 1.46, so the `peers` extra pins 1.39.
+
+## Autocast, sites and the allocator
+
+The figures of a492e4f were against float32 DDP. On a CPU with AVX-512 BF16, one line of
+`torch.autocast` made stock DDP as fast as that release, so the headline is now against the fastest
+stock variant. Autocast is skipped where oneDNN has no bfloat16 kernels.
+
+Seconds per step at 200M parameters and 68 samples a rank, on a busy shared AVX-512 machine; one run
+of three steps each, so only large differences count.
+
+| One rank, two threads | Arrays above 32 MiB mapped anew | All arrays kept in the heap |
+| --- | --- | --- |
+| `ddp` | 2.74 | 1.48 |
+| `ddp-autocast-bf16` | 2.38 | 0.76 |
+
+The allocator settings had been chosen at 4M parameters, where no array reaches glibc's largest mmap
+threshold. At 200M each layer's gradient did, and page faults hid nearly all of autocast's gain.
+
+| Four ranks of four threads in two sites, loopback, stragglers | Seconds |
+| --- | --- |
+| `ddp-autocast-bf16` | 2.49 |
+| `ddp-autocast-sites-bf16` | 2.19 |
+| `ddp-autocast-sites-bf16-static` | 2.22 and 3.07 |
+| `ddp-autocast-sites-fp16-25mb` | 3.94 |
+| `ddp-sites-bf16` | 4.75 |
+| `ddp-sites` | 4.92 |
+
+A rank's peak memory was 5.4 to 6.5 GB. Loopback says nothing about what the site hook gains between
+real sites.
+
+- The site hook spreads the traffic between sites over all ranks. Reducing to one leader per site
+  would put the whole gradient on one link; that was not built.
+- DDP refuses `bf16_compress_hook` by its name unless NCCL or XCCL is present. gloo reduces bfloat16,
+  so the peer calls the stock hook from a function of another name.
+- Not tried: `torch.compile`, which needs a compiler on every machine, and PowerSGD, whose low-rank
+  gradient is a different optimization.
