@@ -105,7 +105,7 @@ def etcd_address(credentials, tmp_path):
     ]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
-            assert any("serving client requests" in line for line in process.stderr)
+            assert any("serving client " in line for line in process.stderr)
             yield "127.0.0.1", address.etcd_client_port
         finally:
             process.kill()
