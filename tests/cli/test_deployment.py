@@ -164,3 +164,13 @@ def test_machine_enrolls_with_a_token_until_it_is_revoked(cluster, tmp_path, cal
 def test_node_command_refuses_credentials_of_another_role(cluster):
     result = run_command("relay", cluster.directory / "worker-0", expected_status=2)
     assert "role is worker, not relay" in result.stderr
+
+
+def test_failed_gate_exits_3_still_exports_and_is_stored(cluster, job_file, tmp_path, call_main):
+    settings = ["--set=training.quality_gate=true", "--set=training.learning_rate=1"]
+    options = [cluster.option, "--steps=3", "--wait", "--output-dir", tmp_path, *settings]
+    call_main("submit", job_file, *options, expected_status=3)
+    verdict = read_json(tmp_path / "model" / "provenance.json")["quality_gate"]
+    assert verdict["result"] == read_json(tmp_path / "summary.json")["quality_gate"] == "failed"
+    wait_until(lambda: cluster.client.get_status().quality_gate is not None)
+    assert cluster.client.get_ledger().job.quality_gate.reason == verdict["reason"]

@@ -122,13 +122,15 @@ def test_changed_job_is_not_resumed(job_file, copied_run, tmp_path, option, mess
     assert read_json(copied_run / "summary.json")["saved_version"] == STEP_COUNT
 
 
-def test_quality_gate_exits_3_and_still_exports(job_file, copied_run):
+def test_verdict_is_in_the_summary_the_export_and_the_status(job_file, copied_run):
     shutil.rmtree(copied_run / "model")
-    summary = read_json(copied_run / "summary.json")
-    is_worse = summary["validation_wape"] > 1.05 * summary["seasonal_naive_wape"]
+    assert read_json(copied_run / "summary.json")["quality_gate"] == "off"
     arguments = list_arguments(job_file, copied_run, STEP_COUNT, "--set=training.quality_gate=true")
-    run_command(*arguments, expected_status=3 if is_worse else 0)
-    assert read_json(copied_run / "model" / "provenance.json")["version"] == STEP_COUNT
+    run_command(*arguments)
+    provenance = read_json(copied_run / "model" / "provenance.json")
+    assert (provenance["version"], provenance["quality_gate"]["result"]) == (STEP_COUNT, "passed")
+    assert read_json(copied_run / "summary.json")["quality_gate"] == "passed"
+    assert provenance["quality_gate"]["reason"] in run_command("status", copied_run).stdout
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from gradcode.cli.data_commands import add_commands
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.prepare import prepare_dataset
 from gradcode.schema.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
-from gradcode.schema.job import JobSpec, choose_code
+from gradcode.schema.job import JOB_REVISION, JobSpec, choose_code
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
 from gradcode.training.numerics import Numerics
@@ -58,7 +58,15 @@ def read_series(dataset):
 
 
 def create_spec(
-    work_directory, table=None, *, shard_count=4, model=None, training=None, seed=0, **data
+    work_directory,
+    table=None,
+    *,
+    shard_count=4,
+    model=None,
+    training=None,
+    seed=0,
+    revision=JOB_REVISION,
+    **data,
 ):
     config = JobConfig(
         seed=seed,
@@ -66,8 +74,8 @@ def create_spec(
         training=TrainingConfig(**{"batch_size": 256, **(training or {})}),
         data=DataConfig(path=table and str(table), **data),
     )
-    inputs = prepare_inputs(config, work_directory)
-    return JobSpec("job", config, inputs, choose_code(config), 1, shard_count)
+    inputs = prepare_inputs(config, work_directory, revision)
+    return JobSpec("job", config, inputs, choose_code(config), 1, shard_count, revision)
 
 
 def open_task(spec):

@@ -39,18 +39,18 @@ def predict_rows(model, rows, *options, header=HEADER):
 def test_scenario_13_export_gives_the_same_forecasts_in_a_new_process(tmp_path):
     spec = create_spec(tmp_path / "run", write_csv(tmp_path / "table.csv", build_rows()))
     weights = export_model(spec, tmp_path / "model")
-    [(_, expected)] = open_task(spec).iterate_validation_forecasts(weights)
+    [(_, _, expected)] = open_task(spec).iterate_validation_forecasts(weights)
     shutil.rmtree(tmp_path / "run")
     (tmp_path / "model").rename(tmp_path / "moved")
     # The history in reverse order, up to the validation origin.
-    write_csv(tmp_path / "table.csv", build_rows(days=range(46))[::-1])
+    write_csv(tmp_path / "table.csv", build_rows(days=range(32))[::-1])
     arguments = ["predict", "moved", "--data", "table.csv", "--output", "out.csv"]
     script = "import sys; from gradcode.cli.main import main; sys.exit(main())"
     subprocess.run([sys.executable, "-c", script, *arguments], cwd=tmp_path, check=True)
     rows = read_csv(tmp_path / "out.csv")
     assert list(rows[0]) == ["unique_id", "ds", "forecast", "q10", "q50", "q90"]
     assert [(row["unique_id"], row["ds"]) for row in rows] == [
-        (name, str(get_date(day))) for name in "ab" for day in range(46, 60)
+        (name, str(get_date(day))) for name in "ab" for day in range(32, 46)
     ]
     assert all(row["forecast"] == row["q50"] for row in rows)
     actual = np.array([[row[key] for key in ("q10", "q50", "q90")] for row in rows], np.float32)
@@ -77,6 +77,32 @@ def test_scenario_14_irregular_series_are_trained_and_forecast(tmp_path):
     for series_values, level in zip(values[:3], [103, 203, 5], strict=True):
         assert series_values == pytest.approx(level, rel=0.05)
     assert (values[3] == 0).all()
+
+
+def test_quantiles_and_context_length_reach_the_forecast_and_the_warm_start(tmp_path):
+    table, model = write_csv(tmp_path / "table.csv", build_rows()), tmp_path / "model"
+    options = {"quantiles": (0.025, 0.5, 0.75, 0.99)}
+    spec = create_spec(tmp_path / "run", table, model={"context_length": 10, **options})
+    export_model(spec, model)
+    rows = predict_rows(model, build_rows())
+    assert list(rows[0])[2:] == ["forecast", "q2.5", "q50", "q75", "q99"]
+    assert rows == predict_rows(model, build_rows(days=range(50, 60)))
+    assert rows != predict_rows(model, build_rows(days=range(51, 60)))
+    spec = create_spec(tmp_path / "next", table, model={"warm_start": str(model), **options})
+    assert open_task(spec).features.context_length == 10
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"quantiles": (0.1, 0.9)}, "must increase and include 0.5"),
+        ({"quantiles": (0.9, 0.5)}, "must increase and include 0.5"),
+        ({"context_length": 6}, "model.context_length = 6 is below the minimum 7"),
+    ],
+)
+def test_invalid_quantiles_and_context_length_are_refused(tmp_path, options, message):
+    with pytest.raises(InputError, match=message):
+        create_spec(tmp_path, write_csv(tmp_path / "table.csv", build_rows()), model=options)
 
 
 def test_ids_stay_text(model):
@@ -165,6 +191,8 @@ def test_warm_start_matches_embedding_rows_by_series_id(tmp_path):
     [
         ({"parameters": 50_000}, {}, "model.parameters is 50000"),
         ({}, {"horizon": 7}, "horizon is 7"),
+        ({"quantiles": (0.5, 0.9)}, {}, r"model.quantiles is \[0.5, 0.9\]"),
+        ({"context_length": 28}, {}, "model.context_length is 28"),
     ],
 )
 def test_incompatible_warm_start_names_the_key(model, tmp_path, model_options, data, message):

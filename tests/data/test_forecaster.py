@@ -21,9 +21,9 @@ from gradcode._native import get_instruction_set
 from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
 from gradcode.tasks import forecast_network
+from gradcode.tasks.forecast_features import forecast_seasonal_naive
 from gradcode.tasks.forecast_network import Network, choose_architecture
 from gradcode.tasks.forecast_plot import get_validation_examples
-from gradcode.tasks.forecaster import forecast_seasonal_naive
 from gradcode.tasks.registry import create_task, list_blobs
 from gradcode.training.shard import JobResources
 
@@ -233,7 +233,7 @@ def test_seasonal_naive_fills_absent_values():
 
 def test_wape_of_seasonal_naive(tmp_path):
     task = open_task(create_spec(tmp_path, write_csv(tmp_path / "table.csv", build_rows(["a"]))))
-    expected = (7 * 7 + 7 * 14) / sum(range(46, 60))
+    expected = (7 * 7 + 7 * 14) / sum(range(32, 46))
     assert task.evaluate(task.create_weights())["seasonal_naive_wape"] == pytest.approx(expected)
 
 
@@ -255,7 +255,7 @@ def test_validation_examples_align_dates_and_values(tmp_path):
     weights = open_task(spec).create_weights()
     [example] = get_validation_examples(spec, open_input_reader(spec.inputs), weights, 1)
     start = example["forecast_start"]
-    assert (example["series"], example["dates"][start]) == ("b", str(get_date(46)))
-    assert example["actual"] == [None] * 10 + list(range(1000, 1060))
+    assert (example["series"], example["dates"][start]) == ("b", str(get_date(32)))
+    assert example["actual"] == [None] * 24 + list(range(1000, 1046))
     assert len(example["dates"]) - start == len(example["median"]) == 14
     assert (np.diff([example[key] for key in ("lower", "median", "upper")], axis=0) >= 0).all()

@@ -53,7 +53,7 @@ def test_shards_cover_every_series_evenly(series_count, shard_count):
     assert max(map(len, shards)) - min(map(len, shards)) <= 1
 
 
-def test_training_windows_never_contain_validation_targets(location):
+def test_revision_1_never_trains_on_the_last_horizon(location):
     reader = open_reader(location)
     parts = [reader.sample_windows(range(50, 140), 300, seed) for seed in range(60)]
     windows = concatenate_windows(parts)
@@ -63,8 +63,9 @@ def test_training_windows_never_contain_validation_targets(location):
     assert set((windows.origins - FIRST_INDEX).tolist()) == set(range(1, DAY_COUNT - HORIZON))
 
 
-def test_validation_windows_are_the_last_horizon(location):
-    windows = concatenate_windows(list(open_reader(location).iterate_validation_windows()))
+def test_revision_1_validates_on_the_last_horizon(location):
+    parts = open_reader(location).iterate_validation_windows(revision=1)
+    windows = concatenate_windows([part for _, part in parts])
     assert windows.series.tolist() == list(range(150))
     assert (windows.origins == FIRST_INDEX + DAY_COUNT - HORIZON).all()
     check_values(windows, last_day=DAY_COUNT - 1)

@@ -136,11 +136,11 @@ def test_forecasts_of_the_export_reproduce_the_validation_error(tmp_path):
     data = write_history(tmp_path / "history.csv", ["a", "b", "c"], absent_fraction=0)
     task = load_task(prepare_job(tmp_path / "run", "create_series_model", data=data))
     weights = task.create_weights()
-    expected_wape = task.evaluate(weights)["validation_wape"]
+    expected_wape = task.evaluate(weights)["window_0_validation_wape"]
     export_task(task, weights, tmp_path / "model")
     shutil.rmtree(tmp_path / "run")
     header, *lines = Path(data["path"]).read_text().splitlines()
-    past = [line for index, line in enumerate(lines) if index % 200 < 186]
+    past = [line for index, line in enumerate(lines) if index % 200 < 172]
     (tmp_path / "past.csv").write_text("\n".join([header, *past, "0-new,2024-07-04,5"]))
     write_forecasts(tmp_path / "model", tmp_path / "past.csv", tmp_path / "forecast.csv")
     actual = {(name, date): float(value) for name, date, value in csv.reader(lines)}

@@ -12,7 +12,7 @@ from gradcode.client.results import collect_results
 from gradcode.common.formatting import format_duration, format_number
 from gradcode.errors import GradcodeError
 from gradcode.schema.ledger import Ledger
-from gradcode.schema.quality import BASELINES, judge_quality
+from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import JobRecord
 from gradcode.schema.status import ClusterStatus
 from gradcode.storage.run_directory import RunDirectory
@@ -88,7 +88,7 @@ def _print_summary(summary: dict[str, Any], output: RunDirectory | None) -> None
     rows["refused steps"] = summary["refused_steps"]
     rows["excluded"] = ", ".join(summary["excluded_workers"]) or "none"
     rows |= {key.replace("_", " "): numbers[key] for key in numbers if key.startswith("valid")}
-    rows |= {key.replace("_", " "): numbers[key] for key in BASELINES if key in numbers}
+    rows |= {key.replace("_", " "): numbers[key] for key in numbers if key.endswith("_wape")}
     rows["quality gate"] = summary["quality_gate"]
     if output is not None:
         rows["model"] = output.model if summary["saved_version"] else "none: no version was saved"

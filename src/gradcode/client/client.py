@@ -148,7 +148,7 @@ class Client:
         task = create_task(spec, self.open_input_reader(spec))
         weights = self.restore_weights(spec, version)
         try:
-            validation = compute_validation_metrics(spec, task, weights)
+            validation = compute_validation_metrics(ledger.get_job(), task, weights)
         except StoreUnavailable:
             if self.get_ledger().job == ledger.job:
                 raise

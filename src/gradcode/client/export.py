@@ -33,6 +33,7 @@ class Provenance(msgspec.Struct, frozen=True):
     evidence: dict[str, str]  # The text of each evidence blob, by digest.
     quality_gate: QualityVerdict | None = None  # None in an export that predates this field.
     validation: dict[str, float | None] = {}  # None: not finite.
+    revision: int = 1  # JobSpec.revision.
     format: int = PROVENANCE_FORMAT
 
 
@@ -83,6 +84,7 @@ def export_model(
         evidence={digest: bytes(client.read_blob(digest)).decode() for digest in digests},
         quality_gate=verdict,
         validation=dict(validation),
+        revision=spec.revision,
     )
     work_directory = Path(tempfile.mkdtemp(prefix=".export-", dir=output_directory.parent))
     try:

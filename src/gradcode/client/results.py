@@ -41,7 +41,7 @@ def collect_results(
     def evaluate_model() -> tuple[dict[str, float], Sequence[Mapping[str, Any]]]:
         read_blob = client.open_input_reader(spec)
         task, weights = create_task(spec, read_blob), client.restore_weights(spec, version)
-        validation = compute_validation_metrics(spec, task, weights)
+        validation = compute_validation_metrics(ledger.get_job(), task, weights)
         if output is None:
             return validation, []
         export_model(client, task, weights, ledger, records[-1], validation, output.model)

@@ -101,7 +101,12 @@ def create_job_record(
         deadline = compute_stop_time(deadline, time.time(), parameter_count, payload_count)
     exclusions = provenance.exclusions if provenance else ()
     return JobRecord(
-        spec, config.training.steps, worker_count, deadline, inherited_exclusions=exclusions
+        spec,
+        config.training.steps,
+        worker_count,
+        deadline,
+        inherited_exclusions=exclusions,
+        has_previous_model=provenance is not None and min(provenance.revision, spec.revision) > 1,
     )
 
 

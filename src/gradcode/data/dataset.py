@@ -92,13 +92,15 @@ class _Versioned(Struct):
     format_version: int
 
 
-def decode_document(data: Buffer, document_type: type[Document], name: str) -> Document:
-    """Decode a JSON document, refusing any format_version but FORMAT_VERSION."""
+def decode_document(
+    data: Buffer, document_type: type[Document], name: str, newest_version: int = FORMAT_VERSION
+) -> Document:
+    """Decode a JSON document, refusing a format_version above newest_version."""
     try:
         version = msgspec.json.decode(data, type=_Versioned).format_version
-        if version != FORMAT_VERSION:
+        if not 1 <= version <= newest_version:
             raise InputError(
-                f"{name} has format_version {version}, but this gradcode reads {FORMAT_VERSION}"
+                f"{name} has format_version {version}, but this gradcode reads {newest_version}"
             )
         return msgspec.json.decode(data, type=document_type)
     except msgspec.DecodeError as error:

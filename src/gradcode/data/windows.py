@@ -1,10 +1,10 @@
 """Windows of history for training, validation and prediction.
 
-The origin of a window is the first time index that it forecasts. The last `horizon` time steps
-of each series with at least twice that many are reserved for validation.
+The origin of a window is the first time index that it forecasts.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from itertools import chain, islice, pairwise
 
 import numpy as np
@@ -13,6 +13,7 @@ from msgspec import Struct
 from gradcode.common.hashing import derive_seed
 from gradcode.data.dataset import BLOCK_LENGTH, PANEL_SIZE, Dataset, Panel
 from gradcode.data.frequency import IntegerArray
+from gradcode.data.holdout import MAX_WINDOW_COUNT, compute_holdout
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 
@@ -77,9 +78,11 @@ class WindowReader:
             "batch", config.seed, 0 if config.training.fixed_batches else version, shard
         )
         series = get_shard_series(self.dataset.manifest.series_count, shard, spec.shard_count)
-        return self.sample_windows(series, spec.get_sample_count(shard), seed)
+        return self.sample_windows(series, spec.get_sample_count(shard), seed, spec.revision)
 
-    def sample_windows(self, series: range, sample_count: int, seed: int) -> Windows:
+    def sample_windows(
+        self, series: range, sample_count: int, seed: int, revision: int = 1
+    ) -> Windows:
         """Return sample_count random training windows of series, a pure function of seed."""
         draw_count = min(-(-sample_count // SAMPLES_PER_DRAW), MAX_DRAW_COUNT)
         # NumPy keeps the raw stream of a bit generator stable across releases.
@@ -88,28 +91,29 @@ class WindowReader:
         anchors = [series[number % len(series)] for number in numbers[:draw_count].tolist()]
         self.dataset.prefetch_panels(anchor // PANEL_SIZE for anchor in anchors)
         draws = [
-            self._draw_origins(series, anchor, numbers[draw_count + draw :: draw_count])
+            self._draw_origins(series, anchor, numbers[draw_count + draw :: draw_count], revision)
             for draw, anchor in enumerate(anchors)
         ]
         self.dataset.prefetch_values(
-            (panel, *self._get_span(origins)) for panel, _, origins in draws
+            (panel, *self._get_span(origins)) for panel, _, origins, _ in draws
         )
-        windows = concatenate_windows([self._cut_windows(*draw) for draw in draws])
-        ends = np.concatenate([self._get_training_ends(panel)[rows] for panel, rows, _ in draws])
-        windows.targets[np.arange(self.horizon) >= (ends - windows.origins)[:, None]] = np.nan
+        windows = concatenate_windows([self._cut_windows(*draw[:3]) for draw in draws])
+        target_counts = np.concatenate([draw[3] for draw in draws])
+        windows.targets[np.arange(self.horizon) >= target_counts[:, None]] = np.nan
         return windows
 
     def _draw_origins(
-        self, series: range, anchor_series: int, numbers: IntegerArray
-    ) -> tuple[Panel, IntegerArray, IntegerArray]:
-        """Return a panel, rows and origins.
+        self, series: range, anchor_series: int, numbers: IntegerArray, revision: int
+    ) -> tuple[Panel, IntegerArray, IntegerArray, IntegerArray]:
+        """Return a panel, rows, origins, and how many targets of each precede the holdout.
 
         numbers[0] picks a block of anchor_series; each other number picks an origin in that block.
         """
         time_number, numbers = int(numbers[0]), numbers[1:]
         panel_index, anchor_row = divmod(anchor_series, PANEL_SIZE)
         panel = self.dataset.read_panel(panel_index)
-        training_ends = self._get_training_ends(panel)
+        holdout = compute_holdout(panel.starts, panel.ends, self.horizon, revision)
+        training_ends = panel.ends - holdout[1]  # Origins are drawn with the holdout cut out.
         first_origin = int(panel.starts[anchor_row]) + 1
         anchor = first_origin + time_number % max(int(training_ends[anchor_row]) - first_origin, 1)
         block_start = anchor - anchor % BLOCK_LENGTH
@@ -124,13 +128,15 @@ class WindowReader:
         positions = numbers % totals[-1]
         choices = np.searchsorted(totals, positions, side="right")
         origins = (first_origins - totals + counts)[choices] + positions
-        return panel, choices + low, origins
+        rows = choices + low
+        target_counts = holdout[0][rows] - origins
+        is_after_holdout = target_counts <= 0
+        origins += holdout[1][rows] * is_after_holdout
+        target_counts[is_after_holdout] = self.horizon
+        return panel, rows, origins, target_counts
 
     def _get_span(self, origins: IntegerArray) -> tuple[int, int]:
         return int(origins.min()) - self.context_length, int(origins.max()) + self.horizon
-
-    def _get_training_ends(self, panel: Panel) -> IntegerArray:
-        return panel.ends - self.horizon * (panel.ends - panel.starts >= 2 * self.horizon)
 
     def _cut_windows(self, panel: Panel, rows: IntegerArray, origins: IntegerArray) -> Windows:
         row_list = rows.tolist()
@@ -162,16 +168,28 @@ class WindowReader:
             for start, stop in pairwise([*starts, len(rows)])
         ]
 
-    def iterate_validation_windows(self) -> Iterator[Windows]:
-        """Yield the reserved window of each series, from at most MAX_VALIDATION_PANELS panels."""
+    def iterate_validation_windows(self, revision: int) -> Iterator[tuple[int, Windows]]:
+        """Yield the windows of each series' holdout with their index, which is 0 for the newest.
 
-        def cut_panel(panel: Panel) -> list[Windows]:
-            origins = self._get_training_ends(panel)
-            rows = np.flatnonzero(origins < panel.ends)
-            return self._cut_spread_windows(panel, rows, origins[rows])
+        At most MAX_VALIDATION_PANELS panels are cut, counting a panel once for each index.
+        """
 
-        stride = -(-self.dataset.panel_count // MAX_VALIDATION_PANELS)
-        return chain.from_iterable(self.dataset.map_panels(cut_panel, stride))
+        def cut_panel(window_index: int, panel: Panel) -> list[Windows]:
+            starts, lengths = compute_holdout(panel.starts, panel.ends, self.horizon, revision)
+            lengths = lengths - window_index * self.horizon
+            rows = np.flatnonzero(lengths > 0)
+            origins = starts + np.maximum(lengths - self.horizon, 0)
+            parts = self._cut_spread_windows(panel, rows, origins[rows])
+            for part in parts:
+                target_counts = lengths[part.series - panel.first_series, None]
+                part.targets[np.arange(self.horizon) >= target_counts] = np.nan
+            return parts
+
+        window_count = 1 if revision == 1 else MAX_WINDOW_COUNT
+        stride = -(-self.dataset.panel_count // (MAX_VALIDATION_PANELS // window_count))
+        for index in range(window_count):
+            parts = chain.from_iterable(self.dataset.map_panels(partial(cut_panel, index), stride))
+            yield from ((index, windows) for windows in merge_windows(parts))
 
     def iterate_forecast_windows(self) -> Iterator[Windows]:
         """Yield, for every series, the window whose origin follows its last target."""

@@ -8,6 +8,8 @@ Count = Annotated[int, Meta(ge=0)]
 Precision = Literal["mixed", "int16", "float32"]
 PositiveCount = Annotated[int, Meta(ge=1)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
+Quantile = Annotated[float, Meta(gt=0, lt=1)]
+QUANTILES = (0.1, 0.5, 0.9)
 
 
 class Section(Struct, frozen=True, forbid_unknown_fields=True):
@@ -20,6 +22,9 @@ class ModelConfig(Section, frozen=True):
     factory: str | None = None
     arguments: dict[str, Any] = field(default_factory=dict)
     warm_start: str | None = None
+    quantiles: Annotated[tuple[Quantile, ...], Meta(max_length=99)] = QUANTILES
+    # None: that of warm_start, or else chosen from the season length and the horizon.
+    context_length: Annotated[int, Meta(ge=1, le=8192)] | None = None
     # Of the matrix products in the built-in forecaster's gradient. None: "mixed" for a new job,
     # and the stored value on resume. "int16" is faster, but its rounding is outside the error
     # bound; "float32" is slower, for comparison with other code (journal/mixed-precision.md).
@@ -35,7 +40,7 @@ class TrainingConfig(Section, frozen=True):
     warmup_steps: Count = 20
     decay_steps: PositiveCount = 180
     decay_schedule: Literal["linear", "cosine"] = "linear"
-    # Decoupled, as in AdamW.
+    # Decoupled, as in AdamW. None: JobInputs.default_weight_decay.
     weight_decay: Annotated[float, Meta(ge=0, le=1e6)] | None = None
     max_gradient_norm: PositiveFloat | None = None
     # Repeats each shard's first batch in every step, which the DIANA reference needs. It is off
@@ -46,7 +51,7 @@ class TrainingConfig(Section, frozen=True):
     # Fail a model that is worse than a baseline. None: only from version 200, because the
     # model of a short trial run is not expected to pass.
     quality_gate: bool | None = None
-    quality_margin: Annotated[float, Meta(ge=0, le=1e6)] = 0.05
+    quality_margin: Annotated[float, Meta(ge=0, le=1e6)] = 0.1
 
 
 class CodingConfig(Section, frozen=True):

@@ -33,6 +33,7 @@ class JobInputs(Struct, frozen=True):
     regions: tuple[Region, ...]
     location: str  # Directory or URL that holds each blob at blobs/<digest>.
     dataset_location: str | None = None  # A prepared dataset whose blobs are not in location.
+    default_weight_decay: float = 0.0  # Chosen by the task from the size of its data.
 
     @property
     def parameter_count(self) -> int:
@@ -73,7 +74,8 @@ class JobSpec(Struct, frozen=True):
 
     @property
     def weight_decay(self) -> float:
-        return self.config.training.weight_decay or 0.0
+        value = self.config.training.weight_decay
+        return self.inputs.default_weight_decay if value is None else value
 
     @property
     def min_group_size(self) -> int:

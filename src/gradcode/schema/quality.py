@@ -1,6 +1,7 @@
 """The quality gate: whether a model may ship, as a pure function of its validation metrics."""
 
 from collections.abc import Mapping
+from math import isfinite
 from typing import Literal
 
 from msgspec import Struct
@@ -9,8 +10,8 @@ from gradcode.schema.config import TrainingConfig
 
 # The version from which the quality gate applies when training.quality_gate is unset.
 QUALITY_GATE_VERSION = 200
-# The metric of each baseline, and its name in a reason.
-BASELINES = {"seasonal_naive_wape": "seasonal naive", "previous_model_wape": "the previous model"}
+# The prefix of each baseline's metrics, and its name in a reason.
+BASELINES = {"seasonal_naive": "seasonal naive", "previous_model": "the previous model"}
 
 
 class QualityVerdict(Struct, frozen=True):
@@ -22,25 +23,25 @@ class QualityVerdict(Struct, frozen=True):
 def judge_quality(
     config: TrainingConfig, version: int, metrics: Mapping[str, float]
 ) -> QualityVerdict:
-    """Fail a model whose WAPE exceeds that of a baseline by more than config.quality_margin."""
-    baselines = {name: metrics[key] for key, name in BASELINES.items() if key in metrics}
-    if "validation_wape" not in metrics or not baselines:
+    """Fail a model whose WAPE exceeds that of a baseline by more than config.quality_margin, if
+    that baseline also wins most of the validation windows."""
+    wape, margin = metrics.get("validation_wape"), config.quality_margin
+    baselines = [name for name in BASELINES if f"{name}_wape" in metrics]
+    if wape is None or not baselines:
         return QualityVerdict("off", "the job has no validation WAPE to compare with a baseline")
-    wape, margin = metrics["validation_wape"], config.quality_margin
-    # A WAPE of NaN fails, and a baseline of NaN is ignored.
-    missed = {
-        name: value
-        for name, value in baselines.items()
-        if wape != wape or wape > value * (1 + margin)
-    }
-    figures = " and ".join(
-        f"{value:.4g} of {name}" for name, value in (missed or baselines).items()
-    )
-    relation = f"is more than {100 * margin:g}% above the" if missed else "against"
-    reason = f"validation WAPE {wape:.4g} {relation} {figures}"
+    window_count = metrics.get("validation_windows", 1)
+    clauses, is_deficient = [], not isfinite(wape)
+    for name in baselines:
+        value, win_count = metrics[f"{name}_wape"], metrics.get(f"{name}_wins", window_count)
+        clause = f"{BASELINES[name]} has {value:.4g}"
+        if wape > value * (1 + margin) and 2 * win_count > window_count:
+            clause += f", which it exceeds by more than {100 * margin:g}%,"
+            is_deficient = True
+        clauses.append(f"{clause} and wins {win_count:g} of {window_count:g} windows")
+    reason = "; ".join([f"validation WAPE is {wape:.4g}", *clauses])
     if config.quality_gate is False:
-        return QualityVerdict("off", f"training.quality_gate is false; {reason}", bool(missed))
+        return QualityVerdict("off", f"training.quality_gate is false; {reason}", is_deficient)
     if config.quality_gate is None and version < QUALITY_GATE_VERSION:
         reason = f"the gate applies from version {QUALITY_GATE_VERSION}; {reason}"
-        return QualityVerdict("off", reason, bool(missed))
-    return QualityVerdict("failed" if missed else "passed", reason, bool(missed))
+        return QualityVerdict("off", reason, is_deficient)
+    return QualityVerdict("failed" if is_deficient else "passed", reason, is_deficient)

@@ -68,6 +68,8 @@ class JobRecord(Struct, frozen=True):
     probe_checks: dict[str, str] = {}  # Likewise. A resume sets them anew.
     invalid_version: int | None = None  # A saved version that late dissent proved wrong.
     data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
+    # The gate also compares with the warm start. A model of revision 1 was trained on the holdout.
+    has_previous_model: bool = False
     quality_gate: QualityVerdict | None = None  # Set by the leader soon after the job has ended.
     submitted_at: float | None = None  # Unix time of the latest submit or resume, on the leader.
 

@@ -17,16 +17,20 @@ YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
 LEVEL_FEATURE_COUNT = 3
 SEASON_COUNTS = {7: 8, 24: 7}  # By season length: 8 weeks of days, or 7 days of hours.
+_SEASON_WEIGHTS = np.array([[1], [2], [4], [8], [16], [32], [64], [128]], np.float32)
 _IDENTITY = np.eye(24, dtype=np.float32)
 
 
-class FeatureSpec(Struct, frozen=True):
+class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     frequency: Frequency
     season_length: int
     context_length: int
     horizon: int
     static_covariates: tuple[Covariate, ...]
     future_covariates: tuple[Covariate, ...]
+    # The network predicts the difference from a mean of the last seasons, so that weight decay
+    # shrinks the forecast toward that mean. It is for small tables (journal/small-tables.md).
+    has_seasonal_baseline: bool = False
 
     @property
     def covariate_length(self) -> int:
@@ -50,7 +54,7 @@ class ForecastBatch(Struct, frozen=True):
 
     features: FloatArray  # [sample, feature]
     series: IntegerArray  # [sample]: the embedding row, or -1 for an unknown series.
-    centers: FloatArray  # [sample, 1]
+    centers: FloatArray  # [sample, 1], or [sample, horizon] with a seasonal baseline.
     scales: FloatArray  # [sample, 1]
     targets: FloatArray  # [sample, horizon], scaled; 0 where has_target is 0.
     has_target: FloatArray  # [sample, horizon]
@@ -85,6 +89,28 @@ def compute_calendar_features(frequency: Frequency, origins: IntegerArray) -> li
     return features
 
 
+def forecast_seasonal_naive(history: FloatArray, season_length: int, horizon: int) -> FloatArray:
+    """Repeat the last season. An absent value is taken from the latest season that has it, else
+    from the latest value of the history, else is 0."""
+    last_season = np.full((len(history), season_length), np.nan, np.float32)
+    for stop in range(history.shape[1], season_length - 1, -season_length):
+        np.copyto(last_season, history[:, stop - season_length : stop], where=np.isnan(last_season))
+    latest = history[np.arange(len(history)), -1 - np.isnan(history[:, ::-1]).argmin(axis=1)]
+    np.copyto(last_season, np.nan_to_num(latest)[:, None], where=np.isnan(last_season))
+    return last_season[:, np.arange(horizon) % season_length]
+
+
+def _average_seasons(spec: FeatureSpec, lags: FloatArray, absent: FloatArray) -> FloatArray:
+    """Return [sample, horizon]: a mean of the last seasons, in which each weighs twice the one
+    before it. lags is 0 where absent is 1."""
+    season_count = min(spec.context_length // spec.season_length, len(_SEASON_WEIGHTS))
+    shape, length = (len(lags), season_count, -1), season_count * spec.season_length
+    weights = (1 - absent[:, -length:]).reshape(shape) * _SEASON_WEIGHTS[:season_count]
+    sums = (lags[:, -length:].reshape(shape) * weights).sum(axis=1)
+    means: FloatArray = sums / np.maximum(weights.sum(axis=1), 1)
+    return means[:, np.arange(spec.horizon) % spec.season_length]
+
+
 def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     """Scale each window by the mean and the mean absolute deviation of its own history."""
     is_absent = np.isnan(windows.history)
@@ -104,7 +130,8 @@ def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     roots = np.sqrt(magnitudes)
     parts = [
         lags,
-        absent,
+        # Weight decay moves the bias into these flags, so there they must be 1 in a full context.
+        1 - absent if spec.has_seasonal_baseline else absent,
         np.ones_like(centers),  # The network has no other bias.
         2 * centers / (magnitudes + divisors),
         2 * roots / (roots + 4),
@@ -119,6 +146,8 @@ def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     features = np.concatenate(parts, axis=1)
     features.clip(-MAX_INPUT, MAX_INPUT, out=features)
     has_target = ~np.isnan(windows.targets) & has_scale
+    if spec.has_seasonal_baseline:
+        centers = centers + scales * _average_seasons(spec, lags, absent)
     limits = MAX_TARGET * divisors
     targets = (
         np.clip(np.where(has_target, windows.targets - centers, 0), -limits, limits) / divisors

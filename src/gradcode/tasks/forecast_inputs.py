@@ -16,6 +16,7 @@ from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec, choose_context_length
 from gradcode.tasks.forecast_model import ForecastModel, load_model
 from gradcode.tasks.forecast_network import Architecture, Network, choose_architecture
+from gradcode.tasks.forecast_regularization import choose_weight_decay, estimate_table_size
 
 MANIFEST_PREFIX = b'{"task":"forecaster"'
 
@@ -39,24 +40,38 @@ def choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
             f"training and validation, but the longest has {manifest.max_series_length}"
         )
     season_length = config.data.season_length or manifest.frequency.season_length
+    context_length = config.model.context_length or choose_context_length(season_length, horizon)
+    # Seasonal naive needs one season, and the future covariates one earlier horizon.
+    minimum = max(season_length, horizon if manifest.future_covariates else 1)
+    if context_length < minimum:
+        raise InputError(f"model.context_length = {context_length} is below the minimum {minimum}")
     return FeatureSpec(
         manifest.frequency,
         season_length,
-        choose_context_length(season_length, horizon),
+        context_length,
         horizon,
         manifest.static_covariates,
         manifest.future_covariates,
     )
 
 
-def _list_settings(features: FeatureSpec, parameters: int) -> dict[str, object]:
+def _check_quantiles(quantiles: tuple[float, ...]) -> None:
+    if 0.5 not in quantiles or list(quantiles) != sorted(set(quantiles)):
+        raise InputError(f"model.quantiles = {list(quantiles)} must increase and include 0.5")
+
+
+def _list_settings(
+    features: FeatureSpec, parameters: int, quantiles: tuple[float, ...]
+) -> dict[str, object]:
     return {
+        "model.quantiles": list(quantiles),
         "model.parameters": parameters,
         "data.horizon": features.horizon,
         "data.frequency": str(features.frequency),
         "data.season_length": features.season_length,
         "data.static_columns": [covariate.name for covariate in features.static_covariates],
         "data.future_columns": [covariate.name for covariate in features.future_covariates],
+        "model.context_length": features.context_length,
     }
 
 
@@ -65,8 +80,13 @@ def _adapt_model(
 ) -> tuple[Network, FloatArray]:
     """Return model with one embedding row per series of dataset, matched by series id."""
     architecture = model.description.architecture
-    old_settings = _list_settings(architecture.features, model.description.parameters)
-    for key, value in _list_settings(features, config.model.parameters).items():
+    old_settings = _list_settings(
+        architecture.features, model.description.parameters, architecture.quantiles
+    )
+    settings = _list_settings(features, config.model.parameters, config.model.quantiles)
+    if config.model.context_length is None:
+        del settings["model.context_length"]
+    for key, value in settings.items():
         if value != old_settings[key]:
             raise InputError(
                 f"{key} is {value}, but model.warm_start = {config.model.warm_start!r} was "
@@ -87,9 +107,10 @@ def _adapt_model(
     return network, weights
 
 
-def prepare_forecast_inputs(config: JobConfig, work_directory: Path) -> JobInputs:
+def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
     if config.model.arguments:
         raise InputError("model.arguments is set, but model.factory is not")
+    _check_quantiles(config.model.quantiles)
     location = str(work_directory.resolve())
     try:
         model = None if config.model.warm_start is None else load_model(config.model.warm_start)
@@ -97,16 +118,22 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path) -> JobInput
         raise InputError(f"model.warm_start: {error}") from error
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
     features = choose_features(config, dataset)
+    size = estimate_table_size(dataset, features.season_length)
     if model is None:
+        features = replace(features, has_seasonal_baseline=revision > 1 and size.is_small)
         shape = dataset.manifest.series_count, dataset.manifest.max_series_length
-        network = Network(choose_architecture(features, *shape, config.model.parameters))
+        network = Network(
+            choose_architecture(features, *shape, config.model.parameters, config.model.quantiles)
+        )
         chunks = []
     else:
         network, weights = _adapt_model(model, config, features, dataset)
         chunks = write_chunks(location, weights.data)
     manifest = ForecastManifest(FORMAT_VERSION, dataset.digest, network.architecture, chunks)
     digest = write_blob(location, msgspec.json.encode(manifest))
-    return JobInputs(digest, network.regions, location, dataset_location)
+    has_baseline = network.architecture.features.has_seasonal_baseline
+    weight_decay = choose_weight_decay(config.training, size, has_baseline) if revision > 1 else 0.0
+    return JobInputs(digest, network.regions, location, dataset_location, weight_decay)
 
 
 def list_forecast_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:

@@ -6,17 +6,18 @@ from msgspec import Struct
 
 from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import read_file, write_file
-from gradcode.data.dataset import FORMAT_VERSION, decode_document
+from gradcode.data.dataset import decode_document
 from gradcode.data.windows import Windows
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecast_features import build_batch
+from gradcode.tasks.forecast_features import FeatureSpec, build_batch
 from gradcode.tasks.forecast_network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
 TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.
 WEIGHTS_FILE = "model.safetensors"
+SEASONAL_BASELINE_VERSION = 2
 
 
 class ModelDescription(Struct, frozen=True):
@@ -35,6 +36,11 @@ class ForecastModel(Struct, frozen=True):
     weights: FloatArray
 
 
+def choose_export_version(features: FeatureSpec) -> int:
+    """Return the lowest format_version whose readers forecast correctly with features."""
+    return SEASONAL_BASELINE_VERSION if features.has_seasonal_baseline else 1
+
+
 def forecast_windows(
     network: Network, weights: FloatArray, windows: Windows, has_negative_target: bool
 ) -> FloatArray:
@@ -49,7 +55,7 @@ def save_model(model: ForecastModel, location: str) -> None:
     import safetensors.numpy
 
     matrices = model.network.split_weights(model.weights)
-    metadata = {"format_version": str(FORMAT_VERSION)}
+    metadata = {"format_version": str(model.description.format_version)}
     write_file(location, WEIGHTS_FILE, safetensors.numpy.save(matrices, metadata))
     write_file(location, DESCRIPTION_FILE, msgspec.json.encode(model.description))
 
@@ -71,7 +77,8 @@ def load_model(location: str) -> ForecastModel:
         raise InputError(
             f"{location} is not an export of the built-in forecaster: it has no {DESCRIPTION_FILE}"
         )
-    description = decode_document(data, ModelDescription, f"{directory}/{DESCRIPTION_FILE}")
+    path = f"{directory}/{DESCRIPTION_FILE}"
+    description = decode_document(data, ModelDescription, path, SEASONAL_BASELINE_VERSION)
     network = Network(description.architecture)
     path = f"{directory}/{WEIGHTS_FILE}"
     if (data := read_file(directory, WEIGHTS_FILE)) is None:

@@ -17,13 +17,12 @@ from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import expand_factors, multiply_sparse
 from gradcode.common.hashing import derive_seed
-from gradcode.schema.config import Precision
+from gradcode.schema.config import QUANTILES, Precision
 from gradcode.schema.job import Region
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
 from gradcode.tasks.forecast_backward import BackwardPass, get_forward_precision
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
-QUANTILES = (0.1, 0.5, 0.9)
 WIDTH_MULTIPLE = 32
 MAX_EMBEDDING_WIDTH = 16
 # On series shorter than this many horizons, an embedding memorizes trends that do not continue.
@@ -46,7 +45,11 @@ class Architecture(Struct, frozen=True):
 
 
 def choose_architecture(
-    features: FeatureSpec, series_count: int, max_series_length: int, parameters: int
+    features: FeatureSpec,
+    series_count: int,
+    max_series_length: int,
+    parameters: int,
+    quantiles: tuple[float, ...] = QUANTILES,
 ) -> Architecture:
     """Return the architecture nearest to a parameter count; embeddings take at most a quarter."""
     embedding_width = min(parameters // (4 * series_count), MAX_EMBEDDING_WIDTH)
@@ -55,7 +58,7 @@ def choose_architecture(
     embedding_width = 1 << embedding_width.bit_length() >> 1
     budget = parameters - series_count * embedding_width
     block_count = 1 if parameters < 100_000 else 2 if parameters < 20_000_000 else 4
-    outer_width = features.feature_count + embedding_width + features.horizon * len(QUANTILES)
+    outer_width = features.feature_count + embedding_width + features.horizon * len(quantiles)
 
     def round_width(width: float) -> int:
         return WIDTH_MULTIPLE * max(round(width / WIDTH_MULTIPLE), 1)
@@ -64,7 +67,9 @@ def choose_architecture(
     root = isqrt(outer_width**2 + 8 * block_count * budget)
     width = round_width((root - outer_width) / (4 * block_count))
     hidden_width = round_width((budget / width - outer_width) / (2 * block_count))
-    return Architecture(features, series_count, embedding_width, width, hidden_width, block_count)
+    return Architecture(
+        features, series_count, embedding_width, width, hidden_width, block_count, quantiles
+    )
 
 
 class Network:

@@ -26,7 +26,8 @@ def get_validation_examples(
     offsets = np.arange(-features.context_length, features.horizon)
     candidates = (
         (volume, windows, index, forecasts[index])
-        for windows, forecasts in task.iterate_validation_forecasts(weights)
+        for window_index, windows, forecasts in task.iterate_validation_forecasts(weights)
+        if window_index == 0
         for index, volume in enumerate(np.nansum(np.abs(windows.targets), axis=1).tolist())
     )
     return [

@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import read_chunks
-from gradcode.data.dataset import FORMAT_VERSION, Dataset
+from gradcode.data.dataset import Dataset
 from gradcode.data.sources import merge_dataset_config
-from gradcode.data.windows import WindowReader, Windows, merge_windows
+from gradcode.data.windows import WindowReader, Windows
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, GradientPart
 from gradcode.tasks.forecast_features import ForecastBatch, build_batch
@@ -19,22 +19,13 @@ from gradcode.tasks.forecast_inputs import read_manifest
 from gradcode.tasks.forecast_model import (
     ForecastModel,
     ModelDescription,
+    choose_export_version,
     forecast_windows,
     save_model,
 )
 from gradcode.tasks.forecast_network import Network
 from gradcode.tasks.forecast_reference import add_reference_gradient
-
-
-def forecast_seasonal_naive(history: FloatArray, season_length: int, horizon: int) -> FloatArray:
-    """Repeat the last season. An absent value is taken from the latest season that has it, else
-    from the latest value of the history, else is 0."""
-    last_season = np.full((len(history), season_length), np.nan, np.float32)
-    for stop in range(history.shape[1], season_length - 1, -season_length):
-        np.copyto(last_season, history[:, stop - season_length : stop], where=np.isnan(last_season))
-    latest = history[np.arange(len(history)), -1 - np.isnan(history[:, ::-1]).argmin(axis=1)]
-    np.copyto(last_season, np.nan_to_num(latest)[:, None], where=np.isnan(last_season))
-    return last_season[:, np.arange(horizon) % season_length]
+from gradcode.tasks.validation import ForecastErrors
 
 
 class ForecastTask:
@@ -78,41 +69,29 @@ class ForecastTask:
 
     def iterate_validation_forecasts(
         self, weights: FloatArray
-    ) -> Iterator[tuple[Windows, FloatArray]]:
-        """Yield validation windows with their forecasts, as [sample, horizon, quantile]."""
-        has_negative_target = self.dataset.manifest.has_negative_target
-        for windows in merge_windows(self._reader.iterate_validation_windows()):
-            yield windows, forecast_windows(self.network, weights, windows, has_negative_target)
+    ) -> Iterator[tuple[int, Windows, FloatArray]]:
+        """Yield window indices, windows and their forecasts, as [sample, horizon, quantile]."""
+        is_signed = self.dataset.manifest.has_negative_target
+        for index, windows in self._reader.iterate_validation_windows(self._spec.revision):
+            yield index, windows, forecast_windows(self.network, weights, windows, is_signed)
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
-        """Return the WAPE of the median and of seasonal naive, and the outer quantiles' coverage.
-
-        If every validation target is zero, the errors are divided by the number of targets.
-        """
+        """Return the WAPEs of the median and seasonal naive, and the outer quantiles' coverage."""
         median_index = self.network.architecture.quantiles.index(0.5)
-        totals = np.zeros(5)
-        for windows, forecasts in self.iterate_validation_forecasts(weights):
-            targets, features = windows.targets, self.features
-            naive = forecast_seasonal_naive(
-                windows.history, features.season_length, features.horizon
-            )
+        errors, covered_count, target_count = ForecastErrors(self.features.season_length), 0, 0
+        for window_index, windows, forecasts in self.iterate_validation_forecasts(weights):
+            targets = windows.targets
+            errors.add_forecasts(window_index, windows, forecasts[:, :, median_index])
             is_covered = (forecasts[:, :, 0] <= targets) & (targets <= forecasts[:, :, -1])
-            is_present = ~np.isnan(targets)
-            terms = [forecasts[:, :, median_index] - targets, naive - targets, targets]
-            terms += [is_covered, is_present]
-            totals += [np.abs(term[is_present]).sum(dtype=np.float64) for term in terms]
-        error, naive_error, volume, covered_count, target_count = totals.tolist()
-        target_count = max(target_count, 1)
-        return {
-            "validation_wape": error / (volume or target_count),
-            "seasonal_naive_wape": naive_error / (volume or target_count),
-            "validation_coverage": covered_count / target_count,
-        }
+            covered_count += int(is_covered.sum())
+            target_count += int((~np.isnan(targets)).sum())
+        coverage = covered_count / max(target_count, 1)
+        return {**errors.compute_metrics(), "validation_coverage": coverage}
 
     def export(self, weights: FloatArray, output_directory: Path) -> None:
         config = self._spec.config
         description = ModelDescription(
-            FORMAT_VERSION,
+            choose_export_version(self.features),
             config.model.parameters,
             self.network.architecture,
             replace(merge_dataset_config(self.dataset, config.data), path=None),

@@ -20,7 +20,6 @@ from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.c_library import describe_c_library
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch, build_batch
-from gradcode.tasks.forecaster import forecast_seasonal_naive
 from gradcode.tasks.pytorch_export import HistoryDescription, write_export
 from gradcode.tasks.pytorch_model import (
     Factory,
@@ -36,6 +35,7 @@ from gradcode.tasks.pytorch_numerics import (
     seed_generators,
 )
 from gradcode.tasks.pytorch_state import decode_extra_state, select_loadable_state
+from gradcode.tasks.validation import ForecastErrors
 from gradcode.torch import History, Training, WindowDataset
 
 # With the default momentum of batch normalization, 0.1% of the initial statistics remains.
@@ -230,8 +230,8 @@ class TorchTask:
     def _evaluate_windows(self, dataset: WindowDataset, weights: FloatArray) -> dict[str, float]:
         buffers, features = self._calibrate_buffers(weights), dataset.features
         is_signed = dataset.reader.dataset.manifest.has_negative_target
-        total_loss, sample_count, totals = 0.0, 0, np.zeros(4)
-        for windows in dataset.reader.iterate_validation_windows():
+        total_loss, sample_count, errors = 0.0, 0, ForecastErrors(features.season_length)
+        for index, windows in dataset.reader.iterate_validation_windows(self._spec.revision):
             batch = build_batch(features, windows)
             with compute_reproducibly(0, self._validation_policy), torch.no_grad():
                 self._model.load_state(weights, buffers, is_training=False)
@@ -242,18 +242,8 @@ class TorchTask:
             if median is not None:
                 has_negative_value = is_signed | (windows.history < 0).any(axis=1, keepdims=True)
                 median = np.where(has_negative_value, median, np.maximum(median, 0))
-                targets, is_present = windows.targets, ~np.isnan(windows.targets)
-                naive = forecast_seasonal_naive(
-                    windows.history, features.season_length, features.horizon
-                )
-                terms = [median - targets, naive - targets, targets, is_present]
-                totals += [np.abs(term[is_present]).sum(dtype=np.float64) for term in terms]
-        metrics = {"validation_loss": total_loss / max(sample_count, 1)}
-        error, naive_error, volume, target_count = totals.tolist()
-        if target_count:
-            metrics["validation_wape"] = error / (volume or target_count)
-            metrics["seasonal_naive_wape"] = naive_error / (volume or target_count)
-        return metrics
+                errors.add_forecasts(index, windows, median)
+        return {"validation_loss": total_loss / max(sample_count, 1), **errors.compute_metrics()}
 
     def export(self, weights: FloatArray, output_directory: Path) -> None:
         history = None

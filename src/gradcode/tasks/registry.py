@@ -21,7 +21,7 @@ def prepare_inputs(
     A prepared dataset is used in place. Equal content gives an equal manifest digest.
     """
     if config.model.factory is None:
-        return prepare_forecast_inputs(config, work_directory)
+        return prepare_forecast_inputs(config, work_directory, revision)
     from gradcode.tasks.pytorch import prepare_torch_inputs
 
     return prepare_torch_inputs(config, work_directory, revision)

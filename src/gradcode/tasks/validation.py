@@ -1,12 +1,64 @@
-"""The validation metrics of a model, beside those of the model that it is to replace."""
+"""The validation metrics of a model, beside those of the baselines that it must match."""
 
-from gradcode.schema.job import JobSpec
+from collections import defaultdict
+
+import numpy as np
+
+from gradcode.data.windows import Windows
+from gradcode.schema.records import JobRecord
 from gradcode.schema.task import FloatArray, Task
+from gradcode.tasks.forecast_features import forecast_seasonal_naive
+
+WINDOW_PREFIX = "window_"
 
 
-def compute_validation_metrics(spec: JobSpec, task: Task, weights: FloatArray) -> dict[str, float]:
-    """Return the metrics of task.evaluate, and previous_model_wape for a warm start."""
-    metrics = task.evaluate(weights)
-    if spec.config.model.warm_start is not None and "validation_wape" in metrics:
-        metrics["previous_model_wape"] = task.evaluate(task.create_weights())["validation_wape"]
+class ForecastErrors:
+    """Sums the absolute errors of a point forecast and of seasonal naive, by validation window."""
+
+    def __init__(self, season_length: int) -> None:
+        self._season_length = season_length
+        self._totals: defaultdict[int, np.ndarray] = defaultdict(lambda: np.zeros(4))
+
+    def add_forecasts(self, window_index: int, windows: Windows, forecasts: FloatArray) -> None:
+        targets, is_present = windows.targets, ~np.isnan(windows.targets)
+        if is_present.any():
+            naive = forecast_seasonal_naive(windows.history, self._season_length, targets.shape[1])
+            terms = [forecasts - targets, naive - targets, targets, is_present]
+            sums = [np.abs(term[is_present]).sum(dtype=np.float64) for term in terms]
+            self._totals[window_index] += sums
+
+    def compute_metrics(self) -> dict[str, float]:
+        """Return both WAPEs over all windows and, after WINDOW_PREFIX and an index, for each.
+
+        If every target is zero, the errors are divided by the number of targets.
+        """
+        totals = {f"{WINDOW_PREFIX}{index}_": sums for index, sums in self._totals.items()}
+        if totals:
+            totals = {"": np.sum(list(totals.values()), axis=0), **totals}
+        metrics = {}
+        for prefix, (error, naive_error, volume, target_count) in totals.items():
+            metrics[f"{prefix}validation_wape"] = float(error / (volume or target_count))
+            metrics[f"{prefix}seasonal_naive_wape"] = float(naive_error / (volume or target_count))
+        return metrics
+
+
+def compute_validation_metrics(job: JobRecord, task: Task, weights: FloatArray) -> dict[str, float]:
+    """Return the metrics of task.evaluate, with each baseline's WAPE and the windows it wins."""
+    values = task.evaluate(weights)
+    metrics = {key: value for key, value in values.items() if not key.startswith(WINDOW_PREFIX)}
+    keys = [key for key in values if key not in metrics and key.endswith("validation_wape")]
+    if not keys:
+        return metrics
+    baselines = {
+        "seasonal_naive": [values[k.replace("validation", "seasonal_naive")] for k in keys]
+    }
+    if job.has_previous_model:
+        previous_values = task.evaluate(task.create_weights())
+        metrics["previous_model_wape"] = previous_values["validation_wape"]
+        baselines["previous_model"] = [previous_values[key] for key in keys]
+    metrics["validation_windows"] = float(len(keys))
+    for name, wapes in baselines.items():
+        metrics[f"{name}_wins"] = float(
+            sum(wape < values[key] for key, wape in zip(keys, wapes, strict=True))
+        )
     return metrics

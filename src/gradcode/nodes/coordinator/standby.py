@@ -181,7 +181,7 @@ class Standby:
             # No variable refers to the state, which would keep it from being recycled.
             metrics = await asyncio.to_thread(
                 compute_validation_metrics,
-                record.spec,
+                record,
                 job.resources.task,
                 job.checkpoint.state.weights,
             )

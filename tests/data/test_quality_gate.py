@@ -1,0 +1,140 @@
+"""The holdout, the defaults for small tables, and the verdict of the quality gate."""
+
+import numpy as np
+import pytest
+from data.data_fixtures import (
+    build_rows,
+    create_spec,
+    export_model,
+    get_date,
+    open_task,
+    prepare_table,
+    read_csv,
+    run_command,
+    train_weights,
+    write_csv,
+)
+
+from gradcode.client.export import Provenance
+from gradcode.client.submission import create_job_record
+from gradcode.common.hashing import compute_digest
+from gradcode.data.windows import WindowReader
+from gradcode.schema.config import TrainingConfig
+from gradcode.schema.quality import judge_quality
+from gradcode.tasks.validation import compute_validation_metrics
+
+GATED = TrainingConfig(quality_gate=True)
+
+
+def list_targets(windows):
+    return {int(value) for value in windows.targets[~np.isnan(windows.targets)]}
+
+
+@pytest.mark.parametrize(
+    ("day_count", "expected_windows"),
+    [
+        (27, []),
+        (28, [range(7, 14)]),
+        (60, [range(32, 46)]),
+        (140, [range(112, 126), range(98, 112)]),
+        (600, [range(572, 586), range(558, 572), range(544, 558)]),
+    ],
+)
+def test_every_day_is_either_a_training_or_a_validation_target(
+    tmp_path, day_count, expected_windows
+):
+    table = write_csv(tmp_path / "table.csv", build_rows(["a"], range(day_count)))
+    reader = WindowReader(prepare_table(table, tmp_path), 56, 14)
+    validated = [list_targets(windows) for _, windows in reader.iterate_validation_windows(2)]
+    assert validated == [set(days) for days in expected_windows]
+    batches = [reader.sample_windows(range(1), 500, seed, 2) for seed in range(10)]
+    assert not any(np.isnan(batch.targets[:, 0]).any() for batch in batches)
+    trained = set().union(*map(list_targets, batches))
+    assert trained == set(range(1, day_count)).difference(*validated)
+
+
+def test_the_last_day_changes_the_model(tmp_path):
+    rows = build_rows()
+    tables = {"plain": rows, "changed": [*rows[:-1], (*rows[-1][:2], 0)]}
+    first, second = (
+        train_weights(create_spec(tmp_path / name, write_csv(tmp_path / f"{name}.csv", rows)), 2)
+        for name, rows in tables.items()
+    )
+    assert first.tobytes() != second.tobytes()
+
+
+def test_revision_1_keeps_its_weights_and_its_export(tmp_path):
+    """The digests are those of the first release."""
+    table = write_csv(tmp_path / "table.csv", build_rows("ab", range(300)))
+    spec = create_spec(tmp_path / "run", table, model={"precision": "int16"}, revision=1)
+    weights = export_model(spec, tmp_path / "model")
+    assert (
+        compute_digest(weights.data)
+        == "c962e4e18509ba0b298e9e2e0bf1d2d465bb60a3ca2e8701023d5ae401e64fbd"
+    )
+    assert (
+        compute_digest((tmp_path / "model/model.json").read_bytes())
+        == "8bae3356e7c4217cf05fc6f08901569e5b13d08a4aa595ff50cf0b372c00b47a"
+    )
+
+
+@pytest.fixture(scope="module")
+def stores():
+    """Weekly sales, [store, week], with a yearly pattern and shocks that all stores share."""
+    generator, weeks = np.random.default_rng(1), np.arange(143)
+    pattern = 0.04 * np.sin(weeks / 52 * 2 * np.pi) + 0.5 * (weeks % 52 == 46)
+    pattern += 0.02 * generator.standard_normal(143)
+    noise = 0.025 * generator.standard_normal((45, 143))
+    return generator.uniform(500, 2000, (45, 1)) * (1 + pattern + noise)
+
+
+def train_on_stores(directory, sales, step_count, model=None, **training):
+    """Return the job's spec and the weights that it exports to directory/model."""
+    directory.mkdir(exist_ok=True)
+    rows = [(f"{store:02}", get_date(7 * week), y) for (store, week), y in np.ndenumerate(sales)]
+    table = write_csv(directory / "table.csv", rows)
+    model = {"parameters": 60_000, **(model or {})}
+    spec = create_spec(directory, table, shard_count=2, model=model, training=training, horizon=8)
+    return spec, export_model(spec, directory / "model", step_count)
+
+
+def judge_model(spec, weights, provenance=None):
+    job = create_job_record(spec, 16, None, provenance)
+    metrics = compute_validation_metrics(job, open_task(spec), weights)
+    return judge_quality(GATED, 1, metrics), metrics
+
+
+@pytest.mark.parametrize(("weight_decay", "expected_result"), [(None, "passed"), (0, "failed")])
+def test_gate_agrees_with_the_future_on_a_small_table(
+    tmp_path, stores, weight_decay, expected_result
+):
+    spec, weights = train_on_stores(tmp_path, stores[:, :-8], 200, weight_decay=weight_decay)
+    paths = [tmp_path / name for name in ("model", "table.csv", "out.csv")]
+    run_command("predict", paths[0], "--data", paths[1], "--output", paths[2])
+    forecasts = np.array([row["forecast"] for row in read_csv(paths[2])], float).reshape(45, 8)
+    error, naive_error = (np.abs(f - stores[:, -8:]).sum() for f in (forecasts, stores[:, -60:-52]))
+    assert (error < naive_error) == (expected_result == "passed")
+    assert judge_model(spec, weights)[0].result == expected_result
+
+
+def test_previous_model_is_scored_on_the_same_windows_unless_it_trained_on_them(tmp_path, stores):
+    _, old_metrics = judge_model(*train_on_stores(tmp_path / "old", stores, 30))
+    model = {"warm_start": str(tmp_path / "old/model")}
+    spec, weights = train_on_stores(tmp_path, stores, 3, model, learning_rate=1, weight_decay=0)
+    verdict, metrics = judge_model(spec, weights, Provenance("old", 30, "", (), {}, revision=2))
+    assert metrics["previous_model_wape"] == old_metrics["validation_wape"]
+    assert (verdict.result, metrics["previous_model_wins"]) == ("failed", 3)
+    _, metrics = judge_model(spec, weights, Provenance("old", 30, "", (), {}, revision=1))
+    assert "previous_model_wape" not in metrics
+
+
+@pytest.mark.parametrize("baseline", ["seasonal_naive", "previous_model"])
+@pytest.mark.parametrize(
+    ("wape", "win_count", "expected_result"),
+    [(1.09, 3, "passed"), (1.11, 1, "passed"), (1.11, 2, "failed"), (float("nan"), 0, "failed")],
+)
+def test_gate_needs_the_margin_and_most_windows(baseline, wape, win_count, expected_result):
+    metrics = {"validation_wape": wape, "validation_windows": 3, "seasonal_naive_wape": 2}
+    metrics |= {f"{baseline}_wape": 1, f"{baseline}_wins": win_count}
+    assert judge_quality(GATED, 1, metrics).result == expected_result
+    assert judge_quality(TrainingConfig(quality_gate=False), 200, metrics).result == "off"
