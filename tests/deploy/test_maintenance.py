@@ -1,5 +1,6 @@
 """The procedures under "Upgrade" and "Replace a coordinator" in docs/deployment.md."""
 
+import json
 import os
 import shutil
 import socket
@@ -155,6 +156,10 @@ def test_job_survives_an_upgrade_and_the_replacement_of_coordinators(deployment,
     records = deployment.check_job_continues(records)
     # The two replaced coordinators are a majority by themselves.
     deployment.stop_nodes(["coordinator-2"])
-    deployment.check_job_continues(records)
+    records = deployment.check_job_continues(records)
     deployment.run_command("stop")
-    deployment.run_command("replay", tmp_path / "coordinator-0")
+    command = create_command("replay", tmp_path / "coordinator-0", "--json")
+    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    assert report["first_version"] == 1 and report["last_version"] >= records[-1].version
+    # The first release's int16 products can exceed the error bound, with or without an upgrade.
+    assert all("integers were reproduced exactly" in text for text in report["violations"])
