@@ -20,6 +20,11 @@ EXPECTED = PARENT + np.arange(1, 7, dtype=np.uint8)[:, None]
 WRONG_CHUNK = bytes(8)
 
 
+@pytest.fixture(autouse=True, params=[1, 4])
+def set_thread_count(request, monkeypatch):
+    monkeypatch.setattr("gradcode.common.parallel._thread_count", request.param)
+
+
 class Source:
     """Answers every request by digest."""
 

@@ -14,7 +14,7 @@ ATTEMPT_COUNT = 5
 SNAPSHOT_CHUNK_SIZE = 1 << 20
 MAX_REQUEST_DIGESTS = 256
 MAX_AVOIDANCE_SECONDS = 60.0
-MAX_SIZE_HASHED_ON_LOOP = 256 << 10
+MAX_SIZE_PROCESSED_ON_LOOP = 256 << 10
 Waiter = Callable[[str, Buffer | None], None]
 
 
@@ -74,7 +74,7 @@ class Downloader:
 
         if digest not in self._waiters:
             return
-        if data is None or len(data) <= MAX_SIZE_HASHED_ON_LOOP:
+        if data is None or len(data) <= MAX_SIZE_PROCESSED_ON_LOOP:
             deliver_blob(digest if data is None else compute_digest(data))
         else:
             hashing = asyncio.get_running_loop().run_in_executor(None, compute_digest, data)

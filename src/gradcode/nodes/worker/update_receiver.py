@@ -7,7 +7,7 @@ from concurrent.futures import Executor
 
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.parallel import get_thread_count
-from gradcode.nodes.downloads import Downloader, wait_for_event
+from gradcode.nodes.downloads import MAX_SIZE_PROCESSED_ON_LOOP, Downloader, wait_for_event
 from gradcode.protocol.messages import UpdateManifest
 from gradcode.schema.task import FloatArray
 from gradcode.training.optimizer import Optimizer
@@ -39,6 +39,7 @@ class UpdateReceiver:
         self._executor = executor
         self._may_allocate = may_allocate
         self._indexes = range(len(optimizer.chunk_sizes))
+        self._max_chunk_size = max(optimizer.chunk_sizes)
         self._weights: FloatArray | None = None
         self._sources: list[str | None] = []  # The name that is expected to push each chunk.
         self._push_counts = [0] * len(self._indexes)
@@ -94,9 +95,7 @@ class UpdateReceiver:
     async def _wait_for_pushes(self, timeout: float) -> set[str | None]:
         """Return the sources that have not delivered their chunks in time."""
         started_at, source_count = time.monotonic(), len(set(self._sources) - {None})
-        grace_seconds = GRACE_SECONDS + GRACE_SECONDS_PER_CHUNK_BYTE * max(
-            self._optimizer.chunk_sizes
-        )
+        grace_seconds = GRACE_SECONDS + GRACE_SECONDS_PER_CHUNK_BYTE * self._max_chunk_size
         deadline, missing_count = 0.0, len(self._indexes) + 1
         while True:
             self._has_progress.clear()
@@ -133,6 +132,10 @@ class UpdateReceiver:
         if self._weights is None:
             self._weights = self._optimizer.allocate_weights()
         loop = asyncio.get_running_loop()
+        if get_thread_count() == 1 and self._max_chunk_size <= MAX_SIZE_PROCESSED_ON_LOOP:
+            self._apply_chunks(self._weights, self._queue)  # A handoff would cost as much.
+            self._queue = []
+            self._has_progress.set()
         while self._queue:
             # All versions of one chunk go to the same thread, in order.
             batches: dict[int, list[tuple[int, Buffer]]] = {}
