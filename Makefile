@@ -18,8 +18,9 @@ demo: install
 test: lint
 	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile
 
-test-long: .venv/.examples-installed
-	$(BIN)/pytest -m long
+# A long test runs a cluster with real timeouts, so each one gets about four cores.
+test-long: .venv/.examples-installed .venv/.peers-installed
+	$(BIN)/pytest -m long --numprocesses=$$(( ($$(nproc) + 3) / 4 )) --dist=worksteal --durations=20
 
 # Installs the lowest release that pyproject.toml allows of each dependency, except PyTorch.
 test-minimum:

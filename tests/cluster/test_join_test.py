@@ -22,12 +22,15 @@ pytestmark = pytest.mark.long
 
 
 @contextmanager
-def restart_worker(job, name, *prefix, **environment):
-    """Run the worker as a command, with another emulator or environment than the other nodes."""
+def restart_node(job, name, *prefix, **environment):
+    """Run the node as a command, with another emulator or environment than the other nodes."""
     job.cluster.kill(name)
     job.wait_for_state(name, "gone")
     credentials = job.cluster.get_credentials_directory(name)
-    command = [*prefix, sys.executable, "-m", "gradcode", "worker", credentials, "--threads=1"]
+    role = name.partition("-")[0]
+    options = ["--threads=1", "--no-relay"] if role == "worker" else ["--port=0"]
+    options.append("--listen-host=127.0.0.1")
+    command = [*prefix, sys.executable, "-m", "gradcode", role, credentials, *options]
     with subprocess.Popen(command, env=os.environ | environment) as process:
         try:
             yield process
@@ -35,15 +38,18 @@ def restart_worker(job, name, *prefix, **environment):
             process.kill()
 
 
-def test_worker_with_one_changed_constant_is_incompatible(start_job, tmp_path):
+def test_node_with_one_changed_constant_is_incompatible(start_job, tmp_path):
     package = shutil.copytree(Path(gradcode.__file__).parent, tmp_path / "other" / "gradcode")
     with (package / "training" / "optimizer.py").open("a") as file:
         file.write("EPSILON = 1e-7\n")
-    job = start_job(workers=5, settings=SMALL_CODE)
+    job = start_job(workers=5, relays=2, settings=SMALL_CODE)
     job.wait_for_version(2)
-    with restart_worker(job, "worker-0", PYTHONPATH=str(package.parent)) as process:
+    with restart_node(job, "worker-0", PYTHONPATH=str(package.parent)) as process:
         assert "its gradcode release is" in job.wait_for_state("worker-0", "incompatible").detail
         assert process.wait() == 1
+    with restart_node(job, "relay-0", PYTHONPATH=str(package.parent)) as process:
+        assert process.wait() == 1
+    job.wait_until(lambda status: any("relay-0: its gradcode" in e.message for e in status.events))
     job.wait_for_more_versions()
     job.finish()
 
@@ -66,7 +72,7 @@ def test_pytorch_worker_on_another_machine_computes_and_is_not_excluded(
     settings |= {"coding.max_stragglers": 0, "coding.max_liars": 1, "training.batch_size": 32}
     job = start_job(workers=3, settings=settings, failure_timeout=None)
     job.wait_for_version(1)
-    with restart_worker(job, "worker-0", *prefix, **environment):
+    with restart_node(job, "worker-0", *prefix, **environment):
         job.wait_for_state("worker-0", "joining", "syncing", "active", "slow")
         job.cluster.kill("worker-1")
         for _ in range(10):

@@ -39,6 +39,7 @@ REPLACED = {
     "in_place": lambda x: functional.elu_((x + 1).sqrt_() - 1),
     "logsumexp": lambda x: x.logsumexp(0),
     "cross_entropy": lambda x: functional.binary_cross_entropy(x.abs(), x.T.abs().detach()),
+    "many_distances": lambda x: torch.cdist(x, x.T),
     "batch_norm": normalize_with_stored_statistics,
 }
 UNCHANGED = {
@@ -50,7 +51,7 @@ UNCHANGED = {
     "softmax": lambda x: x.softmax(0) + x.log_softmax(0) + (x + 2).rsqrt(),
     "convolution": lambda x: functional.conv1d(x[None], x[:9, :, None].expand(9, SIZE, 3)),
     "small_products": lambda x: (x.view(-1, 15, 15) @ x.view(-1, 15, 15)).view_as(x) @ x[0],
-    "distances": lambda x: torch.cdist(x, x.T),
+    "distances": lambda x: torch.cdist(x[:20], x.T[:20]),
     "fourier": lambda x: torch.fft.irfft(torch.fft.rfft(x) * torch.fft.rfft(x.T)),
     "cholesky": lambda x: torch.linalg.cholesky(make_positive_definite(x)),
     "solve": lambda x: torch.linalg.solve(make_positive_definite(x), x) + x.inverse(),

@@ -4,7 +4,9 @@ import asyncio
 import random
 import shutil
 import socket
+from contextlib import ExitStack
 
+from gradcode.nodes.ports import reserve_ports
 from gradcode.pki.authority import create_cluster
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
@@ -20,7 +22,7 @@ def find_free_ports(host, count):
     ports = set()
     while len(ports) < count:
         with socket.socket() as probe:
-            port = random.SystemRandom().randrange(10000, 32000)
+            port = random.SystemRandom().randrange(16384, 32000)
             try:
                 probe.bind((host, port))
                 ports.add(port)
@@ -50,7 +52,8 @@ class ReplicaCluster:
         self.replicas = {}
         self.processes = {}
         self.saved = []
-        ports = find_free_ports(LISTEN_HOST, 18)
+        self._exit_stack = ExitStack()
+        ports = self._exit_stack.enter_context(reserve_ports())  # Also while a replica is down.
         self.addresses = [
             CoordinatorAddress(
                 f"coordinator-{i}", f"site-{i}", advertised_host, *ports[6 * i : 6 * i + 6]
@@ -149,6 +152,7 @@ class ReplicaCluster:
                 process.kill()
             await process.wait()
         await self.stop(*self.replicas)
+        self._exit_stack.close()
         for index in ALL:  # etcd preallocates 128 MB.
             shutil.rmtree(self.get_data_directory(index) / "etcd", ignore_errors=True)
             shutil.rmtree(self.directory / f"backup-{index}", ignore_errors=True)

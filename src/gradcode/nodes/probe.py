@@ -81,6 +81,11 @@ def describe_difference(expected: Mapping[str, str], actual: Mapping[str, str]) 
     return None
 
 
+def check_release(release: str) -> str | None:
+    """Return why a relay, which takes no probe, is incompatible with this process, if it is."""
+    return describe_difference({RELEASE_CHECK: RELEASE_DIGEST}, {RELEASE_CHECK: release})
+
+
 def check_probe(expected: Mapping[str, str], probe: Probe) -> Probe:
     """Return probe, or a failed probe that names the difference from expected."""
     if probe.error or (difference := describe_difference(expected, probe.checks)) is None:

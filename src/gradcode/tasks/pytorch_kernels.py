@@ -170,6 +170,12 @@ def compute_logsumexp(x: torch.Tensor, dim: list[int], keepdim: bool = False) ->
     return result if keepdim else result.squeeze(dim or list(range(x.ndim)))
 
 
+def compute_distances(a: torch.Tensor, b: torch.Tensor) -> torch.Tensor:
+    """Return the Euclidean distances between the rows of a and of b, by a product as ATen does."""
+    squares = a.square().sum(-1, keepdim=True) + b.square().sum(-1).unsqueeze(-2) - 2 * (a @ b.mT)
+    return compute_sqrt(squares.clamp(min=0))
+
+
 def compute_binary_cross_entropy(
     x: torch.Tensor, target: torch.Tensor, weight: Any = None, reduction: int = MEAN_REDUCTION
 ) -> torch.Tensor:
@@ -244,6 +250,7 @@ FUNCTIONS: dict[str, Callable[..., Any]] = {
     "pow": compute_power,
     "logsumexp": compute_logsumexp,
     "binary_cross_entropy": compute_binary_cross_entropy,
+    "_euclidean_dist": compute_distances,
     "bernoulli": draw_bernoulli,
     "normal": draw_normal,
     "randn": _draw_standard(torch.empty),

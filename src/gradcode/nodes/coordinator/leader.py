@@ -15,13 +15,15 @@ from gradcode.nodes.coordinator.environment import LeadershipEnvironment, Traffi
 from gradcode.nodes.coordinator.recorder import TimelineRecorder
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import Standby
-from gradcode.nodes.probe import check_coordinator, check_probe
+from gradcode.nodes.probe import check_coordinator, check_probe, check_release
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
 from gradcode.protocol.leader.step import OpenAudit
 from gradcode.protocol.messages import (
+    HOSTED_RELAY_SUFFIX,
     CoordinatorInput,
+    Dismissal,
     FollowerReport,
     JobOffer,
     Probe,
@@ -209,7 +211,12 @@ class Leader:
         job = self.control.latest.job
         if session.connection.peer.role == "coordinator":
             return
-        if self._core:
+        if self._core and session.address and (difference := check_release(session.release)):
+            message = f"{session.name}: {difference}"
+            self.events.add_event("incompatible", self._get_saved_version(), message)
+            if not session.name.endswith(HOSTED_RELAY_SUFFIX):  # Its worker fails the probe.
+                session.connection.send(Dismissal(f"incompatible: {difference}"))
+        elif self._core:
             self._core.handle_join(session.connection.peer, session.address)
         elif job is None or job.state != "running":
             session.connection.send(JobOffer(self._leadership.term))

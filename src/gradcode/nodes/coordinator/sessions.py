@@ -55,6 +55,7 @@ def _list_aliases(name: str) -> tuple[str, str]:
 class Session:
     connection: Connection
     address: RelayAddress | None
+    release: str = ""
     silent_heartbeats: int = 0
     denylist: Denylist = EMPTY_DENYLIST
     is_syncing: bool = False
@@ -208,13 +209,16 @@ class Sessions:
         address = RelayAddress(peer.name, hello.host or connection.remote_host, hello.port)
         if is_hosted_relay:
             check = self._admit_hosted_relay(
-                connection, replace(address, public_key=peer.public_key)
+                connection, replace(address, public_key=peer.public_key), hello.release
             )
             self._relay_checks[connection] = asyncio.create_task(check)
         else:
-            self._add_session(Session(connection, address if peer.role == "relay" else None))
+            relay_address = address if peer.role == "relay" else None
+            self._add_session(Session(connection, relay_address, hello.release))
 
-    async def _admit_hosted_relay(self, connection: Connection, address: RelayAddress) -> None:
+    async def _admit_hosted_relay(
+        self, connection: Connection, address: RelayAddress, release: str
+    ) -> None:
         """An unreachable relay gets no heartbeats, so it reconnects and is checked again."""
         try:
             await check_reachability(self._credentials, address)
@@ -227,7 +231,7 @@ class Sessions:
                 )
             return
         if not connection.is_closed and not self._find_denial(address.name):
-            self._add_session(Session(connection, address))
+            self._add_session(Session(connection, address, release))
 
     def _add_session(self, session: Session) -> None:
         self.by_name[session.name] = session

@@ -11,6 +11,7 @@ from gradcode.errors import GradcodeError
 from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
 from gradcode.nodes.links import CoordinatorLinks
+from gradcode.nodes.probe import RELEASE_DIGEST
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
@@ -89,7 +90,7 @@ class Relay:
         listener = await listen(
             self.credentials, *self._listen_address, RelayInput, self, WORKER_LIMITS
         )
-        hello = Hello(PROTOCOL_VERSION, self._advertise_host, listener.port)
+        hello = Hello(PROTOCOL_VERSION, self._advertise_host, listener.port, RELEASE_DIGEST)
         self._coordinators = CoordinatorLinks(
             self.credentials, hello, self._handle_leader_frame, (Dismissal, Denylist)
         )
