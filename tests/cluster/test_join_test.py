@@ -4,12 +4,14 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
 
 import psutil
 import pytest
+from cli.cli_fixtures import wait_until
 from cluster.cluster_fixtures import SMALL_CODE
 from msgspec.structs import replace
 from torch_jobs import MODELS_FILE, build_rounded_library
@@ -38,6 +40,11 @@ def restart_node(job, name, *prefix, **environment):
             process.kill()
 
 
+def get_state(job, name):
+    time.sleep(0.5)  # Leaves the CPU to the nodes.
+    return next(node.state for node in job.client.get_status().nodes if node.name == name)
+
+
 def test_node_with_one_changed_constant_is_incompatible(start_job, tmp_path):
     package = shutil.copytree(Path(gradcode.__file__).parent, tmp_path / "other" / "gradcode")
     with (package / "training" / "optimizer.py").open("a") as file:
@@ -54,6 +61,7 @@ def test_node_with_one_changed_constant_is_incompatible(start_job, tmp_path):
     job.finish()
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.skipif(not find_spec("torch"), reason="needs PyTorch")
 @pytest.mark.parametrize("difference", ["vendor", "instruction_set_and_c_library"])
 def test_pytorch_worker_on_another_machine_computes_and_is_not_excluded(
@@ -73,7 +81,9 @@ def test_pytorch_worker_on_another_machine_computes_and_is_not_excluded(
     job = start_job(workers=3, settings=settings, failure_timeout=None)
     job.wait_for_version(1)
     with restart_node(job, "worker-0", *prefix, **environment):
-        job.wait_for_state("worker-0", "joining", "syncing", "active", "slow")
+        # Under the emulator, the import of PyTorch alone takes minutes on a busy machine.
+        wait_until(lambda: get_state(job, "worker-0") not in ("gone", "joining"), timeout=400)
+        assert get_state(job, "worker-0") != "incompatible"
         job.cluster.kill("worker-1")
         for _ in range(10):
             job.wait_for_more_versions(15)

@@ -94,7 +94,8 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
             earlier_events = client.get_status().events if ledger.job else []
             if ledger.job is not None:
                 stack.enter_context(reporter)
-            reporter.set_job(client, spec.job_id)
+            # The nodes have exited by the time of a report, so a retry would wait in vain.
+            reporter.set_job(Client(run.path, timeout=0), spec.job_id)
             status = _run_job(cluster, job, provenance, faults, earlier_events)
         else:
             print(f"Version {ledger.saved_version} is already saved", file=sys.stderr)
