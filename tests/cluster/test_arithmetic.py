@@ -71,7 +71,7 @@ def test_spike_enlarges_the_scales_and_the_next_step_refines_them(start_job):
     ("settings", "worker_count"),
     [
         pytest.param(DIANA, 8, id="diana"),
-        pytest.param(LOW_BIT, 16, id="low_bit"),
+        pytest.param(LOW_BIT, 16, id="low_bit", marks=long),
         pytest.param(LARGE_PRIME, 16, id="large_prime", marks=long),
         pytest.param(DIANA, 32, id="diana-two_groups", marks=long),
         pytest.param(LOW_BIT | STATIC, 16, id="low_bit-static", marks=long),

@@ -10,7 +10,11 @@ from cluster.cluster_fixtures import SMALL_CODE
 long = pytest.mark.long
 
 
-@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM], ids=lambda number: number.name)
+@pytest.mark.parametrize(
+    "number",
+    [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=long)],
+    ids=lambda number: number.name,
+)
 def test_scenario_1_leader_death_loses_no_version_and_no_worker(start_job, number):
     job = start_job(workers=4, settings=SMALL_CODE)
     old = job.wait_for_version(5)
@@ -70,6 +74,7 @@ def test_scenario_6_shuffled_start_and_a_frozen_minority_leave_one_history(start
     assert job.finish()[: len(observed)] == observed
 
 
+@pytest.mark.long
 def test_scenario_8_everything_stops_and_resumes(start_job):
     settings = SMALL_CODE | {"training.steps": 40, "storage.snapshot_interval": 8}
     job = start_job(workers=4, settings=settings)

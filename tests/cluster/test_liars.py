@@ -29,7 +29,7 @@ def describe_lie(lie):
     return "-".join(f"{key}={value}" for key, value in lie.items())
 
 
-@pytest.mark.parametrize("schedule", ["adaptive", "static"])
+@pytest.mark.parametrize("schedule", ["adaptive", pytest.param("static", marks=pytest.mark.long)])
 def test_two_paused_and_two_lying_workers_do_not_change_the_model(start_job, schedule):
     paused, liars = list_workers(0, 1), list_workers(2, 3)
     job = start_job(
@@ -73,6 +73,7 @@ def test_two_liars_are_excluded(start_job, lie, options):
     job.finish(liars)
 
 
+@pytest.mark.long
 def test_replayed_messages_are_dropped_and_are_not_evidence(start_job):
     job = start_job(
         {"kind": "lie", "step": 2, "workers": list_workers(0, 1), "behavior": "replay"}, workers=8
@@ -82,6 +83,7 @@ def test_replayed_messages_are_dropped_and_are_not_evidence(start_job):
     assert count_events(job.finish())["convictions"] == 0
 
 
+@pytest.mark.long
 def test_scenario_3_crashed_worker_rejoins_and_liar_does_not_even_after_failover(start_job):
     crashed, liar = list_workers(0, 1)
     job = start_job(

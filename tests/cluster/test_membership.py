@@ -89,6 +89,7 @@ def test_scenario_10_model_larger_than_the_frame_limit_is_sent_in_chunks(start_j
     job.finish()
 
 
+@pytest.mark.long
 def test_scenario_10_frame_that_claims_a_huge_length_closes_the_connection(start_job):
     job = start_job(workers=5, settings=SMALL_CODE)
     leader_name = job.wait_for_version(3).leader

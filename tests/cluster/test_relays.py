@@ -35,12 +35,13 @@ def test_relays_that_sign_a_wrong_sum_are_excluded(start_job):
     [
         "false_receipts",
         *(
-            pytest.param(behavior, marks=long)
+            pytest.param(behavior)
             for behavior in ("slow", "silent", "withhold_sum", "wrong_sum_without_trace")
         ),
     ],
 )
-@pytest.mark.parametrize("relay_count", [3, pytest.param(1, marks=long)])
+@pytest.mark.parametrize("relay_count", [3, pytest.param(1)])
+@pytest.mark.long
 def test_relay_that_withholds_is_bypassed(start_job, behavior, relay_count):
     job = start_job(create_fault(behavior), workers=8, relays=relay_count)
     job.wait_for_state("relay-0", "probation")
@@ -50,9 +51,8 @@ def test_relay_that_withholds_is_bypassed(start_job, behavior, relay_count):
     assert count_refusals(records) == 0
 
 
-@pytest.mark.parametrize(
-    "behavior", ["corrupt_downloads", pytest.param("withhold_downloads", marks=long)]
-)
+@pytest.mark.parametrize("behavior", ["corrupt_downloads", "withhold_downloads"])
+@pytest.mark.long
 def test_workers_download_elsewhere_when_a_relay_serves_no_valid_update(start_job, behavior):
     job = start_job(create_fault(behavior), workers=8, relays=2)
     job.wait_for_version(15)

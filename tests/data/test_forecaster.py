@@ -145,7 +145,7 @@ print(compute_digest(gradient.data), loss)
 """
 
 
-@pytest.mark.parametrize("precision", ["mixed", "int16"])
+@pytest.mark.parametrize("precision", ["mixed", pytest.param("int16", marks=pytest.mark.long)])
 def test_gradient_bits_are_the_same_for_every_instruction_set_and_thread_count(
     table, tmp_path, precision
 ):

@@ -34,6 +34,7 @@ def restart_with_two_empty_disks(run, survivor):
         cluster.start_node(name)
 
 
+@pytest.mark.long
 def test_only_a_new_job_runs_after_accepted_data_loss(tmp_path):
     run = RecordedRun(tmp_path, 7)
     with run.record_job():

@@ -13,7 +13,6 @@ from gradcode.testing.history.checks import MAX_UNPUNISHED_FORGERIES
 
 LIAR = {"kind": "lie", "step": 2, "count": 1}
 LYING_RELAY = {"kind": "faulty_relay", "step": 2, "count": 1, "behavior": "wrong_sum"}
-long = pytest.mark.long
 
 
 def pause_follower(run, pause_count=5):
@@ -35,9 +34,9 @@ def pause_follower(run, pause_count=5):
             ["P1", "P2", "P3", "P7"],
             id="three_bugs",
         ),
-        pytest.param([], [], marks=long, id="no_bug"),
+        pytest.param([], [], id="no_bug"),
         *(
-            pytest.param([bug], promises, marks=long, id=bug.__name__)
+            pytest.param([bug], promises, id=bug.__name__)
             for bug, promises in [
                 (bugs.skip_payload_fsync, ["P1"]),
                 (bugs.skip_record_fsync, ["P1"]),
@@ -52,6 +51,7 @@ def pause_follower(run, pause_count=5):
         ),
     ],
 )
+@pytest.mark.long
 def test_checker_reports_planted_bug(tmp_path, planted_bugs, expected_promises):
     run = RecordedRun(tmp_path, 12, 3, [LIAR, LYING_RELAY], bugs=planted_bugs)
     with run.record_job():

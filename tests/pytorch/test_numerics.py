@@ -26,7 +26,8 @@ def specs(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    ("capability", "instruction_set", "thread_count"), [("default", "scalar", 3), ("avx512", "", 2)]
+    ("capability", "instruction_set", "thread_count"),
+    [("default", "scalar", 3), pytest.param("avx512", "", 2, marks=pytest.mark.long)],
 )
 def test_gradient_bits_do_not_depend_on_the_machine(
     specs, tmp_path, capability, instruction_set, thread_count

@@ -117,7 +117,11 @@ def test_warm_start_matches_embedding_rows_by_series_id(tmp_path):
 
 @pytest.mark.parametrize(
     "example",
-    ["torch_mlp", "torch_lstm", pytest.param("gluonts_patch_tst", marks=pytest.mark.long)],
+    [
+        "torch_mlp",
+        pytest.param("torch_lstm", marks=pytest.mark.long),
+        pytest.param("gluonts_patch_tst", marks=pytest.mark.long),
+    ],
 )
 def test_example_learns_to_beat_seasonal_naive(tmp_path, example):
     factory = load_job_config(EXAMPLES_DIRECTORY / example / "job.toml", []).model.factory

@@ -15,6 +15,7 @@ def run_gradcode(*arguments, **environment):
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | environment)
 
 
+@pytest.mark.long
 def test_exception_on_one_shard_stops_the_job_with_its_traceback(tmp_path):
     job_file = tmp_path / "job.toml"
     job_file.write_text(

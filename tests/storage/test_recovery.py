@@ -76,7 +76,7 @@ def corrupt_database(cluster):
     "damage",
     [
         restore_disk,
-        restore_disk_and_reboot_all,
+        pytest.param(restore_disk_and_reboot_all, marks=long),
         pytest.param(erase_disk, marks=long),
         pytest.param(restore_disk_in_place, marks=long),
         pytest.param(restore_etcd_directory, marks=long),
