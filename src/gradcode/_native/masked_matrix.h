@@ -70,7 +70,6 @@ static void multiply_masked_group(const Int16Product* product, PackedLines rows,
   for (long i = 0; i < output.row_count; i++) {
     float *outputs = get_element(output, i, column), scale = rows.scales[i] * product->multiplier;
     advance_prefetcher(&cursor);
-    prefetch_range(outputs, 8 * output.row_stride, 4 * MASK_COLUMNS);
     for (uint32_t bits = masks[i]; bits;) {
       int indices[DOT_COUNT];
       const int32_t* columns[DOT_COUNT];

@@ -10,7 +10,7 @@ enum {
   TILE_COLUMNS = TILE_VECTORS * LANES,
   HALF_TILE = TILE_COLUMNS / 2,
   BLOCK_AREA = 96 * 1024, /* Floats of b that are packed at a time. */
-  PREFETCH_INTERVAL = 16, /* Steps of depth between prefetches. */
+  PREFETCH_INTERVAL = 32, /* Steps of depth between prefetches. */
   MIN_STREAMED_AREA = 256 * 1024,
 };
 

@@ -12,7 +12,7 @@ enum {
       32, /* The weight matrix of a sparse product has sizes that are multiples of this. */
   SPARSE_TILE_ROWS = 64,
   SPARSE_PANEL_COLUMNS = 64,
-  SPARSE_FLOAT_DEPTH = 64, /* A float32 panel of this depth fits in the first-level cache. */
+  SPARSE_FLOAT_DEPTH = 96, /* A float32 panel of this depth fits in the first-level cache. */
 };
 
 static inline long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }

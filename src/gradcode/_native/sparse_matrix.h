@@ -92,7 +92,6 @@ INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const f
                                 const float* addend, long addend_stride, Prefetcher* cursor) {
   for (long i = 0, entry = 0; i < tile.row_count; i++, output += output_stride) {
     advance_prefetcher(cursor);
-    prefetch_range(output, 8 * output_stride, 4 * vector_count * LANES);
     f32v sums[FLOAT_PANEL_VECTORS];
     UNROLL for (int v = 0; v < vector_count; v++) {
       sums[v] = is_continued ? AT(f32v, output + v * LANES) : (f32v){0};
@@ -157,7 +156,6 @@ static void multiply_int16_tile(SparseTile tile, PackedLines panel, long column_
   Prefetcher cursor = *shared_cursor;
   for (long i = 0, entry = 0; i < tile.row_count; i++, output += output_stride) {
     advance_prefetcher(&cursor);
-    prefetch_range(output, 8 * output_stride, 4 * SPARSE_PANEL_COLUMNS);
     i32v sums[SUM_SET_COUNT][PANEL_VECTORS];
     UNROLL for (int set = 0; set < SUM_SET_COUNT; set++) {
       UNROLL for (int v = 0; v < PANEL_VECTORS; v++) sums[set][v] = (i32v){0};
