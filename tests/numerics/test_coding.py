@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gradcode import coding
+from gradcode._native import kernels
 
 LENGTH = 7 * 256
 PRIMES = [53, 61, 127, 251, 509, 2039, 4093]
@@ -138,3 +139,14 @@ def test_invalid_arguments_are_rejected(rng):
         coding.encode_message(shards, np.ones((2, 2), int), 251)
     with pytest.raises(ValueError, match="prime = 53"):
         coding.compute_coefficients(np.ones((52, 2), bool), 2, 53)
+
+
+@pytest.mark.parametrize("prime", [131, 251])
+@pytest.mark.parametrize(("input_count", "row_count"), [(1, 1), (15, 2), (32, 7), (33, 4)])
+def test_byte_symbols_combine_exactly_up_to_the_largest_sum(rng, prime, input_count, row_count):
+    symbols = rng.integers(0, 256, (input_count, 3, 64, 4), np.uint8)
+    coefficients = rng.integers(-(prime // 2), prime // 2 + 1, (row_count, input_count), np.int32)
+    symbols[:, 0, :8], coefficients[0] = 255, -1
+    residues = np.empty((3, row_count, 4, 64), np.uint16)
+    assert kernels.decode_blocks(tuple(symbols), coefficients, row_count, prime, residues, 0, 3) < 0
+    assert np.array_equal(residues, np.einsum("ri,ibwp->brpw", coefficients, symbols) % prime)

@@ -77,10 +77,84 @@ INLINE void combine_pairs(const uint32_t *pairs, const int32_t *coefficients, lo
   }
 }
 
+enum {
+  MAX_BYTE_INPUTS = 32,            /* Their sum, with coefficients below 256, is below 2^21. */
+  BYTE_ROWS = LANES == 16 ? 3 : 2, /* Rows whose sums fit in the registers. */
+};
+typedef uint16_t u16_half_vector VECTOR_OF(2 * LANES);
+
+/* Apply row_count rows to one block of byte symbols, and write each row's residues to outputs.
+   factors is [row][pair of inputs], with nonnegative coefficients. */
+INLINE void combine_bytes(const int row_count, const Code *code, long offset,
+                          const int32_t (*factors)[MAX_BYTE_INPUTS / 2], uint16_t *const *outputs) {
+  long input_count = code->input_count;
+  int prime = code->prime;
+  float inverse = 1.0f / prime;
+  for (long i = 0; i < BLOCK_LENGTH / 4; i += LANES, offset += 4 * LANES) {
+    i32v sums[BYTE_ROWS][4];
+    UNROLL for (int n = 0; n < 4 * row_count; n++) sums[n / 4][n % 4] = (i32v){0};
+    for (long input = 0; input < input_count; input += 2) {
+      const uint8_t *first = (const uint8_t *)code->inputs[input] + offset;
+      const uint8_t *second =
+          (const uint8_t *)code->inputs[MIN(input + 1, input_count - 1)] + offset;
+      prefetch_range(first, 1024, 1), prefetch_range(second, 1024, 1);
+      u32v a = AT(const u32v, first), b = AT(const u32v, second);
+      u32v halves[2] = {(a & 0xffff) | b << 16, a >> 16 | (b & 0xffff0000)};
+      UNROLL for (int part = 0; part < 4; part++) {
+        i32v symbols = (i32v)(halves[part / 2] >> part % 2 * 8 & 0xff00ff);
+        UNROLL for (int row = 0; row < row_count; row++) {
+          sums[row][part] =
+              accumulate_pairs(sums[row][part], symbols, (i32v){0} + factors[row][input / 2]);
+        }
+      }
+    }
+    UNROLL for (int n = 0; n < 4 * row_count; n++) {
+      i32v sum = sums[n / 4][n % 4];
+      f32v quotients = (__builtin_convertvector(sum, f32v) + 0.5f) * inverse;
+      sum -= __builtin_convertvector(quotients, i32v) * prime;
+      AT(u16_half_vector, outputs[n / 4] + n % 4 * BLOCK_LENGTH / 4 + i) =
+          __builtin_convertvector(sum, u16_half_vector);
+    }
+  }
+}
+
+/* decode_blocks for at most MAX_BYTE_INPUTS messages of 8-bit symbols and as many rows. */
+static long decode_byte_blocks(const Code *code, uint16_t *residues) {
+  int32_t factors[MAX_BYTE_INPUTS][MAX_BYTE_INPUTS / 2] = {0};
+  uint16_t spare[MAX_BYTE_INPUTS][BLOCK_LENGTH] ALIGNED, *outputs[MAX_BYTE_INPUTS];
+  for (long row = 0; row < code->row_count; row++)
+    for (long input = 0; input < code->input_count; input++) {
+      int32_t coefficient = code->coefficients[row * code->input_count + input];
+      factors[row][input / 2] |= (coefficient + code->prime) % code->prime << input % 2 * 16;
+    }
+  for (long block = code->start; block < code->stop; block++) {
+    for (long row = 0; row < code->row_count; row++) {
+      long output_block = block * code->stripe_count + row;
+      int is_output = row < code->stripe_count && output_block < code->vector_block_count;
+      outputs[row] = is_output ? residues + output_block * BLOCK_LENGTH : spare[row];
+    }
+    for (long row = 0; row < code->row_count; row += BYTE_ROWS) {
+      UNROLL for (int count = 1; count <= BYTE_ROWS; count++) {
+        if (count == MIN(BYTE_ROWS, code->row_count - row))
+          combine_bytes(count, code, block * BLOCK_LENGTH, factors + row, outputs + row);
+      }
+    }
+    for (long row = code->stripe_count; row < code->row_count; row++) {
+      uint16_t syndromes = 0;
+      for (int i = 0; i < BLOCK_LENGTH; i++) syndromes |= spare[row][i];
+      for (int i = 0; syndromes; i++)
+        if (spare[row][i]) return block * BLOCK_LENGTH + i;
+    }
+  }
+  return -1;
+}
+
 /* code->coefficients is [row_count, input_count]: one row per stripe, then the parity checks.
    Return the index of a symbol that fails a parity check, or -1. */
 static long decode_blocks(const Code *code, uint16_t *residues) {
   long input_count = code->input_count, failed_index = -1;
+  if (code->symbol_bits == 8 && MAX(input_count, code->row_count) <= MAX_BYTE_INPUTS)
+    return decode_byte_blocks(code, residues);
   uint32_t *pairs = aligned_alloc(64, (input_count / 2 + 1) * BLOCK_LENGTH * sizeof *pairs);
   if (!pairs) return OUT_OF_MEMORY;
   for (long block = code->start; block < code->stop && failed_index < 0; block++) {

@@ -131,3 +131,29 @@ INLINE i32v multiply_pairs(i32v a, i32v b) {
   return (a << 16 >> 16) * (b << 16 >> 16) + (a >> 16) * (b >> 16);
 #endif
 }
+
+/* Return sum + multiply_pairs(a, b). With intrinsics, GCC copies and spills the accumulators. */
+INLINE i32v accumulate_pairs(i32v sum, i32v a, i32v b) {
+#if defined(__AVX512VNNI__)
+  __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+#elif defined(INTRINSIC)
+  i32v product;
+  __asm__("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+v"(sum), "=v"(product) : "v"(a), "v"(b));
+#else
+  sum += multiply_pairs(a, b);
+#endif
+  return sum;
+}
+
+/* The same with b as a memory operand, which saves an instruction. */
+INLINE i32v accumulate_loaded_pairs(i32v sum, i32v a, const i32v* b) {
+#if defined(__AVX512VNNI__)
+  __asm__("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "m"(*b));
+#elif defined(INTRINSIC)
+  i32v product;
+  __asm__("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+v"(sum), "=v"(product) : "v"(a), "m"(*b));
+#else
+  sum += multiply_pairs(a, *b);
+#endif
+  return sum;
+}
