@@ -27,7 +27,6 @@ __all__ = [
 # Below this many multiply-adds, waking a thread costs more than it saves.
 MIN_PARALLEL_OPERATIONS = 1 << 24
 TILE_COLUMNS = 64
-MIN_CHUNK_TILES = 3  # One block of columns in matrix.h.
 
 Matrix = NDArray[np.float32]
 ProductPrecision = Literal["int16", "float32"]
@@ -52,7 +51,7 @@ def _run_product(multiply_part: Callable[[slice, slice], None], a: Matrix, b: Ma
         raise_if_cancelled()
         multiply_part(whole, whole)
     elif column_count >= TILE_COLUMNS * get_thread_count():
-        run_in_chunks(multiply_columns, -(-column_count // TILE_COLUMNS), MIN_CHUNK_TILES)
+        run_in_chunks(multiply_columns, -(-column_count // TILE_COLUMNS))
     else:
         run_in_ranges(lambda start, stop: multiply_part(slice(start, stop), whole), row_count)
 

@@ -17,6 +17,7 @@ from gradcode.schema.task import FactoredMatrix, FloatArray
 COLUMN_UNIT = 128  # The widest panel.
 # Fewer tiles or panels take less time to pack than a thread takes to wake.
 MIN_PACKED_COUNT = 16
+MIN_MASKED_UNITS = 2  # Each chunk of the masked product packs its left operand again.
 
 
 def _get_columns(start: int, stop: int) -> tuple[slice, slice]:
@@ -45,7 +46,7 @@ def multiply_sparse(
         columns = _get_columns(start, stop)
         kernels.multiply_sparse(tiles, is_int16, b[columns], out[columns], addend[columns])
 
-    run_in_chunks(multiply_columns, -(-column_count // COLUMN_UNIT), 2)
+    run_in_chunks(multiply_columns, -(-column_count // COLUMN_UNIT))
     return out
 
 
@@ -61,7 +62,7 @@ def multiply_masked(
         columns = _get_columns(start, stop)
         kernels.multiply_masked(a, b[columns], out[columns], multiplier, mask[columns])
 
-    run_in_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT), 3)
+    run_in_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT), MIN_MASKED_UNITS)
     return out
 
 
@@ -86,4 +87,4 @@ def pack_factors(
 
 def expand_factors(matrix: FactoredMatrix, out: FloatArray) -> None:
     """Write the values of matrix to the contiguous out."""
-    run_in_chunks(partial(kernels.expand_bands, matrix, out), -(-len(out) // SPARSE_TILE_ROWS), 2)
+    run_in_chunks(partial(kernels.expand_bands, matrix, out), -(-len(out) // SPARSE_TILE_ROWS))

@@ -58,7 +58,7 @@ def run_in_ranges(function: Callable[[int, int], object], item_count: int) -> No
 def run_in_chunks(
     function: Callable[[int, int], object],
     item_count: int,
-    min_size: int,
+    min_size: int = 1,
     max_size: int | None = None,
 ) -> None:
     """Like run_in_ranges, but each thread takes the next range when it has finished one.
@@ -69,7 +69,7 @@ def run_in_chunks(
     ranges: deque[tuple[int, int]] = deque()
     start, divisor = 0, 2 * _thread_count - 1
     while start < item_count:
-        size = min_size * -(-(item_count - start) // (divisor * min_size))
+        size = max(min_size, -(-(item_count - start) // divisor))
         ranges.append((start, start := min(start + min(size, max_size or size), item_count)))
     event = getattr(_local, "event", None)
 

@@ -1,0 +1,37 @@
+"""The stated bound against the float64 gradient, over whole training runs."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.long
+SCRIPT = Path(__file__).parents[2] / "benchmarks" / "error_bound.py"
+
+
+def measure_run(*settings):
+    command = [sys.executable, SCRIPT, "model.parameters=262144", "training.batch_size=512"]
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+    return json.loads(subprocess.check_output([*command, *settings], env=environment))
+
+
+@pytest.mark.parametrize("prime", [251, 4093])
+def test_bound_holds_and_stays_below_half_the_norm(prime):
+    report = measure_run(f"compression.prime={prime}", "training.steps=1000")
+    assert report["versions_over_bound"] == 0
+    assert report["bound_over_norm_median_max"][1] <= 0.5
+
+
+def test_bound_holds_at_the_finest_scales():
+    """With a reference and fixed batches, the scales shrink to the limit for mixed precision."""
+    settings = ["compression.reference=diana", "training.fixed_batches=true"]
+    settings += ["compression.prime=4093", "training.optimizer=sgd"]
+    assert measure_run(*settings)["versions_over_bound"] == 0
+
+
+def test_int16_exceeds_the_bound():
+    report = measure_run("compression.prime=4093", "model.precision=int16", "training.steps=40")
+    assert report["versions_over_bound"] > 0
