@@ -40,3 +40,7 @@ against 52, 56 and 47 ms before streaming.
 
 Wrong guess: pauses of 0.3 to 3 s looked like timeouts. No timeout had fired. They fell on the steps
 that first needed another weight buffer, and the old code has them too.
+
+At 200M parameters with 4 workers and their relays on 5 loaded cores, a fifth worker became active
+within 17 s, two steps. Workers peaked at 7.3 GB, of which the three weight buffers are 2.4 GB, and a
+coordinator at 17 GB, of which the six updates and the snapshot are 1.4 GB.
