@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import unquote, urlsplit
 
+from gradcode.common.atomic_files import write_atomically
+
 USER, PASSWORD = "reader", "s3cr3t-Passw0rd"
 
 
@@ -19,14 +21,17 @@ class _Handler(BaseHTTPRequestHandler):
         pass
 
     def do_GET(self):
+        body = self.rfile.read(int(self.headers["Content-Length"] or 0))
         store = self.server
-        store.request_paths.append(self.path)
         path = store.directory / unquote(urlsplit(self.path).path).lstrip("/")
         expected_header = "Basic " + base64.b64encode(f"{USER}:{PASSWORD}".encode()).decode()
         if store.outage_status:
             self._respond(store.outage_status)
         elif store.requires_password and self.headers["Authorization"] != expected_header:
             self._respond(401)
+        elif self.command == "PUT":
+            write_atomically(path, body)
+            self._respond(200, b"")
         elif not path.is_file():
             self._respond(store.missing_status)
         elif match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"] or ""):
@@ -34,7 +39,7 @@ class _Handler(BaseHTTPRequestHandler):
         else:
             self._respond(200, path.read_bytes())
 
-    do_HEAD = do_GET
+    do_HEAD = do_PUT = do_GET
 
     def _respond(self, status, body=None):
         if body is None:
@@ -43,7 +48,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        if self.command == "GET":
+        if self.command != "HEAD":
             self.wfile.write(body)
 
 
@@ -55,7 +60,6 @@ class MockStore(ThreadingHTTPServer):
         self.directory, self.requires_password = directory, requires_password
         self.missing_status = missing_status  # Also the answer to a listing.
         self.outage_status = None
-        self.request_paths = []
         user_information = f"{USER}:{PASSWORD}@" * requires_password
         self.url = f"http://{user_information}127.0.0.1:{self.server_address[1]}"
 

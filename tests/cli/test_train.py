@@ -122,6 +122,21 @@ def test_changed_job_is_not_resumed(job_file, copied_run, tmp_path, option, mess
     assert read_json(copied_run / "summary.json")["saved_version"] == STEP_COUNT
 
 
+def test_finished_run_gives_the_same_results_again(job_file, copied_run):
+    summary = read_json(copied_run / "summary.json")
+    run_command(*list_arguments(job_file, copied_run, STEP_COUNT))
+    assert read_json(copied_run / "summary.json") == summary
+    report = (copied_run / "report.html").read_text()
+    assert all(text in report for text in ("worker-3: active", "leads term", "job is finished"))
+
+
+def test_run_that_cannot_read_its_data_has_a_report(job_file, tmp_path):
+    arguments = list_arguments(job_file, tmp_path, 1, f"--data={tmp_path / 'absent.csv'}")
+    run_command(*arguments, expected_status=2)
+    report = (tmp_path / "report.html").read_text()
+    assert "Do not ship" in report and "absent.csv does not exist" in report
+
+
 def test_verdict_is_in_the_summary_the_export_and_the_status(job_file, copied_run):
     shutil.rmtree(copied_run / "model")
     assert read_json(copied_run / "summary.json")["quality_gate"] == "off"
@@ -156,6 +171,7 @@ def test_interrupted_run_leaves_no_process_and_resumes_elsewhere(
         if signal_number != signal.SIGKILL:
             assert not any(psutil.pid_exists(row["pid"]) for row in rows)
     wait_until(lambda: all(map(has_exited, descendants)))
+    assert "Do not ship" in (directory / "report.html").read_text()
     assert seen.model_digest == read_json(finished_run / "summary.json")["model_digest"]
 
     directory = directory.rename(tmp_path / "moved")
@@ -175,6 +191,16 @@ def test_deadline_exits_3_and_exports_the_last_saved_version(job_file, tmp_path)
     version = read_json(tmp_path / "summary.json")["saved_version"]
     assert read_json(tmp_path / "model" / "provenance.json")["version"] == version
     assert Client(tmp_path).get_latest_version().version == version
+
+
+@pytest.mark.long
+def test_failed_job_has_a_report_and_a_summary(job_file, tmp_path):
+    arguments = list_arguments(job_file, tmp_path, 50, "--set=training.learning_rate=1e12")
+    run_command(*arguments, expected_status=1)
+    summary, report = read_json(tmp_path / "summary.json"), (tmp_path / "report.html").read_text()
+    assert (summary["state"], summary["decision"]) == ("failed", "hold")
+    assert report.index("Do not ship") < report.index("the job failed after version")
+    assert "worker-3: active" in report
 
 
 @pytest.mark.long

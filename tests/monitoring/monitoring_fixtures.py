@@ -83,16 +83,18 @@ def create_coordinators(*states):
     ]
 
 
-def create_example(name="lane-1"):
-    values = [50 + 20 * math.sin(day * 2 * math.pi / 7) for day in range(70)]
+def create_example(name="lane-1", scale=1):
+    values = [scale * (50 + 20 * math.sin(day * 2 * math.pi / 7)) for day in range(70)]
     return {
         "series": name,
         "dates": [(date(2026, 1, 1) + timedelta(day)).isoformat() for day in range(70)],
-        "actual": [None if day == 20 else value + day % 5 for day, value in enumerate(values)],
+        "actual": [
+            None if day == 20 else value + scale * (day % 5) for day, value in enumerate(values)
+        ],
         "forecast_start": 56,
         "median": values[56:],
-        "lower": [value - 10 for value in values[56:]],
-        "upper": [value + 15 for value in values[56:]],
+        "lower": [value - 10 * scale for value in values[56:]],
+        "upper": [value + 15 * scale for value in values[56:]],
     }
 
 

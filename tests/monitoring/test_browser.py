@@ -19,6 +19,12 @@ from gradcode.monitoring.server import serve_status_page
 
 pytestmark = pytest.mark.long
 expect.set_options(timeout=30_000)
+# Returns each axis label that leaves its chart, and each reason that leaves the window.
+LIST_CLIPPED_TEXT = """() => [...document.querySelectorAll("svg text, td.text")].filter(node => {
+    const box = node.getBoundingClientRect();
+    const limit = (node.closest("svg") ?? document.body).getBoundingClientRect();
+    return box.left < limit.left || box.right > limit.right;
+}).map(node => node.textContent)"""
 
 
 @asynccontextmanager
@@ -51,8 +57,15 @@ def test_status_page_follows_the_cluster():
                 await expect(page.locator("#activity")).to_contain_text("version 5001")
                 await expect(page.locator("#events")).to_have_js_property("scrollTop", 200)
 
+                await expect(page.locator("#coordinators .alert")).to_contain_text("unreachable")
+                await page.locator("#activity").select_text()
+                await expect(page.locator("#paused")).to_be_in_viewport()
+                await page.evaluate("getSelection().removeAllRanges()")
+                await expect(page.locator("#paused")).to_be_hidden()
+
                 coordinator.status = None
                 await expect(page.locator("#activity")).to_contain_text("No leader")
+                await expect(page.locator("#coordinators .alert")).to_have_count(3)
                 await expect(page.locator("#offline")).to_be_hidden()
             await expect(page.locator("#offline")).to_be_visible()
 
@@ -63,6 +76,7 @@ def test_status_page_follows_the_cluster():
 def test_report_fits_the_window_and_loads_nothing(tmp_path, width, color_scheme):
     path = tmp_path / "report.html"
     status, examples = create_status(1000, 5000, MARKUP), [create_example(MARKUP)]
+    examples += [create_example(scale=scale) for scale in (1e4, -1e5, 1e13, 1e-6)]
     write_report(path, status, create_records(5000), {"model_digest": "a" * 64}, examples)
 
     async def run_scenario():
@@ -71,9 +85,10 @@ def test_report_fits_the_window_and_loads_nothing(tmp_path, width, color_scheme)
             page.on("request", lambda request: urls.append(request.url))
             await page.goto(path.as_uri())
             await page.screenshot(path=tmp_path / "report.png")
-            await expect(page.locator("#forecasts path.band")).to_be_visible()
+            await expect(page.locator("#forecasts path.band").first).to_be_visible()
             await expect(page.locator("#history svg")).to_have_count(5)
             assert await page.evaluate("document.documentElement.scrollWidth") <= width
+            assert await page.evaluate(LIST_CLIPPED_TEXT) == []
             assert urls == [path.as_uri()]
 
     asyncio.run(run_scenario())

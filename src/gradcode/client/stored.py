@@ -29,7 +29,6 @@ class StoredLog:
     """Adapts OfflineLog to history.Log. Each stream is read once, so the view is stable."""
 
     def __init__(self, offline_log: OfflineLog) -> None:
-        self.max_snapshot_index: int | None = None
         self._offline_log = offline_log
         self._streams: dict[str, list[Entry]] = {}
 
@@ -47,8 +46,8 @@ class StoredLog:
     async def read_blob(self, digest: str) -> Buffer:
         return self._offline_log.read_blob(digest)
 
-    async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None:
-        return self._offline_log.read_snapshot(stream, self.max_snapshot_index)
+    async def read_snapshot(self, stream: str, max_index: int) -> tuple[int, Buffer] | None:
+        return self._offline_log.read_snapshot(stream, max_index)
 
 
 def run_coroutine(coroutine: Coroutine[Any, Any, Result]) -> Result:
@@ -108,7 +107,6 @@ class StoredCluster:
 
     def read_weights(self, spec: JobSpec, version: int) -> FloatArray:
         read_blob = self.open_input_reader(spec)
-        self.log.max_snapshot_index = version
         return run_coroutine(reader.restore_weights(spec, read_blob, self.log, version))
 
     def read_blob(self, digest: str) -> Buffer:

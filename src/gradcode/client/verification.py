@@ -9,6 +9,7 @@ import msgspec
 
 from gradcode.client.stored import StoredCluster
 from gradcode.errors import GradcodeError, InputError
+from gradcode.history.reader import RETENTION_CAUSES
 from gradcode.history.replay import ReplayReport, replay_versions
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import CONTROL_STREAM
@@ -47,11 +48,7 @@ def verify_directory(
     ledger.check_saved(last)
     report.first_version = max(first, _find_first_replayable_version(stored, spec.job_id))
     if report.first_version > report.last_version:
-        raise InputError(
-            "retention (storage.keep_versions, storage.keep_jobs or a lack of space) left no step "
-            f"before version {report.first_version}"
-        )
-    stored.log.max_snapshot_index = report.first_version - 1
+        raise InputError(f"{RETENTION_CAUSES} left no step before version {report.first_version}")
     task = create_task(spec, stored.open_input_reader(spec))
     asyncio.run(replay_versions(spec, task, stored.log, report, on_version))
     return report

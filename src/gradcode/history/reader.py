@@ -31,6 +31,7 @@ from gradcode.training.chain import (
 from gradcode.training.numerics import Numerics, Payload
 
 logger = logging.getLogger(__name__)
+RETENTION_CAUSES = "storage.keep_versions, storage.keep_jobs or a lack of disk space"
 Result = TypeVar("Result")
 RecordType = TypeVar("RecordType", bound=msgspec.Struct)
 
@@ -44,7 +45,7 @@ class Log(Protocol):
 
     async def read_blob(self, digest: str) -> Buffer: ...
 
-    async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None: ...
+    async def read_snapshot(self, stream: str, max_index: int) -> tuple[int, Buffer] | None: ...
 
 
 class HistoryError(GradcodeError):
@@ -126,7 +127,7 @@ async def _process_payload(log: Log, entry: Entry, process: Callable[[Buffer], R
     except (KeyError, OSError, ValueError) as error:
         raise HistoryError(
             f"the payload of version {entry.index} is corrupt, missing, or was removed by "
-            f"retention (storage.keep_versions, storage.keep_jobs or a lack of space): {error}"
+            f"{RETENTION_CAUSES}: {error}"
         ) from error
 
 
@@ -195,8 +196,8 @@ async def _read_snapshot(
     numerics: Numerics, log: Log, job_id: str, first: int, last: int
 ) -> Checkpoint | None:
     """Return the log's snapshot if its version is in [first, last] and matches its record."""
-    snapshot = await log.read_snapshot(job_id)
-    if snapshot is None or not first <= snapshot[0] <= last:
+    snapshot = await log.read_snapshot(job_id, last)
+    if snapshot is None or snapshot[0] < first:
         return None
     version, data = snapshot
     (entry,) = await log.read_entries(job_id, version, version)

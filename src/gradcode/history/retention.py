@@ -20,9 +20,8 @@ MAX_SNAPSHOT_COUNT = 3  # Two snapshots are kept while a third is written.
 
 
 class RetentionPlan(Struct, frozen=True):
-    expired_job_ids: set[str]  # These keep their final model and the inputs that its export reads.
-    compacted_job_ids: set[str]  # These keep no payload. It includes expired_job_ids.
-    prunes_latest_job: bool  # The most recent job keeps only the payloads after its snapshots.
+    compacted_job_ids: set[str]  # These keep their final model and the inputs of its export.
+    prunes_current_job: bool  # The current job keeps only the payloads after its snapshots.
 
 
 def _count_references(spec: JobSpec) -> int:
@@ -62,36 +61,41 @@ def _is_compactable(job: JobRecord) -> bool:
 
 
 def plan_retention(
-    jobs: Sequence[JobRecord], usages: Mapping[str, StreamUsage], free_bytes: int
+    jobs: Sequence[JobRecord],
+    current: JobRecord | None,
+    usages: Mapping[str, StreamUsage],
+    free_bytes: int,
 ) -> RetentionPlan:
-    """Decide what one coordinator drops. jobs are the undeleted jobs, oldest first.
+    """Decide what one coordinator drops.
 
+    jobs are the undeleted jobs, oldest first, and current is the one that can run or resume.
     Payloads may use half of the space that is available to them, and none that the running job
     needs. Beyond that they are dropped, those of the oldest job first.
     """
-    if not jobs:
-        return RetentionPlan(set(), set(), False)
-    *earlier_jobs, latest = jobs
-    spec, storage = latest.spec, latest.spec.config.storage
-    usage = usages.get(spec.job_id, StreamUsage())
-    sizes = {
-        job.spec.job_id: usages.get(job.spec.job_id, StreamUsage()).blob_bytes
-        for job in filter(_is_compactable, earlier_jobs)
-    }
-    expired = sizes.keys() & {job.spec.job_id for job in jobs[: -storage.keep_jobs]}
-    payload_bytes, needed_bytes = sum(sizes.values()) + usage.blob_bytes, RESERVED_BYTES
-    if latest.state == "running":
-        required_bytes = estimate_required_bytes(spec, latest.target_version - usage.last_index)
-        needed_bytes = max(required_bytes, needed_bytes)
-    compacted = set()
-    for job_id, size in sizes.items():
-        if job_id in expired or free_bytes < max(payload_bytes, needed_bytes):
-            compacted.add(job_id)
-            payload_bytes, free_bytes = payload_bytes - size, free_bytes + size
+
+    def get_usage(job: JobRecord) -> StreamUsage:
+        return usages.get(job.spec.job_id, StreamUsage())
+
+    prunable_jobs = list(filter(_is_compactable, jobs))
+    payload_bytes = sum(get_usage(job).blob_bytes for job in prunable_jobs)
+    needed_bytes = RESERVED_BYTES
+    if current and current.state == "running":
+        step_count = current.target_version - get_usage(current).last_index
+        needed_bytes = estimate_required_bytes(current.spec, max(step_count, 0))
+    kept_jobs = jobs[-jobs[-1].spec.config.storage.keep_jobs :] if jobs else ()
+    compacted_ids = set()
+    for job in prunable_jobs:
+        usage, is_short = get_usage(job), free_bytes < max(payload_bytes, needed_bytes)
+        is_empty = usage.pruned_before > usage.last_index
+        if job != current and (job not in kept_jobs or is_empty or is_short):
+            compacted_ids.add(job.spec.job_id)
+            payload_bytes -= usage.blob_bytes
+            free_bytes += usage.blob_bytes
+    if not (current and _is_compactable(current)) or current.spec.config.storage.keep_versions:
+        return RetentionPlan(compacted_ids, False)
     # Once version 1 is pruned, no payload before the older snapshot can be applied any more.
-    is_short = free_bytes < max(payload_bytes, needed_bytes) or usage.pruned_before > 1
-    is_automatic = storage.keep_versions is None and _is_compactable(latest)
-    return RetentionPlan(expired, compacted, is_short and is_automatic)
+    is_short = free_bytes < max(payload_bytes, needed_bytes)
+    return RetentionPlan(compacted_ids, is_short or get_usage(current).pruned_before > 1)
 
 
 def check_disk_space(

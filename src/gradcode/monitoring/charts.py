@@ -12,7 +12,7 @@ from gradcode.monitoring.history import History
 
 WIDTH, HEIGHT = 520, 220
 MIN_LEFT, RIGHT, TOP, BOTTOM = 56, 486, 10, 194
-LABEL_CHARACTER_WIDTH = 11  # An upper bound, for the larger font of a narrow screen.
+LABEL_CHARACTER_WIDTH = 12  # An upper bound, for the larger font of a narrow screen.
 MAX_POINT_COUNT = 220
 
 Column = NDArray[np.float64]

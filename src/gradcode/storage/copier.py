@@ -158,9 +158,11 @@ class Copier:
         usable = [snapshot for snapshot in priorities if first <= snapshot[0] <= last]
         return sorted(usable, key=priorities.__getitem__, reverse=True)
 
-    async def read_snapshot(self, stream: str) -> tuple[int, bytes] | None:
+    async def read_snapshot(self, stream: str, max_index: int | None) -> tuple[int, bytes] | None:
         files = self._store.files
         for snapshot in await self.rank_snapshots(stream):
+            if max_index is not None and snapshot[0] > max_index:
+                continue
             try:
                 return snapshot[0], await asyncio.to_thread(files.read_snapshot, stream, snapshot)
             except CorruptFile as error:

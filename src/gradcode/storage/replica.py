@@ -317,9 +317,11 @@ class Replica:
         files = self._get_service().store.files
         await asyncio.to_thread(files.write_snapshot, stream, index, buffers)
 
-    async def read_snapshot(self, stream: str) -> tuple[int, Buffer] | None:
-        """Return an intact snapshot whose index is at most that of the local head."""
-        return await self._bridge.run(self._get_service().copier.read_snapshot(stream))
+    async def read_snapshot(
+        self, stream: str, max_index: int | None = None
+    ) -> tuple[int, Buffer] | None:
+        """Return an intact snapshot that is neither after max_index nor after the local head."""
+        return await self._bridge.run(self._get_service().copier.read_snapshot(stream, max_index))
 
     async def find_snapshot_index(self, stream: str) -> int:
         """Return the index of the snapshot that read_snapshot tries first, or 0."""

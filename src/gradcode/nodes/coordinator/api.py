@@ -172,6 +172,7 @@ class OperatorApi:
     async def _get_weights(self, request: web.Request) -> web.StreamResponse:
         ledger = await read_ledger(self._replica, request.match_info["job_id"])
         spec, version = ledger.get_job().spec, ledger.check_saved(_get_version(request, "version"))
+        await self._coordinator.retention.check_version_is_kept(spec.job_id, version)
         read_blob = partial(read_input_blob, self._replica, asyncio.get_running_loop(), spec.inputs)
         async with self._restore_lock:
             weights = await restore_weights(spec, read_blob, self._replica, version)

@@ -4,14 +4,19 @@ import asyncio
 import logging
 import shutil
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from gradcode.common.atomic_files import write_atomically
 from gradcode.history.inputs import list_export_inputs, list_training_inputs
 from gradcode.history.jobs import JobIndex
-from gradcode.history.reader import read_input_blob, restore_checkpoint
+from gradcode.history.reader import (
+    RETENTION_CAUSES,
+    HistoryError,
+    read_input_blob,
+    restore_checkpoint,
+)
 from gradcode.history.retention import check_disk_space, plan_retention
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import JobListing
@@ -27,6 +32,7 @@ from gradcode.training.numerics import Numerics
 logger = logging.getLogger(__name__)
 PASS_SECONDS = 1.0
 RETRY_SECONDS = 30.0
+MAX_UPLOAD_SECONDS = 24 * 3600.0  # From the upload of an input to the submission of its job.
 SWEEP_SECONDS = 3600.0  # A peer that was down can bring back inputs that were deleted here.
 
 
@@ -47,6 +53,14 @@ class Retention:
         jobs, usages = self._index.list_undeleted_jobs(), await self._measure_streams()
         check_disk_space(job, jobs, usages, self._replica.list_coordinators())
 
+    async def check_version_is_kept(self, job_id: str, version: int) -> None:
+        usage = (await self._measure_streams()).get(job_id, StreamUsage())
+        if version < usage.first_restorable_index:
+            raise HistoryError(
+                f"version {version} was removed by {RETENTION_CAUSES}; the first version of job "
+                f"{job_id} that can be exported is {usage.first_restorable_index}"
+            )
+
     async def run(self) -> None:
         while True:
             await asyncio.sleep(PASS_SECONDS)
@@ -56,8 +70,8 @@ class Retention:
     async def apply_policy(self) -> None:
         await self._read_local_control()
         jobs, deleted_ids = self._index.list_undeleted_jobs(), self._index.control.deleted_job_ids
-        usages = await self._measure_streams()
-        plan = plan_retention(jobs, usages, shutil.disk_usage(self._data_directory).free)
+        current, usages = self._index.control.job, await self._measure_streams()
+        plan = plan_retention(jobs, current, usages, shutil.disk_usage(self._data_directory).free)
         for job_id in usages.keys() & deleted_ids:
             if (usage := usages[job_id]).snapshot_indices or _has_payloads(usage):
                 await self._replica.compact_stream(job_id, keeps_last_snapshot=False)
@@ -67,10 +81,16 @@ class Retention:
             if usage.snapshot_indices != (usage.last_index,) or _has_payloads(usage):
                 operation = partial(self._compact_job, self._index.jobs[job_id].spec, usage)
                 await self._try_operation(f"compact job {job_id}", operation)
-        if plan.prunes_latest_job:
-            await self._replica.prune_blobs(jobs[-1].spec.job_id, jobs[-1].target_version)
-        if plan.expired_job_ids or deleted_ids:
-            operation = partial(self._delete_inputs, jobs, plan.expired_job_ids)
+        if current and plan.prunes_current_job:
+            await self._replica.prune_blobs(current.spec.job_id, current.target_version)
+        # Until a job has its last snapshot, it may need its inputs to compute that.
+        compacted_ids = {
+            job_id
+            for job_id in plan.compacted_job_ids
+            if job_id not in usages or not _has_payloads(usages[job_id])
+        }
+        if compacted_ids or deleted_ids:
+            operation = partial(self._delete_inputs, compacted_ids)
             await self._try_operation("delete unused inputs", operation)
 
     async def _try_operation(self, name: str, operation: Callable[[], Awaitable[None]]) -> None:
@@ -107,16 +127,18 @@ class Retention:
             await replica.compact_stream(job_id, keeps_last_snapshot=True)
         logger.info("job %s now keeps only version %d", job_id, version)
 
-    async def _delete_inputs(self, jobs: Sequence[JobRecord], expired_ids: set[str]) -> None:
+    async def _delete_inputs(self, compacted_ids: set[str]) -> None:
         """Delete the uploaded blobs that no job needs and no submission in progress has used."""
+        jobs = self._index.list_undeleted_jobs()
         submitted_at = max(job.submitted_at or 0.0 for job in self._index.jobs.values())
-        state = submitted_at, len(jobs), expired_ids, time.monotonic() // SWEEP_SECONDS
+        used_before = max(submitted_at, time.time() - MAX_UPLOAD_SECONDS)
+        state = submitted_at, len(jobs), compacted_ids, time.monotonic() // SWEEP_SECONDS
         if state == self._swept_state:
             return
         kept = {exclusion.evidence for exclusion in self._index.control.exclusions.values()}
         for job in jobs:
             spec, read_blob = job.spec, self._open_reader(job.spec)
-            if spec.job_id in expired_ids:
+            if spec.job_id in compacted_ids:
                 kept |= await asyncio.to_thread(self._load_export_inputs, spec, read_blob)
             else:
                 kept |= await asyncio.to_thread(list_training_inputs, spec, read_blob)
@@ -125,14 +147,18 @@ class Retention:
         while offset > previous_offset:
             async with self.pin_lock:
                 previous_offset = offset
-                offset = await self._replica.delete_pins(offset, kept, submitted_at)
+                offset = await self._replica.delete_pins(offset, kept, used_before)
         self._swept_state = state
 
     def _load_export_inputs(self, spec: JobSpec, read_blob: BlobReader) -> set[str]:
         """Return list_export_inputs(spec), through a cache on disk."""
         path = self._data_directory / "export-inputs" / spec.job_id
         if not path.exists():
-            digests = list_export_inputs(spec, read_blob, self._data_directory / "tmp")
+            try:
+                digests = list_export_inputs(spec, read_blob, self._data_directory / "tmp")
+            except Exception as error:  # The job's own code can raise anything.
+                logger.warning("job %s keeps its inputs; its export fails: %s", spec.job_id, error)
+                return list_training_inputs(spec, read_blob)
             write_atomically(path, "\n".join(digests).encode())
         return set(path.read_text().split())
 

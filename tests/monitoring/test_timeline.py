@@ -1,0 +1,129 @@
+"""What a job's timeline and its report say after a sequence of statuses."""
+
+import pytest
+from monitoring.monitoring_fixtures import create_coordinators, create_records, create_status
+from msgspec.structs import replace
+
+from gradcode.history.timeline import Timeline, TimelineEntry
+from gradcode.monitoring.history import History
+from gradcode.monitoring.observer import JobObserver
+from gradcode.monitoring.outcome import assess_outcome, list_problems
+from gradcode.schema.quality import QualityVerdict
+from gradcode.schema.status import ClusterStatus, Event, NodeStatus
+
+JOB = create_status(16, 0).job
+
+
+def create_live_status(version, names=("a", "b"), states=("leader", "follower"), **changes):
+    nodes = [NodeStatus(name, "worker", "site", "active", 0) for name in names]
+    status = ClusterStatus("coordinator-0", 1, JOB, version, "computing", steps_per_hour=3600)
+    return replace(status, nodes=nodes, coordinators=create_coordinators(*states), **changes)
+
+
+def replay_entries(entries):
+    timeline = Timeline()
+    for entry in entries:
+        timeline.apply_entry(entry)
+    return timeline
+
+
+def test_new_leader_keeps_events_and_departed_workers():
+    status = create_live_status(1, "abc")
+    status.nodes[0].state = "gone"
+    entry = JobObserver(Timeline(), 0).observe_status(status, [Event(0, "gone", 1, "a left")], 0)
+
+    observer = JobObserver(replay_entries([entry]), 100)
+    for now in (100, 111):  # Worker b has died together with the first leader.
+        status = create_live_status(now, "c")
+        observer.observe_status(status, [], now)
+    status = observer.extend_status(status, 111)
+    assert [node.state for node in status.nodes] == ["gone", "gone", "active"]
+    assert list_problems(status, History()) == ["Disconnected at some time (2): a, b"]
+
+
+def test_unchanged_status_and_transient_node_states_store_nothing():
+    observer, status = JobObserver(Timeline(), 0), create_live_status(2)
+    observer.observe_status(create_live_status(1), [], 0)
+    status.nodes[0].state, status.nodes[1].shard_seconds = "slow", 0.1
+    assert observer.observe_status(status, [], 1) == TimelineEntry()
+
+
+def test_worker_that_leaves_after_the_job_is_not_recorded():
+    observer, job = JobObserver(Timeline(), 0), replace(JOB, state="finished")
+    observer.observe_status(create_live_status(1), [], 0)
+    observer.observe_status(create_live_status(2, job=job), [], 1)
+    assert observer.observe_status(create_live_status(2, "a", job=job), [], 60) == TimelineEntry()
+
+
+def test_stalled_job_has_no_rate_and_its_reason_is_recorded():
+    observer = JobObserver(Timeline(), 0)
+    status = create_live_status(7, projected_finish=500)
+    for now in (0, 4):
+        observer.observe_status(status, [], now)
+    assert observer.extend_status(status, 4).steps_per_hour == 3600
+    observer.observe_status(status, [], 6)
+    status = replace(status, waiting=True, activity="the store is unavailable")
+    observer.observe_status(status, [], 30)
+    shown = observer.extend_status(status, 30)
+    assert (shown.steps_per_hour, shown.projected_finish, shown.stalled_seconds) == (0, None, 30)
+
+    observer.observe_status(status := create_live_status(8), [], 40)
+    shown = observer.extend_status(status, 40)
+    assert (shown.steps_per_hour, shown.stalled_seconds) == (3600, None)
+    assert list_problems(shown, History()) == [
+        "Stalled after version 7: the store is unavailable; saving resumed after 40 s"
+    ]
+
+
+def test_coordinator_fault_is_recorded_once_and_only_if_it_lasts():
+    entries, observer = [], JobObserver(Timeline(), 0)
+    states = "FUFFUUUUUUUUUUUF"
+    for now, letter in enumerate(states):
+        if now == 9:  # A failover.
+            observer = JobObserver(replay_entries(entries), now)
+        state = {"F": "follower", "U": "unreachable"}[letter]
+        status = create_live_status(now, states=("leader", state))
+        entries.append(observer.observe_status(status, [], now))
+    status = observer.extend_status(status, now)
+    assert [(event.time, event.message) for event in status.events] == [
+        (7, "coordinator-1 is unreachable"),
+        (15, "coordinator-1 is healthy again"),
+    ]
+    expected = ["Earlier coordinator fault: coordinator-1 is unreachable"]
+    assert list_problems(status, History()) == expected
+
+
+def test_frequent_events_do_not_displace_rare_ones():
+    events = [Event(0, "exclusion", 1, "a lied")]
+    for version in range(1000):
+        events += [Event(1, "refusal", version, "late"), Event(1, "slow", version, "b takes 3x")]
+    status = replay_entries([TimelineEntry(events)]).extend_status(create_live_status(1000))
+    assert status.events[0].kind == "exclusion" and len(status.events) < 50
+    assert status.event_counts == {"exclusion": 1, "refusal": 1000, "slow": 1000}
+    (incident,) = status.incidents
+    assert (incident.name, incident.count, incident.last_reason) == ("b", 1000, "takes 3x")
+
+
+@pytest.mark.parametrize(
+    ("state", "result", "expected_decision"),
+    [
+        ("finished", "passed", "ship"),
+        ("finished", "failed", "hold"),
+        ("finished", "off", "unchecked"),
+        ("finished", None, "unchecked"),
+        ("deadline", "passed", "hold"),
+        ("stopped", "passed", "hold"),
+        ("failed", "passed", "hold"),
+    ],
+)
+def test_only_a_finished_job_that_passed_the_gate_may_ship(state, result, expected_decision):
+    verdict = result and QualityVerdict(result, "reason")
+    status = create_live_status(9, job=replace(JOB, state=state), quality_gate=verdict)
+    assert assess_outcome(status).decision == expected_decision
+
+
+def test_problems_count_leader_changes_and_ignore_inherited_exclusions():
+    records = [replace(record, term=1 + record.version // 3) for record in create_records(4)]
+    exclusions = create_status(16, 4, job_id="earlier").exclusions
+    (problem,) = list_problems(create_live_status(4, exclusions=exclusions), History(records))
+    assert problem.startswith("Leader changes: 1;")

@@ -1,0 +1,91 @@
+import pytest
+from msgspec.structs import replace
+
+from gradcode.errors import InputError
+from gradcode.history.retention import check_disk_space, plan_retention
+from gradcode.job_file import load_job_config
+from gradcode.schema.job import JobInputs, Region, create_job_spec
+from gradcode.schema.records import JobRecord
+from gradcode.schema.status import CoordinatorStatus
+from gradcode.storage.retention import StreamUsage
+
+GB = 10**9
+PAYLOAD_BYTES = 250 * 10**6
+
+
+def create_job(job_id, *overrides, state="finished", revision=2):
+    """Return a job of 200M parameters and 5,000 steps."""
+    config = load_job_config(None, ["training.batch_size=32768", *overrides])
+    inputs = JobInputs("manifest", (Region("weights", 200 * 10**6),), "")
+    spec = replace(create_job_spec(job_id, config, inputs, 480), revision=revision)
+    return JobRecord(spec, 5000, 480, state=state)
+
+
+@pytest.mark.parametrize("disk_gigabytes", [100, 500, 3000, 20_000])
+def test_default_policy_never_fills_the_disk_and_levels_off(disk_gigabytes):
+    """Run seven nights against a model of the disk, with a pass after every snapshot."""
+    jobs, payload_counts, pruned_ids, peaks = [], {}, set(), []
+    snapshot_bytes = 12 * 200 * 10**6
+
+    def get_used_bytes():
+        return PAYLOAD_BYTES * sum(payload_counts.values()) + snapshot_bytes * (len(jobs) + 2)
+
+    for night in map(str, range(7)):
+        jobs.append(create_job(night, state="running"))
+        payload_counts[night] = 0
+        peaks.append(0)
+        for version in range(0, 5000, 100):
+            usages = {
+                key: StreamUsage(version + 2, 2 * (key in pruned_ids), PAYLOAD_BYTES * count)
+                for key, count in payload_counts.items()
+            }
+            plan = plan_retention(jobs, jobs[-1], usages, disk_gigabytes * GB - get_used_bytes())
+            payload_counts |= dict.fromkeys(plan.compacted_job_ids, 0)
+            if plan.prunes_current_job:
+                payload_counts[night] = min(payload_counts[night], 100)
+                pruned_ids.add(night)
+            payload_counts[night] += 100
+            peaks[-1] = max(peaks[-1], get_used_bytes())
+        jobs[-1] = replace(jobs[-1], state="finished")
+    assert max(peaks) < 0.8 * disk_gigabytes * GB
+    assert peaks[6] <= peaks[2] + 4 * snapshot_bytes
+    assert (payload_counts["6"] == 5000) == (disk_gigabytes >= 3000)
+    assert (payload_counts["5"] == 5000) == (disk_gigabytes == 20_000)
+
+
+def test_latest_job_sets_the_number_of_jobs_that_are_kept():
+    jobs = [*map(create_job, "abc"), create_job("d", "storage.keep_jobs=3")]
+    assert plan_retention(jobs, jobs[-1], {}, 1000 * GB).compacted_job_ids == {"a"}
+
+
+def test_jobs_of_the_first_release_and_explicit_settings_are_never_pruned():
+    usages = dict.fromkeys("abcd", StreamUsage(5000, 0, 1000 * GB))
+    old_jobs = [create_job(name, revision=1) for name in "abc"]
+    for latest in (create_job("d", revision=1), create_job("d", "storage.keep_versions=5000")):
+        plan = plan_retention([*old_jobs, latest], latest, usages, 0)
+        assert (plan.compacted_job_ids, plan.prunes_current_job) == (set(), False)
+
+
+@pytest.mark.parametrize(
+    ("free_gigabytes", "overrides", "earlier_gigabytes", "is_accepted"),
+    [
+        ((100, 100, 100), (), 0, True),
+        ((100, 100, 1), (), 0, True),
+        ((100, None, 1), (), 0, True),
+        ((100, 20, 20), (), 0, False),
+        ((20, 20, 20), (), 500, True),
+        ((1000, 1000, 1000), ("storage.keep_versions=5000",), 0, False),
+    ],
+)
+def test_job_must_fit_on_a_majority(free_gigabytes, overrides, earlier_gigabytes, is_accepted):
+    coordinators = [
+        CoordinatorStatus(f"coordinator-{index}", "site", "follower", size and size * GB)
+        for index, size in enumerate(free_gigabytes)
+    ]
+    usages = {"earlier": StreamUsage(5000, 0, earlier_gigabytes * GB)}
+    arguments = create_job("new", *overrides), [create_job("earlier")], usages, coordinators
+    if is_accepted:
+        assert check_disk_space(*arguments) is None
+    else:
+        with pytest.raises(InputError, match=r"disk space .* coordinator-2 has .* --delete"):
+            check_disk_space(*arguments)
