@@ -48,6 +48,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--round-trip-ms", type=float, default=0, help="added by a TCP proxy")
     parser.add_argument("--no-staging", action="store_true", help="replicate only in the save")
+    parser.add_argument("--busy-ms", type=float, default=0, help="of Python on each loop, per 5 ms")
     parser.add_argument("--blob-size", type=int, default=staging.BLOB_SIZE)
     return parser.parse_args()
 
@@ -146,8 +147,11 @@ class Coordinator:
 
     async def _measure_loop_delay(self) -> None:
         while True:
+            busy_until = time.monotonic() + self._options.busy_ms / 1000
             due_at = time.monotonic() + 0.005
-            await asyncio.sleep(0.005)
+            while time.monotonic() < busy_until:
+                pass
+            await asyncio.sleep(due_at - time.monotonic())
             if self._replica.get_local_head(STREAM):
                 self._record_time("loop delay", due_at)
 
