@@ -21,8 +21,11 @@ class ArrayPool:
         self._length, self._dtype = length, np.dtype(dtype)
         self._idle: deque[mmap.mmap] = deque(maxlen=max_idle_count)
 
-    def release_idle_arrays(self) -> None:
-        self._idle.clear()
+    def release_surplus_arrays(self) -> None:
+        """Keep only the idle array that the next step needs."""
+        with suppress(IndexError):  # Another thread has taken it.
+            while len(self._idle) > 1:
+                self._idle.popleft()
 
     def allocate_array(self) -> NDArray:
         """Return an uninitialized, aligned array. Any thread may call this."""

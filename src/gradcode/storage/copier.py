@@ -14,6 +14,7 @@ from gradcode.storage.files import CorruptFile, SnapshotId
 from gradcode.storage.messages import EntryRange, Fence, SnapshotList
 from gradcode.storage.peers import Peer
 from gradcode.storage.store import LocalStore
+from gradcode.storage.upload import BlobStream
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -38,7 +39,7 @@ async def run_all(awaitables: Iterable[Awaitable[T]]) -> list[T]:
 
 class Copier:
     def __init__(self, store: LocalStore, peers: list[Peer]) -> None:
-        self.upload_deadlines: dict[str, float] = {}  # Of the blobs that are being received.
+        self.uploads: dict[str, BlobStream] = {}  # By the digest of a blob that is being received.
         self.leader_name: str | None = None
         self._store = store
         self._peers = peers
@@ -83,8 +84,12 @@ class Copier:
             await asyncio.to_thread(self._store.files.write_blob, digest, [data])
         return data
 
+    def _is_arriving(self, digest: str) -> bool:
+        stream = self.uploads.get(digest)
+        return stream is not None and time.monotonic() - stream.active_at < STALLED_UPLOAD_TIMEOUT_S
+
     async def _copy_blob(self, digest: str) -> None:
-        while self.upload_deadlines.get(digest, 0) > time.monotonic():
+        while self._is_arriving(digest):
             await asyncio.sleep(0.002)
         await self._store.retain_blob(digest)
         if not self._store.files.get_blob_path(digest).exists():

@@ -1,8 +1,10 @@
 """The bodies of the requests and replies between replicas."""
 
-from msgspec import Struct
+from typing import Annotated
 
-from gradcode.storage.entry import Entry, Note
+from msgspec import Meta, Struct
+
+from gradcode.storage.entry import DIGEST_PATTERN, MAX_BLOB_SIZE, Entry, Expiry, Note
 
 PATH_PREFIX = "/v1/"
 
@@ -57,6 +59,16 @@ class EntryWrite(Struct, frozen=True):
 class NoteWrite(Struct, frozen=True):
     fence: Fence
     note: Note
+
+
+class BlobUpload(Struct, frozen=True):
+    """Announces the next bytes of a stream of upload.py."""
+
+    digest: Annotated[str, Meta(pattern=f"^{DIGEST_PATTERN}$")]
+    size: Annotated[int, Meta(ge=0, le=MAX_BLOB_SIZE)]
+    expiry: Expiry | None
+    stream_secret: bytes
+    is_new_stream: bool
 
 
 class EntryRange(Struct, frozen=True):

@@ -8,9 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
-from http.client import HTTPException
 from typing import Any, TypeVar
-from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -19,7 +17,7 @@ from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.entry import Expiry, LeadershipLost, Unavailable
 from gradcode.storage.etcd_process import format_url
-from gradcode.storage.messages import PATH_PREFIX, Health, Status
+from gradcode.storage.messages import PATH_PREFIX, BlobUpload, Health, Status
 from gradcode.storage.upload import Uploader
 
 T = TypeVar("T")
@@ -56,7 +54,7 @@ class Peer:
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._context = credentials.create_client_context()
         self._session = self._create_session()
-        self._uploader = Uploader(address, self._context)
+        self._uploader = Uploader(address)
 
     def _create_session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
@@ -124,31 +122,31 @@ class Peer:
                 reply = await response.read()
         except (aiohttp.ClientError, OSError, RuntimeError) as error:  # RuntimeError: aborted.
             raise Unavailable(f"{self.name}: {path}: {error!r}") from error
-        return self._check_reply(path, response.status, reply)
+        self._traffic.received_bytes += len(reply)
+        if response.status == HTTPStatus.OK:
+            return reply
+        message = f"{self.name}: {path}: {reply[:300].decode(errors='replace')}"
+        if response.status == HTTPStatus.GONE:
+            raise KeyError(message)
+        if response.status == HTTPStatus.CONFLICT:
+            raise LeadershipLost(message)
+        raise Unavailable(message)
 
     async def upload_blob(
         self, digest: str, buffers: Sequence[memoryview], expiry: Expiry | None = None
     ) -> str:
         """Return the incarnation of the peer that has made the concatenation of buffers durable."""
-        path = f"blobs/{digest}" + (f"?{urlencode(expiry._asdict())}" if expiry else "")
-        self._traffic.sent_bytes += sum(map(len, buffers))
-        try:
-            async with self._abort_on_silence(), asyncio.timeout(REQUEST_TIMEOUT_S):
-                status, reply = await self._uploader.put(PATH_PREFIX + path, buffers)
-        except (HTTPException, OSError) as error:
-            raise Unavailable(f"{self.name}: {path}: {error!r}") from error
-        return msgspec.msgpack.decode(self._check_reply(path, status, reply), type=str)
+        size = sum(map(len, buffers))
+        self._traffic.sent_bytes += size
 
-    def _check_reply(self, path: str, status: int, reply: bytes) -> bytes:
-        self._traffic.received_bytes += len(reply)
-        if status == HTTPStatus.OK:
-            return reply
-        message = f"{self.name}: {path}: {reply[:300].decode(errors='replace')}"
-        if status == HTTPStatus.GONE:
-            raise KeyError(message)
-        if status == HTTPStatus.CONFLICT:
-            raise LeadershipLost(message)
-        raise Unavailable(message)
+        async def announce_blob(secret: bytes, is_new: bool) -> str:
+            return await self.call("blob", BlobUpload(digest, size, expiry, secret, is_new), str)
+
+        try:
+            async with self._abort_on_silence():
+                return await self._uploader.send_blob(buffers, announce_blob)
+        except OSError as error:
+            raise Unavailable(f"{self.name}: blob {digest}: {error!r}") from error
 
     async def call(self, path: str, argument: object, reply_type: type[T]) -> T:
         reply = await self.request("POST", path, msgspec.msgpack.encode(argument))

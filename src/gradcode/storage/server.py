@@ -2,12 +2,10 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from pathlib import Path
-from queue import SimpleQueue
 from typing import Any
 from weakref import WeakSet
 
@@ -17,13 +15,11 @@ from aiohttp.typedefs import Handler
 
 from gradcode.errors import GradcodeError
 from gradcode.pki.credentials import Credentials, get_peer_identity
-from gradcode.storage.copier import BATCH_SIZE, STALLED_UPLOAD_TIMEOUT_S, Copier, run_all
+from gradcode.storage.copier import BATCH_SIZE, Copier
 from gradcode.storage.entry import (
     DIGEST_PATTERN,
-    MAX_BLOB_SIZE,
     MAX_NOTE_SIZE,
     Entry,
-    Expiry,
     LeadershipLost,
     Unavailable,
 )
@@ -31,6 +27,7 @@ from gradcode.storage.files import check_chunks
 from gradcode.storage.membership import Membership
 from gradcode.storage.messages import (
     PATH_PREFIX,
+    BlobUpload,
     EntryRange,
     EntryWrite,
     Fence,
@@ -42,6 +39,7 @@ from gradcode.storage.messages import (
 )
 from gradcode.storage.peers import READ_BUFFER_SIZE, Traffic
 from gradcode.storage.store import LocalStore
+from gradcode.storage.upload import StorageListener
 
 logger = logging.getLogger(__name__)
 
@@ -63,6 +61,7 @@ class StorageServer:
         self._membership = membership
         self._traffic = traffic
         self._get_health = get_health
+        self._listener: StorageListener | None = None
         self._authorized_connections: WeakSet[Any] = WeakSet()
         application = web.Application(middlewares=[self._guard], client_max_size=MAX_CALL_SIZE)
         calls: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
@@ -72,6 +71,7 @@ class StorageServer:
             "snapshots": (str, self._list_snapshots),
             "pins": (int, lambda offset: store.list_pins(offset, BATCH_SIZE)),
             "promise": (Fence, self._promise_term),
+            "blob": (BlobUpload, self._receive_blob),
             "entry": (EntryWrite, self._write_entry),
             "note": (NoteWrite, self._write_note),
             "pin": (tuple[Fence, str], self._pin_blob),
@@ -80,7 +80,6 @@ class StorageServer:
         for name, (argument_type, function) in calls.items():
             router.add_post(PATH_PREFIX + name, self._create_handler(argument_type, function))
         digest = f"{{digest:{DIGEST_PATTERN}}}"
-        router.add_put(f"{PATH_PREFIX}blobs/{digest}", self._receive_blob)
         router.add_get(f"{PATH_PREFIX}blobs/{digest}", self._send_blob)
         router.add_get(
             rf"{PATH_PREFIX}snapshots/{{stream}}/{{index:\d+}}/{digest}", self._send_snapshot
@@ -97,9 +96,12 @@ class StorageServer:
         port = credentials.cluster.get_coordinator(credentials.identity.name).storage_port
         await self._runner.setup()
         context = credentials.create_server_context()
-        await web.TCPSite(self._runner, listen_ip, port, ssl_context=context).start()
+        assert self._runner.server is not None
+        self._listener = StorageListener(context, listen_ip, port, self._runner.server)
 
     async def stop(self) -> None:
+        if self._listener is not None:
+            self._listener.close()
         await self._runner.cleanup()
 
     @web.middleware
@@ -173,35 +175,29 @@ class StorageServer:
             raise Unavailable(f"blob {request[1]} is missing")
         await self._store.add_pins(request[0], [request[1]])
 
-    async def _receive_blob(self, request: web.Request) -> web.Response:
-        """Make a blob durable, and reply with the incarnation that holds it."""
-        digest, deadlines = request.match_info["digest"], self._copier.upload_deadlines
-        if request.content_length is None or request.content_length > MAX_BLOB_SIZE:
-            raise web.HTTPBadRequest(text=f"Content-Length must be at most {MAX_BLOB_SIZE}")
+    async def _receive_blob(self, upload: BlobUpload) -> str:
+        """Make a blob durable, and return the incarnation that holds it."""
+        assert self._listener is not None
+        digest, uploads = upload.digest, self._copier.uploads
+        stream = await self._listener.acquire_stream(upload.stream_secret, upload.is_new_stream)
         ledger = self._membership.get_ready_ledger()
-        query = request.query
-        expiry = Expiry(query["stream"], int(query["last_index"])) if query else None
-        # A thread hashes and writes the chunks while more of them arrive. b"" ends the body.
-        chunks: SimpleQueue[bytes] = SimpleQueue()
-
-        async def receive_chunks() -> None:
-            try:
-                while not request.content.at_eof():
-                    deadlines[digest] = time.monotonic() + STALLED_UPLOAD_TIMEOUT_S
-                    async with asyncio.timeout(UPLOAD_IDLE_TIMEOUT_S):
-                        chunks.put(await request.content.readany())
-                deadlines[digest] = math.inf
-            finally:
-                chunks.put(b"")
-
-        checked_chunks = check_chunks(iter(chunks.get, b""), digest)
+        self._traffic.received_bytes += upload.size
+        chunks = check_chunks(stream.receive_chunks(upload.size), digest)
+        write = asyncio.create_task(self._store.write_blob(digest, chunks, upload.expiry))
+        uploads[digest] = stream
         try:
-            await run_all(
-                [receive_chunks(), self._store.write_blob(digest, checked_chunks, expiry)]
-            )
+            while not (await asyncio.wait([write], timeout=UPLOAD_IDLE_TIMEOUT_S))[0]:
+                if time.monotonic() - stream.active_at > UPLOAD_IDLE_TIMEOUT_S:
+                    stream.abort()
+            write.result()
+        except BaseException:
+            write.cancel()
+            stream.abort()
+            raise
         finally:
-            deadlines.pop(digest, None)
-        return self._create_reply(ledger.incarnation)
+            uploads.pop(digest, None)
+        self._listener.release_stream(stream)
+        return ledger.incarnation
 
     def _send_file(self, path: Path) -> web.StreamResponse:
         """The receiver verifies the digest."""

@@ -1,87 +1,153 @@
-"""Uploads of blobs to a peer, each on its own thread and TLS connection.
+"""The TCP streams that carry blobs to a peer, each used by one thread at either end.
 
-A blocking socket encrypts and sends a whole buffer without the GIL and without a copy.
+An HTTPS request announces a blob and gets the reply. The blob's bytes take a stream on the same
+port, on which neither end holds the GIL. The first request for a stream gives its token and key.
 """
 
 import asyncio
+import math
+import secrets
 import socket
 import ssl
-from collections.abc import Sequence
+import time
+import weakref
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import suppress
-from http.client import HTTPConnection
+
+import numpy as np
 
 from gradcode.schema.cluster import CoordinatorAddress
+from gradcode.storage.entry import Unavailable
+from gradcode.transport.handshake import TOKEN_SIZE, Listener, connect_stream
+from gradcode.transport.openssl import KEY_SIZE, TlsStream
 
-CONNECT_TIMEOUT_S = 2.0
+CHUNK_SIZE = 1 << 20
+CONNECT_TIMEOUT_S = 10.0
+# The receiver keeps an unused stream twice as long as the sender.
+MAX_IDLE_S = 30.0
 
 
-class _Stream:
-    def __init__(self, address: CoordinatorAddress, context: ssl.SSLContext) -> None:
-        self._address, self._context = address, context
-        self._connection = HTTPConnection(address.host, address.storage_port, CONNECT_TIMEOUT_S)
-        self._is_aborted = False
-        self._socket: ssl.SSLSocket | None = None
+def _shut_down(tcp_socket: socket.socket) -> None:
+    with suppress(OSError):
+        tcp_socket.shutdown(socket.SHUT_RDWR)
 
-    @property
-    def is_reusable(self) -> bool:
-        return self._connection.sock is not None
 
-    def _connect(self) -> None:
-        self._connection.connect()
-        self._connection.sock = self._socket = self._context.wrap_socket(
-            self._connection.sock, server_hostname=self._address.name, do_handshake_on_connect=False
-        )
-        if self._is_aborted:
-            raise ConnectionAbortedError
-        self._socket.settimeout(None)
-        self._socket.do_handshake()
+def _close_stream(tls: TlsStream, tcp_socket: socket.socket) -> None:
+    _shut_down(tcp_socket)
+    tls.close()
+    tcp_socket.close()
 
-    def put(self, path: str, buffers: Sequence[memoryview]) -> tuple[int, bytes]:
-        """Return the status and the body of the reply. This blocks until then, or until abort."""
-        if self._socket is None:
-            self._connect()
-        headers = {"Content-Length": str(sum(map(len, buffers)))}
-        self._connection.request("PUT", path, buffers, headers)
-        response = self._connection.getresponse()
-        return response.status, response.read()
+
+class BlobStream:
+    """It closes with its last reference, and so never while a thread uses it."""
+
+    def __init__(self, tcp_socket: socket.socket, secret: bytes, is_sender: bool) -> None:
+        tcp_socket.setblocking(True)
+        self.secret = secret
+        self.active_at = time.monotonic()  # Infinite once a blob has arrived in full.
+        self._socket, self._is_sender = tcp_socket, is_sender
+        self._tls, self._is_secured = TlsStream(tcp_socket.fileno(), is_sender), False
+        weakref.finalize(self, _close_stream, self._tls, tcp_socket).atexit = False
+
+    def _secure_once(self) -> None:
+        if not self._is_secured:
+            self._tls.perform_handshake(self.secret[TOKEN_SIZE:], is_client=self._is_sender)
+            self._is_secured = True
+
+    def send_buffers(self, buffers: Sequence[memoryview]) -> None:
+        self._secure_once()
+        for buffer in buffers:
+            self._tls.send(buffer)
+
+    def receive_chunks(self, size: int) -> Iterator[memoryview]:
+        """Yield size bytes, or fewer if the stream fails. Each chunk overwrites the last."""
+        buffer = np.empty(min(size, CHUNK_SIZE), np.uint8).data
+        with suppress(OSError):  # To the consumer, an OSError means that its disk has failed.
+            self._secure_once()
+            for offset in range(0, size, CHUNK_SIZE):
+                self._tls.receive_into(chunk := buffer[: size - offset])
+                self.active_at = time.monotonic()
+                yield chunk
+            self.active_at = math.inf
 
     def abort(self) -> None:
-        self._is_aborted = True
-        if self._socket is not None:
-            with suppress(OSError):  # SSLSocket.shutdown would remove TLS from a socket in use.
-                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
-
-    def close(self) -> None:
-        self._connection.close()
+        """End a thread's blocking call."""
+        _shut_down(self._socket)
 
 
 class Uploader:
-    def __init__(self, address: CoordinatorAddress, context: ssl.SSLContext) -> None:
-        self._address, self._context = address, context
+    def __init__(self, address: CoordinatorAddress) -> None:
+        self._address = address
         # The last one is used first, since it has the largest congestion window.
-        self._idle_streams: list[_Stream] = []
+        self._idle_streams: list[BlobStream] = []
 
-    async def put(self, path: str, buffers: Sequence[memoryview]) -> tuple[int, bytes]:
-        """Return the status and the body of the reply. Cancelling the call aborts the upload."""
-        idle = self._idle_streams
-        stream = idle.pop() if idle else _Stream(self._address, self._context)
-        upload = asyncio.get_running_loop().run_in_executor(None, stream.put, path, buffers)
-
-        def close_stream(_: object) -> None:
-            upload.exception()  # Marks it as retrieved.
-            stream.close()
-
+    async def send_blob(
+        self, buffers: Sequence[memoryview], announce: Callable[[bytes, bool], Awaitable[str]]
+    ) -> str:
+        """Send buffers, and return announce(the stream's secret, whether the stream is new)."""
+        oldest = time.monotonic() - MAX_IDLE_S
+        self._idle_streams = [stream for stream in self._idle_streams if stream.active_at > oldest]
+        is_new = not self._idle_streams
+        stream = await self._open_stream() if is_new else self._idle_streams.pop()
+        reply = asyncio.ensure_future(announce(stream.secret, is_new))
         try:
-            reply = await asyncio.shield(upload)
+            await asyncio.gather(reply, asyncio.to_thread(stream.send_buffers, buffers))
         except BaseException:
+            reply.cancel()
             stream.abort()
-            upload.add_done_callback(close_stream)
             self.close_idle_streams()  # They are probably broken too.
             raise
-        if stream.is_reusable:
-            idle.append(stream)
-        return reply
+        stream.active_at = time.monotonic()
+        self._idle_streams.append(stream)
+        return reply.result()
 
     def close_idle_streams(self) -> None:
-        while self._idle_streams:
-            self._idle_streams.pop().close()
+        self._idle_streams.clear()
+
+    async def _open_stream(self) -> BlobStream:
+        secret, address = secrets.token_bytes(TOKEN_SIZE + KEY_SIZE), self._address
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            tcp_socket = await connect_stream(
+                address.host, address.storage_port, secret[:TOKEN_SIZE]
+            )
+        return BlobStream(tcp_socket, secret, is_sender=True)
+
+
+class StorageListener(Listener):
+    """Accepts streams, and passes every other client to an HTTP protocol."""
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        host: str,
+        port: int,
+        create_protocol: Callable[[], asyncio.Protocol],
+    ) -> None:
+        super().__init__(context, host, port, lambda *_: None)
+        self._create_protocol = create_protocol
+        self._idle_streams: dict[bytes, BlobStream] = {}  # By secret.
+
+    async def serve_tls_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        await self._loop.connect_accepted_socket(
+            self._create_protocol, socket.socket(fileno=tcp_socket.detach()), ssl=self._context
+        )
+
+    async def acquire_stream(self, secret: bytes, is_new: bool) -> BlobStream:
+        if is_new:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                tcp_socket = await self.accept_stream(secret[:TOKEN_SIZE])
+            return BlobStream(tcp_socket, secret, is_sender=False)
+        if (stream := self._idle_streams.pop(secret, None)) is None:
+            raise Unavailable("the blob's stream is closed")
+        stream.active_at = time.monotonic()
+        return stream
+
+    def release_stream(self, stream: BlobStream) -> None:
+        stream.active_at = time.monotonic()
+        oldest = stream.active_at - 2 * MAX_IDLE_S
+        idle = {key: other for key, other in self._idle_streams.items() if other.active_at > oldest}
+        self._idle_streams = idle | {stream.secret: stream}
+
+    def close(self) -> None:
+        super().close()
+        self._idle_streams.clear()

@@ -145,9 +145,9 @@ class Optimizer:
         """Return uninitialized weights and moments."""
         return self._weight_pool.allocate_array(), self._moment_pool.allocate_array()
 
-    def release_idle_arrays(self) -> None:
-        for pool in self._weight_pool, self._moment_pool, self._update_pool, self.page_pool:
-            pool.release_idle_arrays()
+    def release_surplus_states(self) -> None:
+        self._weight_pool.release_surplus_arrays()
+        self._moment_pool.release_surplus_arrays()
 
     def get_max_packed_size(self, segments: range) -> int:
         length = self._layout.offsets[segments.stop] - self._layout.offsets[segments.start]

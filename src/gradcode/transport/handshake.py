@@ -220,11 +220,13 @@ class Listener:
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT):
                     if await _receive_bytes(tcp_socket, 1, socket.MSG_PEEK) == STREAM_MARKER:
                         return await self._hand_over_stream(tcp_socket)
-                    tls_socket, peer = await perform_handshake(tcp_socket, self._context, None)
+                    await self.serve_tls_client(tcp_socket, remote_host)
         except OSError as error:
             logger.debug("handshake with %s failed: %r", remote_host, error)
-        else:
-            self._handle_peer(self, tls_socket, peer, remote_host)
+
+    async def serve_tls_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        tls_socket, peer = await perform_handshake(tcp_socket, self._context, None)
+        self._handle_peer(self, tls_socket, peer, remote_host)
 
     async def _hand_over_stream(self, tcp_socket: socket.socket) -> None:
         token = (await _receive_bytes(tcp_socket, 1 + TOKEN_SIZE))[1:]

@@ -6,6 +6,7 @@ local caches of that state and never cross the network in normal operation.
 
 import asyncio
 import ctypes
+import gc
 import logging
 import math
 import time
@@ -63,8 +64,9 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
 
 
 def release_idle_memory(job: LoadedJob) -> None:
-    """Return the buffers of a load, a restore or a snapshot, which no step reuses."""
-    job.resources.numerics.optimizer.release_idle_arrays()
+    """Return the buffers of a load, a restore or a term as leader, which no step reuses."""
+    gc.collect()
+    job.resources.numerics.optimizer.release_surplus_states()
     ctypes.CDLL(None).malloc_trim(0)
 
 
@@ -80,6 +82,7 @@ class Standby:
         self._get_control = get_control
         self._job: LoadedJob | None = None
         self._lock = asyncio.Lock()
+        self._has_led = False  # At the last poll.
         self.is_following = True  # The leader stores its checkpoints in LoadedJob itself.
         self.validation: tuple[str, int, dict[str, float]] | None = None
 
@@ -142,6 +145,9 @@ class Standby:
         return job if job and job.resources.spec.job_id == record.spec.job_id else None
 
     async def _follow_job(self, record: JobRecord) -> None:
+        if self._has_led and self.is_following and self._job:
+            await asyncio.to_thread(release_idle_memory, self._job)
+        self._has_led = not self.is_following
         if not self.is_following or not (
             record.state == "running" or self._find_loaded_job(record)
         ):
@@ -167,7 +173,7 @@ class Standby:
             # The state is freed as soon as it is in the page cache, long before it is on the disk.
             buffers = encode_checkpoint(job.resources.numerics, job.checkpoint)
             await self._replica.write_snapshot(job_id, version, _iterate_once(buffers))
-            await asyncio.to_thread(release_idle_memory, job)
+            job.resources.numerics.optimizer.release_surplus_states()
             job.snapshot_version = version
             if storage.keep_versions is not None:
                 await self._replica.prune_blobs(job_id, version - storage.keep_versions + 1)
