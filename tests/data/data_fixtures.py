@@ -5,6 +5,8 @@ import csv
 from datetime import date, timedelta
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from gradcode.cli.data_commands import add_commands
 from gradcode.data.blobs import open_input_reader
@@ -99,6 +101,32 @@ def export_model(spec, output_directory, step_count=3):
     output_directory.mkdir()
     open_task(spec).export(weights, output_directory)
     return weights
+
+
+def write_table(path, rows, header=HEADER):
+    """Write rows as Parquet or CSV, by the suffix of path."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if path.suffix != ".parquet":
+        return write_csv(path, rows, header)
+    columns = zip(header, zip(*rows, strict=True), strict=True)
+    pq.write_table(pa.table({name: list(values) for name, values in columns}), path, 40)
+    return str(path)
+
+
+def prepare_rows(tmp_path, rows, header=HEADER, **data):
+    return prepare_table(write_csv(tmp_path / "table.csv", rows, header), tmp_path / "out", **data)
+
+
+def forecast_table(tmp_path, table, *options, predicted_table=None, **data):
+    """Export a model of table with its initial weights, and return its forecast rows by id."""
+    model, output = tmp_path / "model", tmp_path / "forecast.csv"
+    task = open_task(create_spec(tmp_path / "run", table, **data))
+    task.export(task.create_weights(), model)
+    run_command("predict", model, "--data", predicted_table or table, "--output", output, *options)
+    forecasts = {}
+    for row in read_csv(output):
+        forecasts.setdefault(next(iter(row.values())), []).append(row)
+    return forecasts
 
 
 def run_command(*arguments):

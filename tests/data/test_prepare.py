@@ -8,13 +8,12 @@ from data.data_fixtures import (
     HEADER,
     build_rows,
     get_date,
-    prepare_table,
+    prepare_rows,
     read_series,
     run_command,
     write_csv,
 )
 
-from gradcode.data import prepare, table_scan
 from gradcode.data.blobs import open_blob_reader, write_blob
 from gradcode.data.dataset import Covariate, find_dataset
 from gradcode.errors import InputError
@@ -22,15 +21,7 @@ from gradcode.errors import InputError
 LANES = [f"lane-{index:03d}" for index in range(150)]
 
 
-def prepare_rows(tmp_path, rows, header=HEADER, **data):
-    return prepare_table(write_csv(tmp_path / "table.csv", rows, header), tmp_path / "out", **data)
-
-
-def list_blob_files(location):
-    return {path.name for path in (location / "blobs").iterdir()}
-
-
-def test_row_order_and_partitioning_do_not_change_the_dataset(tmp_path, monkeypatch):
+def test_row_order_does_not_change_the_dataset(tmp_path):
     rows = build_rows(LANES, range(300))
     dataset = prepare_rows(tmp_path, rows)
     series = read_series(dataset)
@@ -38,8 +29,6 @@ def test_row_order_and_partitioning_do_not_change_the_dataset(tmp_path, monkeypa
         (name, str(ds), y) for name, ds, y in rows
     ]
     random.Random(0).shuffle(rows)
-    monkeypatch.setattr(prepare, "PARTITION_SIZE", 100_000)
-    monkeypatch.setattr(table_scan, "SPILL_BATCH_SIZE", 50_000)
     assert prepare_rows(tmp_path, rows).digest == dataset.digest
 
 
@@ -127,21 +116,6 @@ def test_covariate_encodings(tmp_path):
         prepare_rows(tmp_path, [*rows, ("b", get_date(1), 1, "", "NA", "")], header, **columns)
 
 
-def test_append_rewrites_only_the_blocks_of_the_new_day(tmp_path):
-    location = tmp_path / "dataset"
-    run_command("prepare", write_csv(tmp_path / "old.csv", build_rows(LANES, range(600))), location)
-    old_files = list_blob_files(location)
-    new_day = write_csv(tmp_path / "day.csv", build_rows(LANES, [600]))
-    run_command("prepare", new_day, location, "--append")
-    # A block and a header for each of the three panels, and the manifest.
-    assert len(list_blob_files(location) - old_files) == 7
-    expected = prepare_rows(tmp_path, build_rows(LANES, range(601)))
-    assert find_dataset(str(location)).digest == expected.digest
-    run_command("prepare", new_day, location, "--append", "--prune")
-    assert find_dataset(str(location)).digest == expected.digest
-    assert list_blob_files(location) == set(expected.list_blobs())
-
-
 def test_append_adds_series_and_replaces_values(tmp_path):
     location, old_rows = tmp_path / "dataset", build_rows(LANES[:60], range(300))
     run_command("prepare", write_csv(tmp_path / "old.csv", old_rows), location)
@@ -156,7 +130,7 @@ def test_append_adds_series_and_replaces_values(tmp_path):
 def test_failed_append_keeps_the_dataset(tmp_path):
     dataset = prepare_rows(tmp_path, build_rows())
     table = write_csv(tmp_path / "new.csv", [("a", "2024-03-01 12:00", 1)])
-    with pytest.raises(InputError, match="series 'a' is not at a time step"):
+    with pytest.raises(InputError, match=r"line 2 .series 'a'.* is not at a time step"):
         run_command("prepare", table, tmp_path / "out", "--append")
     with pytest.raises(InputError, match=r"data\.missing = 'zero', but the dataset"):
         run_command("prepare", table, tmp_path / "out", "--append", "--set", "data.missing=zero")

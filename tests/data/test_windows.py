@@ -84,11 +84,13 @@ def test_batch_depends_on_seed_version_and_shard(location, tmp_path, fixed_batch
     assert (origins == sample_origins(0, 2, 0)) == fixed_batches
 
 
-def test_small_batch_reads_one_panel_and_at_most_three_blocks(location):
+def test_small_batch_reads_few_blobs(location):
     for seed in range(20):
         digests = []
-        open_reader(location, digests).sample_windows(range(150), 68, seed)
-        assert 3 <= len(digests) <= 5  # With the manifest.
+        open_reader(location, digests).sample_windows(range(64), 68, seed)
+        # The manifest, a page, a series list and a header; at most 3 long and 10 short blocks.
+        assert 5 <= len(digests) <= 17
+        assert len(set(digests)) == len(digests)
 
 
 def test_prefetch_loads_keys_concurrently():
@@ -98,12 +100,9 @@ def test_prefetch_loads_keys_concurrently():
     assert sorted(map(cache.get_value, "abc")) == [0, 1, 2]
 
 
-def test_block_cache_evicts_beyond_its_size(location, monkeypatch):
-    monkeypatch.setattr(dataset_module, "BLOCK_CACHE_SIZE", 2 * 4 * 64 * 256)
-    digests = []
-    dataset = open_reader(location, digests).dataset
-    first, second, third, *_ = dataset.read_panel(0).header.blocks.values()
-    digests.clear()
-    for digest in (first, second, first, third, first, second):
-        dataset.read_block(digest)
-    assert digests == [first, second, third, second]
+def test_cache_evicts_beyond_its_size():
+    keys = []
+    cache = BoundedCache(lambda key: keys.append(key) or key, capacity=4, get_size=len)
+    for key in ("aa", "bb", "aa", "c", "aa", "bb", "larger", "larger"):
+        assert cache.get_value(key) == key
+    assert keys == ["aa", "bb", "c", "bb", "larger"]

@@ -1,14 +1,47 @@
 """The generate, prepare and predict commands."""
 
 import argparse
+import logging
+import re
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from gradcode.cli.options import ExitStatus, Subparsers, add_command, create_integer_type
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_config
+from gradcode.redaction import redact_text
+
+if TYPE_CHECKING:
+    from gradcode.data.prepare import PreparedTable
+
+
+class _MessagePrinter(logging.Handler):
+    def emit(self, record: logging.LogRecord) -> None:
+        if record.levelno == logging.INFO:
+            print(redact_text(record.getMessage()), file=sys.stderr)
+
+
+@contextmanager
+def print_data_messages() -> Iterator[None]:
+    """Print what gradcode.data reports about the tables that it reads."""
+    logger, handler = logging.getLogger("gradcode.data"), _MessagePrinter()
+    logger.setLevel(logging.INFO)
+    logger.addHandler(handler)
+    try:
+        yield
+    finally:
+        logger.removeHandler(handler)
+        logger.setLevel(logging.NOTSET)
+
+
+def _parse_part(text: str) -> tuple[int, int]:
+    match = re.fullmatch(r"([0-9]+)/([0-9]+)", text)
+    if not match or not 1 <= int(match[1]) <= int(match[2]):
+        raise argparse.ArgumentTypeError(f"{text!r} is not K/N with K from 1 to N")
+    return int(match[1]) - 1, int(match[2])
 
 
 def _add_config_options(parser: argparse.ArgumentParser) -> None:
@@ -48,6 +81,30 @@ def add_commands(subparsers: Subparsers) -> None:
         action="store_true",
         help="delete the blobs of earlier states of DATASET, which earlier jobs need for replay",
     )
+    parser.add_argument(
+        "--replace",
+        action="store_true",
+        help='with --append and data.duplicates = "sum": replace stored sums, do not add to them',
+    )
+    parser.add_argument(
+        "--identical-files",
+        choices=["error", "skip", "add"],
+        default="error",
+        help="for a file with the same rows as a summed file of another name (default: error)",
+    )
+    parser.add_argument(
+        "--memory-mb",
+        type=create_integer_type(1),
+        metavar="N",
+        help="memory for the rows that are sorted at once (default: 268 per core, and at most a "
+        "quarter of the available memory)",
+    )
+    stages = parser.add_argument_group(
+        "several machines", "run --scan on each of N machines, then --write, then --commit on one"
+    ).add_mutually_exclusive_group()
+    stages.add_argument("--scan", type=_parse_part, metavar="K/N", help="validate part K of TABLE")
+    stages.add_argument("--write", type=_parse_part, metavar="K/N", help="write part K of DATASET")
+    stages.add_argument("--commit", type=create_integer_type(1), metavar="N", help="publish it")
     _add_config_options(parser)
 
     parser = add_command(subparsers, "predict", run_predict, "forecast every series of a table")
@@ -58,6 +115,11 @@ def add_commands(subparsers: Subparsers) -> None:
         "--raw-ids",
         action="store_true",
         help="do not put an apostrophe before ids that a spreadsheet would evaluate as formulas",
+    )
+    parser.add_argument(
+        "--include-ended",
+        action="store_true",
+        help="also forecast the series that ended over a year before most others",
     )
     parser.add_argument(
         "--run-model-code",
@@ -89,31 +151,47 @@ def run_generate(arguments: argparse.Namespace) -> int:
     return ExitStatus.DONE
 
 
-def run_prepare(arguments: argparse.Namespace) -> int:
-    import numpy as np
+def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
+    """Run all stages, or the one that an option names. Return None before the last stage."""
+    from gradcode.data import split_prepare
+    from gradcode.data.prepare import PrepareOptions, prepare_dataset, start_preparation
+    from gradcode.data.table_scan import Part
 
-    from gradcode.data.blobs import prune_blobs
-    from gradcode.data.dataset import find_dataset
-    from gradcode.data.prepare import prepare_dataset
-    from gradcode.data.sources import merge_dataset_config
-
-    config, base = load_job_config(arguments.job, arguments.set).data, None
-    with _convert_storage_errors(arguments.dataset):
-        if arguments.append:
-            if (base := find_dataset(arguments.dataset)) is None:
-                raise InputError(f"--append needs a prepared dataset at {arguments.dataset}")
-            config = merge_dataset_config(base, config)
-        prepared = prepare_dataset(arguments.table, arguments.dataset, config, base=base)
-        if arguments.prune:
-            count = prune_blobs(arguments.dataset, set(prepared.dataset.list_blobs()))
-            print(f"Deleted {count:,} unreferenced blobs.")
-    manifest = prepared.dataset.manifest
-    [last_time] = manifest.frequency.format_indices(np.array([manifest.end - 1]))
-    print(
-        f"Read {prepared.row_count:,} rows. The dataset has {manifest.series_count:,} series at "
-        f"an interval of {manifest.frequency}, up to {last_time}."
+    options = PrepareOptions(
+        appends=arguments.append,
+        replaces_values=arguments.replace,
+        identical_files=arguments.identical_files,
+        memory_limit=arguments.memory_mb and arguments.memory_mb * 10**6,
     )
-    for covariate in manifest.static_covariates:
+    inputs = arguments.table, arguments.dataset, load_job_config(arguments.job, arguments.set).data
+    if not (arguments.scan or arguments.write or arguments.commit):
+        return prepare_dataset(*inputs, options)
+    with start_preparation(*inputs, options) as preparation:
+        if arguments.commit:
+            return split_prepare.commit_parts(preparation, arguments.commit)
+        if arguments.scan:
+            summary = split_prepare.scan_part(preparation, Part(*arguments.scan))
+            print(f"Scanned {summary.row_count:,} rows.")
+        else:
+            groups = split_prepare.write_part(preparation, Part(*arguments.write)).groups
+            print(f"Wrote {sum(group.entry.series_count for group in groups):,} series.")
+    return None
+
+
+def run_prepare(arguments: argparse.Namespace) -> int:
+    from gradcode.data.blobs import prune_blobs
+    from gradcode.data.sources import describe_table
+
+    if arguments.replace and not arguments.append:
+        raise InputError("--replace requires --append")
+    with _convert_storage_errors(arguments.dataset):
+        if (prepared := _run_stages(arguments)) is None:
+            return ExitStatus.DONE
+        if arguments.prune:
+            count = prune_blobs(arguments.dataset, set(prepared.list_blobs()))
+            print(f"Deleted {count:,} unreferenced blobs.")
+    print(describe_table(prepared))
+    for covariate in prepared.dataset.manifest.static_covariates:
         count = len(covariate.categories)
         print(f"Static column {covariate.name!r}: {f'{count} categories' if count else 'numeric'}")
     print(f"Digest: {prepared.dataset.digest}")
@@ -141,11 +219,22 @@ def run_predict(arguments: argparse.Namespace) -> int:
             "pass --run-model-code if you trust that file"
         )
     with _convert_storage_errors(output):
-        summary = predict_table(model, arguments.data, output, config, not arguments.raw_ids)
+        summary = predict_table(
+            model, arguments.data, output, config, not arguments.raw_ids, arguments.include_ended
+        )
     if count := summary.unknown_series_count:
         print(f"{count:,} series are new to the model and have no embedding", file=sys.stderr)
     if count := summary.escaped_id_count:
         print(f"{count:,} ids start with an added apostrophe; see --raw-ids", file=sys.stderr)
+    if count := summary.ended_series_count:
+        examples = ", ".join(f"{name!r} on {time}" for name, time in summary.ended_examples)
+        print(f"{count:,} series ended before the others, such as {examples}", file=sys.stderr)
+    if count := summary.omitted_series_count:
+        print(f"{count:,} of them get no forecast; see --include-ended", file=sys.stderr)
+    if count := summary.closed_row_count:
+        print(
+            f"{count:,} rows are left out: their series skip that time of the week", file=sys.stderr
+        )
     horizon = model.description.architecture.features.horizon
     print(f"Wrote {horizon} time steps for each of {summary.series_count:,} series to {output}")
     return ExitStatus.DONE

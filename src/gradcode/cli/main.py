@@ -15,6 +15,7 @@ from gradcode.cli import (
     plan_commands,
     read_commands,
 )
+from gradcode.cli.data_commands import print_data_messages
 from gradcode.cli.options import ExitStatus
 from gradcode.errors import GradcodeError, InputError
 from gradcode.redaction import redact_text
@@ -60,7 +61,8 @@ def create_parser() -> argparse.ArgumentParser:
 def main(arguments: Sequence[str] | None = None) -> int:
     args = create_parser().parse_args(arguments)
     try:
-        exit_status = int(args.run(args))
+        with print_data_messages():
+            exit_status = int(args.run(args))
         sys.stdout.flush()
         return exit_status
     except BrokenPipeError:  # The reader of standard output has exited.

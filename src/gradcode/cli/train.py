@@ -19,17 +19,19 @@ from gradcode.cli.verdict import conclude_job
 from gradcode.client import submission
 from gradcode.client.client import RETRY_SECONDS, Client, ClusterUnavailable
 from gradcode.client.export import Provenance, check_export_directory
+from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import JobSettings
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.planning import check_resources, choose_relay_count
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JOB_REVISION, JobInputs, JobSpec, choose_code, create_job_spec
+from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import JobRecord
 from gradcode.schema.status import ClusterStatus, Event
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
 from gradcode.tasks.registry import prepare_inputs
+from gradcode.tasks.resume import prepare_resumed_inputs
 
 if TYPE_CHECKING:
     from gradcode.testing.faults import FaultFile
@@ -102,16 +104,16 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
         return conclude_job(client, job, status, run, ledger.saved_version + 1)
 
 
-def _prepare_run_inputs(config: JobConfig, run: RunDirectory, revision: int) -> JobInputs:
+def _relocate_inputs(inputs: JobInputs, run: RunDirectory) -> JobInputs:
     """The location is relative to the nodes' working directory, so that the run can move."""
-    return replace(prepare_inputs(config, run.inputs, revision), location=run.inputs.name)
+    return replace(inputs, location=run.inputs.name)
 
 
 def _prepare_spec(
     config: JobConfig, run: RunDirectory, ledger: Ledger, worker_count: int
 ) -> JobSpec:
     if ledger.job is None:
-        inputs = _prepare_run_inputs(config, run, JOB_REVISION)
+        inputs = _relocate_inputs(prepare_inputs(config, run.inputs), run)
         return create_job_spec(submission.create_job_id(), config, inputs, worker_count)
     stored = ledger.job.spec
     if worker_count < stored.group_count * stored.min_group_size:
@@ -119,9 +121,9 @@ def _prepare_spec(
             f"--workers {worker_count} is too few to resume job {stored.job_id}: each of its "
             f"{stored.group_count} groups needs {stored.min_group_size} workers"
         )
-    return submission.resume_job_spec(
-        stored, config, _prepare_run_inputs(config, run, stored.revision)
-    )
+    read_blob = open_input_reader(run.resolve_inputs(stored.inputs))
+    inputs = prepare_resumed_inputs(stored, config, run.inputs, read_blob)
+    return submission.resume_job_spec(stored, config, _relocate_inputs(inputs, run))
 
 
 def _run_job(

@@ -14,9 +14,10 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
 from gradcode.job_file import PATH_KEYS, JobSettings, flatten_config, replace_values
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JOB_REVISION, JobInputs, JobSpec, choose_code, create_job_spec
+from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.records import JobRecord
 from gradcode.tasks.registry import list_blobs, prepare_inputs
+from gradcode.tasks.resume import prepare_resumed_inputs
 
 if TYPE_CHECKING:
     from gradcode.client.client import Client
@@ -132,12 +133,12 @@ def prepare_remote_job(
     if worker_count == 0:
         raise InputError("no worker is connected; start the workers first or pass --workers")
     with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:
-        inputs = prepare_inputs(
-            config, Path(work_directory), stored.revision if stored else JOB_REVISION
-        )
         if stored is None:
+            inputs = prepare_inputs(config, Path(work_directory))
             spec = create_job_spec(create_job_id(), config, inputs, worker_count)
         else:
+            read_blob = client.open_input_reader(stored)
+            inputs = prepare_resumed_inputs(stored, config, Path(work_directory), read_blob)
             spec = resume_job_spec(stored, config, inputs)
         _upload_inputs(client, inputs)
     upload_evidence(client, provenance)

@@ -11,10 +11,19 @@ Value = TypeVar("Value")
 
 
 class BoundedCache(Generic[Key, Value]):
-    """Keeps the last `capacity` results of load. Thread-safe; failures are not cached."""
+    """Keeps the latest results of load, up to a total get_size of capacity, and at least one.
 
-    def __init__(self, load: Callable[[Key], Value], capacity: int) -> None:
-        self._load, self._capacity = load, capacity
+    Thread-safe; failures are not cached.
+    """
+
+    def __init__(
+        self,
+        load: Callable[[Key], Value],
+        capacity: int,
+        get_size: Callable[[Value], int] = lambda value: 1,
+    ) -> None:
+        self._load, self._capacity, self._get_size = load, capacity, get_size
+        self._size = 0
         self._values: OrderedDict[Key, Value] = OrderedDict()
         self._lock = threading.Lock()
 
@@ -25,9 +34,11 @@ class BoundedCache(Generic[Key, Value]):
                 return self._values[key]
         value = self._load(key)
         with self._lock:
-            self._values[key] = value
-            if len(self._values) > self._capacity:
-                self._values.popitem(last=False)
+            if key not in self._values:
+                self._values[key] = value
+                self._size += self._get_size(value)
+            while self._size > self._capacity and len(self._values) > 1:
+                self._size -= self._get_size(self._values.popitem(last=False)[1])
         return value
 
     def prefetch_keys(self, keys: Iterable[Key]) -> None:

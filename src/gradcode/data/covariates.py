@@ -1,13 +1,14 @@
 """Chooses and applies the numeric encoding of covariate columns."""
 
 import math
-from collections import Counter
-from collections.abc import Sequence
+import re
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from gradcode.data.dataset import Covariate
+from gradcode.data.manifest import Covariate, Manifest
 from gradcode.errors import InputError
 from gradcode.schema.task import FloatArray
 
@@ -39,16 +40,37 @@ def fit_numeric_covariate(name: str, moments: Sequence[float]) -> Covariate:
     return Covariate(name, mean, deviation if deviation > max(1e-6 * abs(mean), 1e-20) else 1.0)
 
 
-def fit_static_covariate(name: str, texts: Sequence[str]) -> Covariate:
-    """Standardize a column of numbers; encode the most frequent values of any other as one-hot."""
-    numbers = [_parse_number(text) for text in texts if text.lower() not in ABSENT_MARKERS]
-    if None not in numbers:
-        return fit_numeric_covariate(
-            name, compute_moments(np.array([numbers], float))[:, 0].tolist()
-        )
-    counts = Counter(text for text in texts if text)
-    categories = sorted(counts, key=lambda text: (-counts[text], text))[:MAX_CATEGORY_COUNT]
-    return Covariate(name, categories=tuple(categories))
+def fit_static_covariate(name: str, counts: Mapping[str, int]) -> Covariate:
+    """Standardize a column of numbers; encode the most frequent values of any other as one-hot.
+
+    counts is the number of series that have each text.
+    """
+    texts = [text for text in counts if text.lower() not in ABSENT_MARKERS]
+    numbers = [(number, counts[t]) for t in texts if (number := _parse_number(t)) is not None]
+    if len(numbers) == len(texts):
+        moments = [math.fsum(count * x**power for x, count in numbers) for power in range(3)]
+        return fit_numeric_covariate(name, moments)
+    categories = sorted(filter(None, counts), key=lambda text: (-counts[text], text))
+    return Covariate(name, categories=tuple(categories[:MAX_CATEGORY_COUNT]))
+
+
+def normalize_label(text: str) -> str:
+    """Return the spelling that tables give to a static value that format 1 stored as written."""
+    if text.lower() in ("true", "false"):
+        return text.lower()
+    return text.rstrip("0").removesuffix(".") if re.fullmatch(r"-?\d+\.\d*", text) else text
+
+
+def respell_categories(
+    covariates: Sequence[Covariate], manifest: Manifest
+) -> tuple[Covariate, ...]:
+    """Return the covariates of an earlier model, with categories as the dataset spells them."""
+    if manifest.format_version == 1:
+        return tuple(covariates)
+    return tuple(
+        replace(covariate, categories=tuple(map(normalize_label, covariate.categories)))
+        for covariate in covariates
+    )
 
 
 def encode_static_covariate(covariate: Covariate, texts: Sequence[str]) -> FloatArray:

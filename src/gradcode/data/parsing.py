@@ -1,34 +1,28 @@
-"""Times and numbers as people write them. An ambiguous value is an error, never a guess."""
+"""Numbers and labels as people write them.
+
+A parser returns the values under each convention that fits all of them. data/conventions.py
+chooses among these, so that an ambiguous value is an error and never a guess.
+"""
 
 import re
-from collections.abc import Sequence
+import uuid
+from collections.abc import Collection
 from contextlib import suppress
-from datetime import datetime, timedelta
+from decimal import Decimal
+from unicodedata import normalize
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from gradcode.data.covariates import ABSENT_MARKERS
-from gradcode.data.frequency import IntegerArray
-from gradcode.errors import InputError
 from gradcode.schema.task import FloatArray
 
-MIN_YEAR, MAX_YEAR = 1700, 2300
 # Squares and sums of larger values could overflow float32.
 MAX_MAGNITUDE = 1e18
-
-_EPOCH = datetime(1970, 1, 1)
-_CLOCK_FORMATS = ["", " %H:%M", " %H:%M:%S", " %I:%M %p", " %I:%M:%S %p"]
-_UNAMBIGUOUS_FORMATS = [
-    *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%Y-%m", "%d.%m.%Y", "%d.%m.%y"),
-    *("%d %b %Y", "%d %B %Y", "%d-%b-%Y", "%d-%b-%y", "%b %Y", "%B %Y"),
-    *("%b %d, %Y", "%B %d, %Y", "%b %d %Y", "%A, %B %d, %Y"),
-]
-_DAY_FIRST_FORMATS = ["%d/%m/%Y", "%d-%m-%Y", "%d/%m/%y"]
-_MONTH_FIRST_FORMATS = ["%m/%d/%Y", "%m-%d-%Y", "%m/%d/%y"]
-
+DECIMAL_MARKS = (".", ",")
 _GROUP_SEPARATORS = " '\u2019\u00a0\u202f"
+_AMBIGUOUS_NUMBER = re.compile(r"[+-]?[1-9]\d{0,2}\.\d{3}")
 
 
 class ValueAtIndexError(Exception):
@@ -39,66 +33,36 @@ class ValueAtIndexError(Exception):
         self.index = index
 
 
-def _parse_time(text: str, formats: list[str], accepts_iso: bool) -> datetime | None:
-    if accepts_iso:
-        with suppress(ValueError):
-            return datetime.fromisoformat(text)
-    for index, time_format in enumerate(formats):
-        with suppress(ValueError):
-            time = datetime.strptime(text, time_format)
-            formats.insert(0, formats.pop(index))  # The next value probably has this format too.
-            return time
-    return None
+def is_text_type(data_type: pa.DataType) -> bool:
+    return str(data_type) in ("string", "large_string", "string_view", "binary", "large_binary")
 
 
-def _parse_all_times(texts: Sequence[str], formats: list[str], accepts_iso: bool) -> IntegerArray:
-    seconds = np.empty(len(texts), np.int64)
-    for index, text in enumerate(texts):
-        time = _parse_time(text, formats, accepts_iso)
-        if time is None or not MIN_YEAR <= time.year <= MAX_YEAR:
-            raise ValueAtIndexError(
-                index,
-                f"is not a date between {MIN_YEAR} and {MAX_YEAR} in the format of the other "
-                'rows; set data.time_format to a strptime format such as "%d/%m/%Y", or to '
-                '"integer" if the column counts steps',
-            )
-        seconds[index] = (time.replace(tzinfo=None) - _EPOCH) // timedelta(seconds=1)
-    return seconds
+def _format_number(text: str | None) -> str | None:
+    """Return text without an exponent, and without zeros at the end of its fraction."""
+    if text is None or not (number := Decimal(text)).is_finite():
+        return None
+    digits = f"{number + 0 if number.is_zero() else number:f}"
+    return digits.rstrip("0").removesuffix(".") if "." in digits else digits
 
 
-def parse_times(texts: Sequence[str], time_format: str | None) -> IntegerArray:
-    """Return seconds since the epoch on the written clock, ignoring any UTC offset.
-
-    The order of day and month is the one under which every text is a date.
-    """
-    if time_format == "integer":
-        for index, text in enumerate(texts):
-            if not re.fullmatch(r"-?[0-9]{1,15}", text):
-                raise ValueAtIndexError(
-                    index, 'is not an integer, but data.time_format = "integer"'
-                )
-        return np.array([int(text) for text in texts], np.int64)
-    if time_format is not None:
-        try:
-            return _parse_all_times(texts, [time_format], accepts_iso=False)
-        except re.error as error:
-            raise InputError(f"data.time_format = {time_format!r} is invalid: {error}") from error
-    readings, errors = [], []
-    for ordered_formats in (_DAY_FIRST_FORMATS, _MONTH_FIRST_FORMATS):
-        dates = _UNAMBIGUOUS_FORMATS + ordered_formats
-        formats = [date + clock for clock in _CLOCK_FORMATS for date in dates]
-        try:
-            readings.append(_parse_all_times(texts, formats, accepts_iso=True))
-        except ValueAtIndexError as error:
-            errors.append(error)
-    if not readings:
-        raise max(errors, key=lambda error: error.index)
-    if len(differences := np.flatnonzero(readings[0] != readings[-1])):
-        raise ValueAtIndexError(
-            int(differences[0]),
-            'has the day or the month first; set data.time_format, such as "%d/%m/%Y"',
-        )
-    return readings[0]
+def convert_to_text(column: pa.Array) -> pa.Array:
+    """Return a column as trimmed strings in Unicode NFC, the way that a CSV file would hold it."""
+    data_type = column.type
+    if pa.types.is_dictionary(data_type):
+        return convert_to_text(column.dictionary_decode())
+    if pa.types.is_floating(data_type) or pa.types.is_decimal(data_type):
+        texts = map(_format_number, column.cast(pa.string()).to_pylist())
+        return pa.array(list(texts), pa.string())
+    if data_type == pa.binary(16) or getattr(data_type, "extension_name", "") == "arrow.uuid":
+        values = getattr(column, "storage", column).to_pylist()
+        return pa.array([value and str(uuid.UUID(bytes=value)) for value in values], pa.string())
+    if pa.types.is_timestamp(data_type):
+        column = pc.local_timestamp(column).cast(pa.timestamp("s"), safe=False)
+        return pc.replace_substring(column.cast(pa.string()), " 00:00:00", "")
+    texts = pc.utf8_trim(pc.utf8_trim_whitespace(column.cast(pa.string())), "\0")
+    if pc.all(pc.string_is_ascii(texts), min_count=0).as_py():
+        return texts
+    return pa.array([text and normalize("NFC", text) for text in texts.to_pylist()], pa.string())
 
 
 def _build_number_pattern(decimal_mark: str) -> str:
@@ -107,67 +71,101 @@ def _build_number_pattern(decimal_mark: str) -> str:
     return rf"^[+-]?(({integer})([{decimal_mark}]\d*)?|[{decimal_mark}]\d+)([eE][+-]?\d+)?$"
 
 
-def _find_first(mask: pa.Array) -> int:
+def find_first(mask: pa.Array) -> int:
     """Return the index of the first true value, or -1."""
     return int(pc.index(mask, True).as_py())
 
 
-class NumberParser:
-    """Parses one column of one file, batch by batch.
-
-    Unless it is given, the decimal mark is that of the first value that has only one reading,
-    such as 1,5. Until then, 1,234 is an error, and so is 1.234 unless is_point_presumed.
-    """
-
-    def __init__(self, decimal_mark: str | None, is_point_presumed: bool) -> None:
-        self._decimal_mark = decimal_mark
-        self._is_point_presumed = is_point_presumed
-
-    def parse_values(self, column: pa.Array) -> FloatArray:
-        """Return float32 values, with NaN for the absent ones."""
-        if pa.types.is_string(column.type):
-            column = self._parse_texts(column)
-        values = pc.cast(column, pa.float64(), safe=False).to_numpy(zero_copy_only=False)
-        if (is_too_large := np.abs(values) > MAX_MAGNITUDE).any():
-            reason = f"exceeds the largest magnitude, {MAX_MAGNITUDE:g}"
-            raise ValueAtIndexError(int(np.argmax(is_too_large)), reason)
-        result: FloatArray = values.astype(np.float32)
-        return result
-
-    def _parse_texts(self, texts: pa.Array) -> pa.Array:
-        if self._decimal_mark == "." or (self._decimal_mark is None and self._is_point_presumed):
-            with suppress(pa.ArrowInvalid):
-                numbers = pc.cast(texts, pa.float64())
-                if self._decimal_mark is None and pc.any(pc.match_substring(texts, ".")).as_py():
-                    self._decimal_mark = "."
-                return numbers
-        encoded = pc.dictionary_encode(texts)
-        try:
-            return self._parse_distinct_texts(encoded.dictionary).take(encoded.indices)
-        except ValueAtIndexError as error:
-            error.index = _find_first(pc.equal(encoded.indices, error.index))
-            raise
-
-    def _parse_distinct_texts(self, texts: pa.Array) -> pa.Array:
-        texts = pc.replace_substring(pc.utf8_lower(pc.utf8_trim_whitespace(texts)), "\u2212", "-")
-        texts = pc.if_else(pc.is_in(texts, pa.array(ABSENT_MARKERS)), None, texts)
-        for words, digit in (("true|yes", "1"), ("false|no", "0")):
-            texts = pc.replace_substring_regex(texts, f"^({words})$", digit)
-        matches = {
-            mark: pc.match_substring_regex(texts, _build_number_pattern(mark)) for mark in ".,"
-        }
-        if self._decimal_mark is None:
-            index = _find_first(pc.xor(matches["."], matches[","]))
-            if index >= 0:
-                self._decimal_mark = "." if matches["."][index].as_py() else ","
-            else:
-                marks = pc.match_substring_regex(texts, "," if self._is_point_presumed else "[.,]")
-                if (index := _find_first(pc.and_(marks, matches["."]))) >= 0:
-                    raise ValueAtIndexError(
-                        index, 'is ambiguous; set data.decimal_mark to "." or ","'
-                    )
-        mark = self._decimal_mark or "."
-        if (index := _find_first(pc.invert(matches[mark]))) >= 0:
-            raise ValueAtIndexError(index, f'is not a number with the decimal mark "{mark}"')
+def _parse_texts(texts: pa.Array, marks: Collection[str]) -> dict[str, pa.Array]:
+    texts = pc.replace_substring(pc.utf8_lower(pc.utf8_trim_whitespace(texts)), "\u2212", "-")
+    texts = pc.if_else(pc.is_in(texts, pa.array(ABSENT_MARKERS)), None, texts)
+    for words, digit in (("true|yes", "1"), ("false|no", "0")):
+        texts = pc.replace_substring_regex(texts, f"^({words})$", digit)
+    readings, errors = {}, []
+    for mark in marks:
+        index = find_first(pc.invert(pc.match_substring_regex(texts, _build_number_pattern(mark))))
+        if index >= 0:
+            errors.append(
+                ValueAtIndexError(index, f'is not a number with the decimal mark "{mark}"')
+            )
+            continue
         digits = pc.replace_substring_regex(texts, rf"[^0-9e+\-{mark}]", "")
-        return pc.cast(pc.replace_substring(digits, mark, "."), pa.float64())
+        readings[mark] = pc.replace_substring(digits, mark, ".").cast(pa.float64())
+    if not readings:
+        raise max(errors, key=lambda error: error.index)
+    return readings
+
+
+def _parse_plain_texts(texts: pa.Array, marks: Collection[str]) -> dict[str, pa.Array] | None:
+    """Parse the common case quickly: integers, or numbers that show "." to be the decimal mark."""
+    with suppress(pa.ArrowInvalid):
+        numbers = texts.cast(pa.float64())
+        data = texts.buffers()[2]
+        if data is None or not (np.frombuffer(data, np.uint8) == ord(".")).any():
+            return dict.fromkeys(marks, numbers)
+        examples = [text for text in texts[:4096].to_pylist() if text and "." in text]
+        if "." in marks and not (
+            len(marks) > 1 and all(map(_AMBIGUOUS_NUMBER.fullmatch, examples))
+        ):
+            return {".": numbers}
+    return None
+
+
+def _convert_to_float32(numbers: pa.Array) -> FloatArray:
+    if pa.types.is_decimal(numbers.type):  # Rounds as the same digits in a CSV file do.
+        numbers = numbers.cast(pa.string())
+    values = numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+    if len(values) and max(np.fmax.reduce(values), -np.fmin.reduce(values)) > MAX_MAGNITUDE:
+        reason = f"exceeds the largest magnitude, {MAX_MAGNITUDE:g}"
+        raise ValueAtIndexError(int(np.argmax(np.abs(values) > MAX_MAGNITUDE)), reason)
+    result: FloatArray = values.astype(np.float32)
+    return result
+
+
+def parse_numbers(column: pa.Array, marks: Collection[str]) -> dict[str, FloatArray]:
+    """Return the values, with NaN for the absent ones, under each of marks that fits them all."""
+    if pa.types.is_dictionary(column.type):
+        column = column.dictionary_decode()
+    if pa.types.is_temporal(column.type) or pa.types.is_nested(column.type):
+        raise ValueAtIndexError(0, f"is not a number: the column has the type {column.type}")
+    if not is_text_type(column.type):
+        return dict.fromkeys(marks, _convert_to_float32(column))
+    texts = column.cast(pa.string())
+    if (readings := _parse_plain_texts(texts, marks)) is not None:
+        return dict.fromkeys(readings, _convert_to_float32(next(iter(readings.values()))))
+    encoded = pc.dictionary_encode(texts)
+    try:
+        readings = _parse_texts(encoded.dictionary, marks)
+    except ValueAtIndexError as error:
+        error.index = find_first(pc.equal(encoded.indices, error.index))
+        raise
+    return {
+        mark: _convert_to_float32(numbers.take(encoded.indices))
+        for mark, numbers in readings.items()
+    }
+
+
+def parse_labels(column: pa.Array, marks: Collection[str]) -> dict[str, np.ndarray]:
+    """Return the texts of a static column, with one spelling for equal numbers and booleans."""
+    texts = convert_to_text(column).fill_null("")
+    lowercase_texts = pc.utf8_lower(texts)
+    texts = pc.if_else(
+        pc.is_in(lowercase_texts, pa.array(["true", "false"])), lowercase_texts, texts
+    )
+    labels = texts.to_numpy(zero_copy_only=False)
+    if not is_text_type(column.type):
+        return dict.fromkeys(marks, labels)
+    pattern = "|".join(map(_build_number_pattern, DECIMAL_MARKS))
+    is_number = pc.and_(
+        pc.match_substring_regex(texts, pattern), pc.match_substring_regex(texts, "[.,]")
+    )
+    indices = np.flatnonzero(is_number.to_numpy(zero_copy_only=False))
+    try:
+        numbers = _parse_texts(texts.take(indices), marks)
+    except ValueAtIndexError as error:
+        error.index = int(indices[error.index])
+        raise
+    readings = {mark: labels.copy() for mark in numbers}
+    for mark, values in numbers.items():
+        readings[mark][indices] = convert_to_text(values).fill_null("").to_pylist()
+    return readings

@@ -1,268 +1,244 @@
 """Turns a table into a prepared dataset, or appends it to one, in bounded memory.
 
-The rows are spilled to disk, partitioned by panel, and assembled into blocks one partition at a
-time. The result depends on the content of the table, not on its format or row order.
+The stages are scan, write and commit; data/split_prepare.py runs them on several machines. The
+result depends on the set of rows, not on their format, their order or their split into appends.
 """
 
 import tempfile
-from collections import deque
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import pairwise
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 import numpy as np
+import psutil
+from msgspec import Struct
+from msgspec.structs import replace
 
-from gradcode.common.hashing import compute_digest
-from gradcode.data.blobs import MAX_BLOB_SIZE, open_blob_reader, write_blob, write_file
-from gradcode.data.covariates import compute_moments, fit_numeric_covariate, fit_static_covariate
-from gradcode.data.dataset import (
-    BLOCK_LENGTH,
-    DIGEST_SIZE,
-    FORMAT_VERSION,
-    IO_THREAD_COUNT,
-    PANEL_SIZE,
-    POINTER_FILE,
-    SCHEMA_KEYS,
-    Dataset,
-    Manifest,
-    PanelHeader,
-    Pointer,
+from gradcode.common.parallel import get_core_count
+from gradcode.data import added_files
+from gradcode.data.added_files import IdenticalFiles
+from gradcode.data.blobs import open_blob_reader, read_chunks, write_chunks, write_file
+from gradcode.data.calendar_inference import (
+    TimestampError,
+    extend_frequency,
+    infer_frequency,
+    match_frequency,
 )
-from gradcode.data.frequency import NAMED_FREQUENCIES, Frequency, IntegerArray, infer_frequency
-from gradcode.data.table_scan import RecordArray, TableScan
-from gradcode.errors import InputError
+from gradcode.data.chunks import list_conventions
+from gradcode.data.dataset import Dataset, read_pointer
+from gradcode.data.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
+from gradcode.data.frequency import Frequency
+from gradcode.data.manifest import DATASET_FORMAT_VERSION, POINTER_FILE, Pointer
+from gradcode.data.row_sources import DatasetSource, RowSource, TableSource
+from gradcode.data.sources import merge_dataset_config
+from gradcode.data.table_files import list_table_files
+from gradcode.data.table_scan import Part, TableScanner, TableSummary, describe_timestamp_error
+from gradcode.data.time_range import check_outliers, find_incomplete_periods
+from gradcode.data.timestamps import (
+    TimeSummary,
+    decode_time_summary,
+    encode_time_summary,
+    get_clock_times,
+    merge_time_summaries,
+)
+from gradcode.errors import GradcodeError, InputError
 from gradcode.schema.config import DataConfig
-from gradcode.schema.task import FloatArray
 
-PARTITION_SIZE = 8 << 20  # Bytes of records that are in memory at once.
-MAX_SERIES_COUNT = MAX_BLOB_SIZE // (2 * DIGEST_SIZE) * PANEL_SIZE
-_NO_START, _NO_END = 2**62, -(2**62)
+MEMORY_PER_CORE = 256 << 20
+MEMORY_FRACTION = 0.25  # Of the available memory.
 
 
-class PreparedTable(msgspec.Struct, frozen=True):
+class PrepareOptions(Struct, frozen=True):
+    appends: bool = False
+    replaces_values: bool = False  # Under data.duplicates = "sum", in place of adding them.
+    identical_files: IdenticalFiles = "error"
+    memory_limit: int | None = None  # Bytes for the rows that are sorted at once.
+    frequency: Frequency | None = None  # The interval and the slots that the table must have.
+
+    def choose_memory_limit(self) -> int:
+        available_size = int(MEMORY_FRACTION * psutil.virtual_memory().available)
+        return self.memory_limit or min(MEMORY_PER_CORE * get_core_count(), available_size)
+
+
+class PreparedTable(Struct, frozen=True):
     dataset: Dataset
+    file_count: int
     row_count: int
     column_names: list[str]  # The id, time and target columns as the table spells them.
+    pointer: Pointer
+
+    def list_blobs(self) -> list[str]:
+        return [*self.dataset.list_blobs(), *self.pointer.time_summary, *self.pointer.file_lists]
 
 
-def _split_by_key(records: RecordArray, keys: IntegerArray) -> Iterator[tuple[int, RecordArray]]:
-    """Yield each distinct key, in increasing order, with its records."""
-    first_key = int(keys.min())
-    offsets = keys - first_key
-    if (keys[1:] < keys[:-1]).any():
-        # The narrowest type gets NumPy's radix sort, which covers up to 16 bits.
-        order = np.argsort(offsets.astype(np.min_scalar_type(offsets.max())), kind="stable")
-        offsets, records = offsets[order], records.take(order)
-    bounds = np.flatnonzero(offsets[1:] != offsets[:-1]) + 1
-    for start, stop in pairwise([0, *bounds.tolist(), len(keys)]):
-        yield first_key + int(offsets[start]), records[start:stop]
+def convert_dataset(
+    dataset: Dataset, plan: WritePlan, memory_limit: int, scanned: TableSummary | None = None
+) -> Dataset:
+    """Write the rows of dataset in the current format, with the frequency of plan."""
+    source = DatasetSource(dataset)
+    summary = scanned or TableScanner(source, plan.config, 0).scan_table((), Part())
+    part = PartWriter(source, summary, None, plan).write_part(Part(), memory_limit)
+    return write_manifest([part], plan)
 
 
-def _iterate_panel_records(
-    scan: TableScan, series_indices: IntegerArray, spill_directory: Path
-) -> Iterator[tuple[int, RecordArray]]:
-    """Yield the index and the records of each panel that has rows, by an external bucket sort."""
-    panels = series_indices // PANEL_SIZE
-    row_counts = np.zeros(panels.max() + 1, np.int64)
-    for records in scan.iterate_records():
-        row_counts += np.bincount(panels.take(records["series"]), minlength=len(row_counts))
-    partitions = (np.cumsum(row_counts) * scan.record_type.itemsize // PARTITION_SIZE)[panels]
-    for records in scan.iterate_records():
-        for partition, part in _split_by_key(records, partitions.take(records["series"])):
-            with (spill_directory / f"partition-{partition}").open("ab") as file:
-                file.write(part.data)
-    for partition in np.unique(partitions):
-        path = spill_directory / f"partition-{partition}"
-        records = np.fromfile(path, scan.record_type)
-        path.unlink()
-        yield from _split_by_key(records, panels.take(records["series"]))
+def adapt_dataset(dataset: Dataset, expected: Frequency, location: str) -> Dataset:
+    """Return dataset with the slots of expected, written to location if it has others."""
+    config, frequency = dataset.manifest.config, dataset.manifest.frequency
+    if frequency.slots == expected.slots:
+        return dataset
+    summary = TableScanner(DatasetSource(dataset), config, 0).scan_table((), Part())
+    try:
+        new_frequency = match_frequency(summary.decode_times(), config, expected)
+    except TimestampError as error:
+        raise InputError(_describe_dataset_error(error)) from error
+    indices = np.array(dataset.manifest.incomplete_indices, np.int64)
+    new_indices = new_frequency.compute_indices(frequency.compute_times(indices))
+    is_first = indices < dataset.manifest.start
+    first, last = (next(iter(new_indices[mask].tolist()), None) for mask in (is_first, ~is_first))
+    plan = WritePlan(location, config, new_frequency, first, last)
+    return convert_dataset(dataset, plan, PrepareOptions().choose_memory_limit(), summary)
 
 
-def _choose_frequency(scan: TableScan, config: DataConfig, required: Frequency | None) -> Frequency:
-    is_integer = config.time_format == "integer"
-    if config.frequency is not None:
-        if is_integer:
-            raise InputError('data.frequency cannot be combined with data.time_format = "integer"')
-        return NAMED_FREQUENCIES[config.frequency]
-    if required is None:
-        return infer_frequency(scan.times, is_integer)
-    aligned_times = required.compute_times(required.compute_indices(scan.times))
-    if len(indices := np.flatnonzero(aligned_times != scan.times)):
-        raise InputError(
-            f"{scan.describe_time(int(indices[0]))} is not at a time step of the earlier data, "
-            f"whose interval is {required}"
-        )
-    # Many times that all skip time steps come from a coarser frequency, not from gaps.
-    intervals = np.diff(np.unique(required.compute_indices(scan.times)))
-    if len(intervals) >= 12 and intervals.min() > 1:
-        raise InputError(
-            f"the times of the table are at least {intervals.min()} time steps apart, but the "
-            f"interval of the earlier data is {required}"
-        )
-    return required
+def _describe_dataset_error(error: TimestampError) -> str:
+    time = get_clock_times(np.array([error.timestamp])).astype("datetime64[s]")[0]
+    return f"the dataset's time {time} {error}"
 
 
-class _DatasetWriter:
-    """Merges the records of a table into the panels of a base dataset, if there is one."""
+class Preparation:
+    """The stages of one prepare. A stage on one machine needs only the results of earlier ones."""
 
     def __init__(
         self,
-        scan: TableScan,
-        config: DataConfig,
-        frequency: Frequency,
-        base: Dataset | None,
+        table: str,
         location: str,
-        executor: ThreadPoolExecutor,
+        config: DataConfig,
+        options: PrepareOptions,
+        directory: Path,
     ) -> None:
-        self._config, self._frequency, self._base = config, frequency, base
-        self._location, self._executor = location, executor
-        self._writes: deque[Future[str]] = deque()
-        self._ids = base.list_series_ids() if base else []
-        self._ids += sorted(set(scan.ids).difference(self._ids))
-        if len(self._ids) > MAX_SERIES_COUNT:
-            raise InputError(f"{len(self._ids)} series exceed the limit of {MAX_SERIES_COUNT}")
-        indices = {series_id: index for index, series_id in enumerate(self._ids)}
-        self.series_indices = np.array([indices[series_id] for series_id in scan.ids])
-        self._row_cells = self.series_indices % PANEL_SIZE * BLOCK_LENGTH
-        self._block_indices, self._time_cells = np.divmod(
-            frequency.compute_indices(scan.times), BLOCK_LENGTH
+        self._table, self.location, self._options = table, location, options
+        self.memory_limit = options.choose_memory_limit()
+        self.pointer = self.base = None
+        if options.appends:
+            if (pointer := read_pointer(location)) is None:
+                raise InputError(f"--append needs a prepared dataset at {location}")
+            self.pointer, self.base = pointer, Dataset(pointer.manifest, open_blob_reader(location))
+            config = merge_dataset_config(self.base, config)
+        self.config = config
+        self.source: RowSource = TableSource(
+            list_table_files(table, config, directory, location), config
         )
-        self._static_values = dict(zip(scan.ids, scan.list_static_values(), strict=True))
-        self._panel_digests = bytearray(base.manifest.panel_digests if base else b"")
-        self._moments = np.zeros((3, len(config.future_columns)))
-        self._max_series_length = base.manifest.max_series_length if base else 0
-        self._end = base.manifest.end if base else _NO_END
-        self._has_negative_target = base.manifest.has_negative_target if base else False
+        self._base_summary: TableSummary | None = None
 
-    def _store_blob(self, data: bytes) -> str:
-        self._writes.append(self._executor.submit(write_blob, self._location, data))
-        if len(self._writes) > 2 * IO_THREAD_COUNT:
-            self._writes.popleft().result()
-        return compute_digest(data)
+    def scan_part(self, scanner: TableScanner, part: Part) -> TableSummary:
+        if self.pointer is None:
+            return scanner.scan_table((), part)
+        unknown = (None,) * len(list_conventions(self.config))
+        return scanner.scan_table(self.pointer.conventions or unknown, part)
 
-    def write_panel(self, panel_index: int, records: RecordArray) -> None:
-        ids = self._ids[panel_index * PANEL_SIZE : (panel_index + 1) * PANEL_SIZE]
-        old = PanelHeader([], [], [], [], {})
-        if self._base and panel_index < self._base.panel_count:
-            old = self._base.read_panel(panel_index).header
-        starts, ends = np.full(len(ids), _NO_START), np.full(len(ids), _NO_END)
-        starts[: len(old.ids)], ends[: len(old.ids)] = old.starts, old.ends
-        blocks = dict(old.blocks)
-        block_indices = self._block_indices.take(records["time"])
-        for block_index, part in _split_by_key(records, block_indices):
-            block = self._build_block(ids, block_index, part)
-            if self._base and block_index in old.blocks:
-                old_block = self._base.read_block(old.blocks[block_index])
-                overlap = block[:, : old_block.shape[1]]
-                np.copyto(overlap, old_block, where=np.isnan(overlap))
-            is_present = ~np.isnan(block[0])
-            rows, offset = is_present.any(axis=1), block_index * BLOCK_LENGTH
-            last_offsets = BLOCK_LENGTH - is_present[:, ::-1].argmax(axis=1)
-            np.minimum(starts, offset + is_present.argmax(axis=1), out=starts, where=rows)
-            np.maximum(ends, offset + last_offsets, out=ends, where=rows)
-            self._has_negative_target |= bool((block[0] < 0).any())
-            self._moments += compute_moments(block[1:].reshape(len(block) - 1, block[0].size))
-            blocks[block_index] = self._store_blob(block.astype("<f4").tobytes())
-        if len(empty_rows := np.flatnonzero(ends == _NO_END)):
-            raise InputError(
-                f"series {ids[empty_rows[0]]!r} has no value in {self._config.target_column!r}"
-            )
-        self._max_series_length = max(self._max_series_length, int((ends - starts).max()))
-        self._end = max(self._end, int(ends.max()))
-        static_values = [self._merge_static_values(old, row, name) for row, name in enumerate(ids)]
-        header = PanelHeader(
-            ids, starts.tolist(), ends.tolist(), static_values, dict(sorted(blocks.items()))
+    def _read_base_times(self, base: Dataset) -> TimeSummary:
+        if self.pointer and self.pointer.time_summary:
+            return decode_time_summary(read_chunks(base.read_blob, list(self.pointer.time_summary)))
+        self._base_summary = TableScanner(DatasetSource(base), self.config, 0).scan_table(
+            (), Part()
         )
-        digest = bytes.fromhex(self._store_blob(msgspec.msgpack.encode(header)))
-        self._panel_digests[panel_index * DIGEST_SIZE : (panel_index + 1) * DIGEST_SIZE] = digest
+        return self._base_summary.decode_times()
 
-    def _merge_static_values(self, old: PanelHeader, row: int, series_id: str) -> list[str]:
-        if row >= len(old.ids):
-            return self._static_values[series_id]
-        old_values = old.static_values[row]
-        pairs = zip(self._static_values.get(series_id, old_values), old_values, strict=True)
-        return [new_value or old_value for new_value, old_value in pairs]
+    def plan_dataset(self, summary: TableSummary) -> tuple[WritePlan, TimeSummary]:
+        """Choose the calendar. Also return the times of the table and of the dataset before it."""
+        config, expected = self.config, self._options.frequency
+        if not summary.splits:
+            raise InputError(f"{self._table} has no data rows")
+        times = new_times = summary.decode_times()
+        try:
+            if self.base:
+                times = merge_time_summaries([self._read_base_times(self.base), new_times])
+            check_outliers(times, config)
+            if self.base:
+                frequency = extend_frequency(new_times, times, config, self.base.manifest.frequency)
+            elif expected:
+                frequency = match_frequency(times, config, expected)
+            else:
+                frequency = infer_frequency(times, config)
+        except TimestampError as error:
+            message = describe_timestamp_error(error, self.source, summary, config)
+            raise InputError(message or _describe_dataset_error(error)) from error
+        first, last = find_incomplete_periods(times, frequency, config)
+        return WritePlan(
+            self.location, config, frequency, first, last, self._options.replaces_values
+        ), times
 
-    def _build_block(self, ids: list[str], block_index: int, records: RecordArray) -> FloatArray:
-        cells = self._row_cells.take(records["series"]) + self._time_cells.take(records["time"])
-        values = records["values"].T
-        block = np.full((len(values), len(ids) * BLOCK_LENGTH), np.nan, np.float32)
-        row_counts = np.bincount(cells)
-        if row_counts.max() == 1:
-            for channel, column in enumerate(values):
-                block[channel][cells] = column
-        elif self._config.duplicates == "sum":  # Targets are summed; covariates are averaged.
-            for channel, column in enumerate(values):
-                is_present = ~np.isnan(column)
-                counts = np.bincount(cells[is_present])
-                sums = np.bincount(cells[is_present], column[is_present])
-                filled = np.flatnonzero(counts)
-                block[channel, filled] = sums[filled] / (counts[filled] if channel else 1)
-        else:
-            row, offset = divmod(int(np.argmax(row_counts > 1)), BLOCK_LENGTH)
-            [time] = self._frequency.format_indices(np.array([block_index * BLOCK_LENGTH + offset]))
-            raise InputError(
-                f"series {ids[row]!r} has duplicate rows for {time}; remove them, or set "
-                'data.duplicates = "sum"'
-            )
-        # Equal content must give equal bytes, whatever the sign of its zeros and NaNs.
-        block += 0
-        block[np.isnan(block)] = np.nan
-        return block.reshape(len(values), len(ids), BLOCK_LENGTH)
-
-    def write_manifest(self) -> str:
-        config = self._config
-        if self._base:
-            static = self._base.manifest.static_covariates
-            future = self._base.manifest.future_covariates
-        else:
-            columns = zip(*(self._static_values[name] for name in self._ids), strict=True)
-            static = tuple(map(fit_static_covariate, config.static_columns, columns))
-            future = tuple(
-                map(fit_numeric_covariate, config.future_columns, self._moments.T.tolist())
-            )
-        manifest = Manifest(
-            FORMAT_VERSION,
-            DataConfig(**{key: getattr(config, key) for key in SCHEMA_KEYS}),
-            self._frequency,
-            static,
-            future,
-            len(self._ids),
-            self._max_series_length,
-            self._end,
-            self._has_negative_target,
-            bytes(self._panel_digests),
+    def drop_repeated_files(self, summary: TableSummary) -> TableSummary:
+        if self.pointer is None or self.config.duplicates != "sum" or self._options.replaces_values:
+            return summary
+        names = self.source.file_names
+        indices = added_files.find_repeated_files(
+            added_files.list_added_files(summary.splits, names),
+            names,
+            added_files.read_added_files(self.location, self.pointer.file_lists),
+            self._options.identical_files,
         )
-        digest = self._store_blob(msgspec.json.encode(manifest))
-        for write in self._writes:
-            write.result()
-        return digest
+        return replace(summary, splits=[s for s in summary.splits if s.key[0] not in indices])
+
+    def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
+        """Return the writer of the files that are new. A base of another calendar is rewritten."""
+        base = self.base
+        if base and (base.manifest.format_version, base.manifest.frequency) != (
+            DATASET_FORMAT_VERSION,
+            plan.frequency,
+        ):
+            base = convert_dataset(base, plan, self.memory_limit, self._base_summary)
+        return PartWriter(self.source, summary, base, plan)
+
+    def commit_dataset(
+        self,
+        summary: TableSummary,
+        plan: WritePlan,
+        times: TimeSummary,
+        parts: Sequence[PartSummary],
+    ) -> PreparedTable:
+        """summary is without the repeated files."""
+        dataset, old = write_manifest(parts, plan), self.pointer or Pointer(0, "")
+        files = added_files.list_added_files(summary.splits, self.source.file_names)
+        file_lists = old.file_lists
+        if self.config.duplicates == "sum":
+            known_files = set(added_files.read_added_files(self.location, file_lists))
+            new_files = [file for file in files.values() if file not in known_files]
+            file_lists = added_files.write_added_files(self.location, file_lists, new_files)
+        pairs = zip(summary.conventions, old.conventions or summary.conventions, strict=True)
+        pointer = Pointer(
+            DATASET_FORMAT_VERSION,
+            dataset.digest,
+            tuple(write_chunks(self.location, encode_time_summary(times))),
+            tuple(new or earlier for new, earlier in pairs),
+            file_lists,
+        )
+        if self.pointer and read_pointer(self.location) != self.pointer:
+            raise GradcodeError(f"another prepare changed {self.location}; repeat this append")
+        # The pointer is written last, so an interrupted run leaves the previous dataset readable.
+        write_file(self.location, POINTER_FILE, msgspec.json.encode(pointer))
+        return PreparedTable(
+            dataset, len(files), summary.row_count, summary.column_names[:3], pointer
+        )
+
+
+@contextmanager
+def start_preparation(
+    table: str, location: str, config: DataConfig, options: PrepareOptions
+) -> Iterator[Preparation]:
+    with tempfile.TemporaryDirectory(prefix="gradcode-download-") as directory:
+        yield Preparation(table, location, config, options, Path(directory))
 
 
 def prepare_dataset(
-    table: str,
-    location: str,
-    config: DataConfig,
-    *,
-    base: Dataset | None = None,
-    frequency: Frequency | None = None,
+    table: str, location: str, config: DataConfig, options: PrepareOptions | None = None
 ) -> PreparedTable:
-    """Write the dataset of table to location.
-
-    base is the dataset already at location: only the blocks that table has rows for are
-    rewritten, and its values replace stored ones. The times must lie on frequency, if given.
-    """
-    with tempfile.TemporaryDirectory(prefix="gradcode-prepare-") as directory:
-        scan = TableScan(table, config, Path(directory, "rows"))
-        frequency = _choose_frequency(scan, config, base.manifest.frequency if base else frequency)
-        with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
-            writer = _DatasetWriter(scan, config, frequency, base, location, executor)
-            for panel in _iterate_panel_records(scan, writer.series_indices, Path(directory)):
-                writer.write_panel(*panel)
-            digest = writer.write_manifest()
-    # The pointer is written last, so an interrupted run leaves the previous dataset readable.
-    write_file(location, POINTER_FILE, msgspec.json.encode(Pointer(FORMAT_VERSION, digest)))
-    dataset = Dataset(digest, open_blob_reader(location))
-    return PreparedTable(dataset, scan.row_count, scan.column_names[:3])
+    """Write the dataset of table to location, on this machine."""
+    with start_preparation(table, location, config, options or PrepareOptions()) as preparation:
+        scanner = TableScanner(preparation.source, preparation.config, preparation.memory_limit)
+        summary = preparation.scan_part(scanner, Part())
+        plan, times = preparation.plan_dataset(summary)
+        summary = preparation.drop_repeated_files(summary)
+        writer = preparation.create_writer(summary, plan)
+        part = writer.write_part(Part(), preparation.memory_limit, scanner.chunks)
+        return preparation.commit_dataset(summary, plan, times, [part])

@@ -1,13 +1,21 @@
 """Resolves data.path to a prepared dataset. Imports pyarrow only if there is a table to read."""
 
+import logging
 import tempfile
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
+import numpy as np
 
-from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset
+from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset, split_state
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
+
+if TYPE_CHECKING:
+    from gradcode.data.prepare import PreparedTable
+
+logger = logging.getLogger(__name__)
 
 
 def merge_dataset_config(dataset: Dataset, config: DataConfig) -> DataConfig:
@@ -19,22 +27,50 @@ def merge_dataset_config(dataset: Dataset, config: DataConfig) -> DataConfig:
             raise InputError(
                 f"data.{key} = {value!r}, but the dataset was prepared with {stored_value!r}"
             )
-    return msgspec.structs.replace(config, **schema)
+    # UNSET is not encoded, so a job of 0.1.0 exports the same bytes as it did then.
+    max_gap_days = config.max_gap_days or msgspec.UNSET
+    return msgspec.structs.replace(config, max_gap_days=max_gap_days, **schema)
+
+
+def describe_dataset(dataset: Dataset) -> str:
+    """Return the series count, the interval, the first and the last date, and what is left out."""
+    manifest, frequency = dataset.manifest, dataset.manifest.frequency
+    start = manifest.start
+    if manifest.format_version == 1:  # It does not store its first time index.
+        start = min(dataset.map_panels(lambda panel: int(panel.starts.min())))
+    first, last = frequency.format_indices(np.array([start, manifest.end - 1]))
+    text = (
+        f"{manifest.series_count:,} series at an interval of {frequency.describe_calendar()}, "
+        f"from {first} to {last}"
+    )
+    for time in frequency.format_indices(np.array(manifest.incomplete_indices, np.int64)):
+        text += f"; the period of {time} is incomplete and left out"
+    return text
+
+
+def describe_table(prepared: "PreparedTable") -> str:
+    files = f"{prepared.file_count:,} file{'s' * (prepared.file_count != 1)}"
+    dataset_text = describe_dataset(prepared.dataset)
+    return f"Read {prepared.row_count:,} rows from {files}. The dataset has {dataset_text}."
 
 
 def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, str | None]:
     """Return the dataset of config.path, and its location if that is not work_directory."""
     if config.path is not None and (dataset := find_dataset(config.path)):
         merge_dataset_config(dataset, config)
-        return dataset, config.path if "://" in config.path else str(Path(config.path).resolve())
+        if logger.isEnabledFor(logging.INFO):
+            logger.info("Read a prepared dataset of %s.", describe_dataset(dataset))
+        location = split_state(config.path)[0]
+        return dataset, location if "://" in location else str(Path(location).resolve())
 
     from gradcode.data.prepare import prepare_dataset
     from gradcode.data.synthetic import generate_history, write_history
 
-    if config.path is not None:
-        return prepare_dataset(config.path, str(work_directory), config).dataset, None
     with tempfile.TemporaryDirectory(prefix="gradcode-history-") as directory:
-        table = Path(directory, "history.parquet")
-        has_covariates = bool(config.static_columns or config.future_columns)
-        write_history(table, generate_history(has_covariates=has_covariates))
-        return prepare_dataset(str(table), str(work_directory), config).dataset, None
+        if (table := config.path) is None:
+            table = f"{directory}/history.parquet"
+            has_covariates = bool(config.static_columns or config.future_columns)
+            write_history(Path(table), generate_history(has_covariates=has_covariates))
+        prepared = prepare_dataset(table, str(work_directory), config)
+    logger.info("%s", describe_table(prepared))
+    return prepared.dataset, None

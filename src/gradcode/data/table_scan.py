@@ -1,164 +1,266 @@
-"""One pass over a table that validates its rows and spills them to disk as fixed-size records."""
+"""The first pass over a table: validates every row, and summarizes the ids and the times."""
 
-from collections.abc import Iterator
-from contextlib import suppress
-from pathlib import Path
-from typing import Any
-from unicodedata import normalize
+import threading
+from collections import defaultdict
+from collections.abc import Sequence
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
+from msgspec import Struct
 
+from gradcode.data.calendar_inference import TimestampError
+from gradcode.data.chunks import Chunk, Conventions, hash_ids, list_conventions, mix_bits
+from gradcode.data.conventions import Evidence, choose_conventions
 from gradcode.data.frequency import IntegerArray
-from gradcode.data.parsing import NumberParser, ValueAtIndexError, parse_times
-from gradcode.data.table_files import TableBatch, convert_to_text, read_table
+from gradcode.data.groups import get_mean_group_size
+from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
+from gradcode.data.timestamps import (
+    SAMPLE_SERIES_COUNT,
+    TimeSummary,
+    decode_time_summary,
+    encode_time_summary,
+    merge_time_summaries,
+    round_timestamps,
+)
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
-from gradcode.schema.task import FloatArray
 
-RecordArray = NDArray[Any]
-SPILL_BATCH_SIZE = 8 << 20  # Bytes.
-
-
-class Vocabulary:
-    """Assigns consecutive codes to distinct texts. Code 0 is the empty text."""
-
-    def __init__(self) -> None:
-        self._codes = {"": 0}
-
-    def __len__(self) -> int:
-        return len(self._codes)
-
-    def encode_column(self, column: pa.Array) -> IntegerArray:
-        encoded = column if pa.types.is_dictionary(column.type) else pc.dictionary_encode(column)
-        indices = encoded.indices.cast(pa.int32()).fill_null(-1).to_numpy() + 1
-        # A categorical column may list values that no row has.
-        is_used = np.bincount(indices, minlength=len(encoded.dictionary) + 1)[1:] > 0
-        texts = convert_to_text(encoded.dictionary.filter(is_used)).fill_null("").to_pylist()
-        codes, mapping = self._codes, np.zeros(len(is_used) + 1, np.int64)
-        mapping[1:][is_used] = [codes.setdefault(normalize("NFC", t), len(codes)) for t in texts]
-        return mapping.take(indices)
-
-    def list_texts(self) -> list[str]:
-        return list(self._codes)
+MAX_PENDING_TIME_COUNT = 1 << 20
+FILES_PER_PART = 4  # With fewer files than this, the machines share the splits of each file.
 
 
-def _describe_row(batch: TableBatch, index: int) -> str:
-    series_id, time = (
-        convert_to_text(column[index : index + 1])[0] for column in batch.columns[:2]
-    )
-    row = batch.first_row + index
-    return f"{batch.path}, data row {row} (series {series_id.as_py()!r}, time {time.as_py()!r})"
+class Part(Struct, frozen=True):
+    """The share of one of several machines."""
+
+    index: int = 0
+    count: int = 1
 
 
-class TableScan:
-    """The rows of a table, on disk. Memory grows with the distinct ids and times only.
+class SplitSummary(Struct, frozen=True, array_like=True):
+    key: SplitKey
+    row_count: int
+    id_range: tuple[str, str]
+    timestamp_range: tuple[int, int]
+    fingerprint: int  # With data.duplicates = "sum": the sum of the hashes of the rows.
+    conventions: list[list[str]]
 
-    A record has the fields series (an index into ids), time (an index into times) and values.
-    """
 
-    def __init__(self, location: str, config: DataConfig, spill_path: Path) -> None:
-        self._config = config
-        self._spill_path = spill_path
-        self._ids, self._times, self._static_texts = Vocabulary(), Vocabulary(), Vocabulary()
-        self._static_codes = np.zeros((1, len(config.static_columns)), np.int64)
-        self._number_parsers: dict[tuple[str, int], NumberParser] = {}
-        self._channel_count = 1 + len(config.future_columns)
-        self.record_type = np.dtype(
-            [("series", "i4"), ("time", "i4"), ("values", "f4", (self._channel_count,))]
+class TableSummary(Struct, frozen=True):
+    splits: list[SplitSummary]  # Those that have rows.
+    group_keys: list[str]
+    time_summary: bytes
+    column_names: list[str]
+    conventions: list[str | None]  # Per column after the id, if the whole table has one.
+
+    @property
+    def row_count(self) -> int:
+        return sum(split.row_count for split in self.splits)
+
+    def decode_times(self) -> TimeSummary:
+        return decode_time_summary(self.time_summary)
+
+
+class _SplitResult(Struct):
+    key: SplitKey
+    evidence: list[list[Evidence]] = []  # [batch][column]
+    names: list[str] = []
+    row_count: int = 0
+    ids: list[str] = []  # The least and the greatest of each batch.
+    timestamps: list[int] = []
+    fingerprint: int = 0
+
+    def is_valid_under(self, conventions: Conventions) -> bool:
+        pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
+        return all(not item.ambiguity and item.candidates >= set(names) for item, names in pairs)
+
+
+def compute_memory_size(row_count: int, config: DataConfig) -> int:
+    """Return the bytes that rows take while they are sorted into groups."""
+    return row_count * (16 + 8 * len(config.future_columns))
+
+
+def _compute_fingerprint(chunk: Chunk, id_hashes: IntegerArray) -> int:
+    hashes = id_hashes.view(np.uint64).take(chunk.series_codes)
+    hashes ^= mix_bits(chunk.timestamps.view(np.uint64)).take(chunk.time_codes)
+    for values in chunk.values:
+        bits = np.where(np.isnan(values), np.nan, values + 0).astype(np.float32).view(np.uint32)
+        hashes = mix_bits(hashes) + bits
+    return int(mix_bits(hashes).sum())
+
+
+class TableScanner:
+    """Keeps the parsed rows in chunks if all of them fit in memory_limit bytes."""
+
+    def __init__(self, source: RowSource, config: DataConfig, memory_limit: int) -> None:
+        self._source, self._config, self._memory_limit = source, config, memory_limit
+        self._lock = threading.Lock()
+        self._group_keys: set[str] = set()
+        self._sample_hashes = np.zeros(0, np.int64)
+        self._times = [TimeSummary(*[self._sample_hashes] * 4)]
+        self._row_count = self._pending_time_count = 0
+        self.chunks: dict[SplitKey, list[Chunk]] | None = {}
+
+    def _summarize_times(self, chunk: Chunk, hashes: IntegerArray) -> None:
+        timestamps = round_timestamps(chunk.timestamps, self._config.frequency)
+        target_timestamps = timestamps
+        if (is_absent := np.isnan(chunk.values[0])).any():
+            counts = np.bincount(chunk.time_codes[~is_absent], minlength=len(timestamps))
+            target_timestamps = timestamps[counts > 0]
+        lowest_hashes = np.sort(hashes)[:SAMPLE_SERIES_COUNT]
+        with self._lock:
+            self._sample_hashes = np.union1d(self._sample_hashes, lowest_hashes)[
+                :SAMPLE_SERIES_COUNT
+            ]
+            is_sampled = (hashes <= self._sample_hashes[-1]) & (self._config.frequency is None)
+        rows = np.flatnonzero(is_sampled.take(chunk.series_codes) if is_sampled.any() else [])
+        sample = hashes[chunk.series_codes[rows]], timestamps[chunk.time_codes[rows]]
+        summary = merge_time_summaries([TimeSummary(timestamps, target_timestamps, *sample)])
+        with self._lock:
+            self._times.append(summary)
+            self._pending_time_count += len(summary.timestamps) + len(summary.sample_hashes)
+            if self._pending_time_count > MAX_PENDING_TIME_COUNT + len(self._times[0].timestamps):
+                self._times, self._pending_time_count = [merge_time_summaries(self._times)], 0
+
+    def _add_chunk(self, result: _SplitResult, chunk: Chunk) -> None:
+        hashes = hash_ids(chunk.ids)
+        group_size = get_mean_group_size(1 + len(self._config.future_columns))
+        group_keys = chunk.ids.take(np.flatnonzero(hashes % group_size == 0)).to_pylist()
+        self._summarize_times(chunk, hashes)
+        result.row_count += len(chunk.series_codes)
+        result.ids += pc.min_max(chunk.ids).as_py().values()
+        result.timestamps += [int(chunk.timestamps.min()), int(chunk.timestamps.max())]
+        if self._config.duplicates == "sum":
+            result.fingerprint += _compute_fingerprint(chunk, hashes)
+        with self._lock:
+            self._group_keys.update(group_keys)
+            self._row_count += len(chunk.series_codes)
+            if compute_memory_size(self._row_count, self._config) > self._memory_limit:
+                self.chunks = None
+            elif self.chunks is not None:
+                self.chunks.setdefault(result.key, []).append(chunk)
+
+    def _scan_split(
+        self, key: SplitKey, parse: SplitParser, conventions: Conventions
+    ) -> _SplitResult:
+        result = _SplitResult(key)
+        with self._lock:
+            if self.chunks is not None:
+                self.chunks.pop(key, None)
+        for batch in parse(conventions):
+            result.names = batch.names
+            result.evidence.append(batch.evidence)
+            if batch.chunk is not None:
+                self._add_chunk(result, batch.chunk)
+        return result
+
+    def _choose_conventions(
+        self, results: Sequence[_SplitResult], earlier: Sequence[str | None]
+    ) -> dict[int, list[list[str]]]:
+        """Return, by file index, the conventions of each column."""
+        choices = {
+            result.key[0]: list(map(list, list_conventions(self._config))) for result in results
+        }
+        for column in range(len(list_conventions(self._config))):
+            evidence = defaultdict(list)
+            for result in results:
+                for items in filter(None, result.evidence):
+                    evidence[result.key[0]].append(items[column])
+            earlier_choice = earlier[column] if earlier else None
+            for file_index, names in choose_conventions(
+                evidence, earlier_choice, bool(earlier)
+            ).items():
+                choices[file_index][column] = sorted(names)
+        return choices
+
+    def scan_table(self, earlier: Sequence[str | None], part: Part) -> TableSummary:
+        """Scan a part of the table. earlier has the conventions of the data that it continues."""
+        file_count, conventions = len(self._source.file_names), list_conventions(self._config)
+        is_split_by_file = file_count >= FILES_PER_PART * part.count
+        results = map_splits(
+            self._source,
+            range(part.index, file_count, part.count) if is_split_by_file else range(file_count),
+            lambda key: is_split_by_file or sum(key) % part.count == part.index,
+            lambda key, parse: self._scan_split(key, parse, conventions),
         )
-        self.row_count = 0
-        self.column_names: list[str] = []
-        with spill_path.open("wb") as file:
-            for batch in read_table(location, config):
-                try:
-                    records = self._convert_batch(batch)
-                except pa.ArrowException as error:
-                    raise InputError(f"{batch.path} has an unusable column: {error}") from error
-                file.write(records.data)
-                self.row_count += len(records)
-                self.column_names = self.column_names or batch.names
-        if not self.row_count:
-            raise InputError(f"{location} has no data rows")
-        self.ids = self._ids.list_texts()[1:]
-        self.time_texts = self._times.list_texts()[1:]
-        try:
-            self.times = parse_times(self.time_texts, config.time_format)
-        except ValueAtIndexError as error:
-            raise InputError(f"{location}: {self.describe_time(error.index)} {error}") from error
-
-    def _convert_batch(self, batch: TableBatch) -> RecordArray:
-        series = self._ids.encode_column(batch.columns[0])
-        times = self._times.encode_column(batch.columns[1])
-        records = np.empty(len(series), self.record_type)
-        records["series"], records["time"] = series - 1, times - 1
-        for channel in range(self._channel_count):
-            records["values"][:, channel] = self._parse_numbers(batch, 2 + channel)
-        if not (series.all() and times.all()):
-            is_blank = (series == 0) & (times == 0) & np.isnan(records["values"]).all(axis=1)
-            for name, codes in zip(batch.names, (series, times), strict=False):
-                if len(indices := np.flatnonzero((codes == 0) & ~is_blank)):
-                    raise InputError(f"{_describe_row(batch, indices[0])}: {name!r} is empty")
-            records = records[~is_blank]
-        self._record_static_values(batch, series)
-        return records
-
-    def _parse_numbers(self, batch: TableBatch, column_index: int) -> FloatArray:
-        parser = self._number_parsers.setdefault(
-            (batch.path, column_index),
-            NumberParser(self._config.decimal_mark, batch.is_point_presumed),
-        )
-        column = batch.columns[column_index]
-        if pa.types.is_temporal(column.type) or not (
-            pa.types.is_primitive(column.type) or pa.types.is_string(column.type)
+        choices = self._choose_conventions(results, earlier)
+        results_by_key = {result.key: result for result in results}
+        # A second reading settles ambiguous values, or names one that contradicts its file.
+        keys = {r.key for r in results if not r.is_valid_under(choices[r.key[0]])}
+        for result in map_splits(
+            self._source,
+            sorted({file_index for file_index, _ in keys}),
+            keys.__contains__,
+            lambda key, parse: self._scan_split(key, parse, choices[key[0]]),
         ):
-            column = convert_to_text(column)
-        try:
-            return parser.parse_values(column)
-        except ValueAtIndexError as error:
-            raise InputError(
-                f"{_describe_row(batch, error.index)}: {batch.names[column_index]!r} = "
-                f"{column[error.index].as_py()!r} {error}"
-            ) from error
+            results_by_key[result.key] = result
+        results = [result for result in results_by_key.values() if result.row_count]
+        self._check_id_columns(results)
+        splits = [
+            SplitSummary(
+                result.key,
+                result.row_count,
+                (min(result.ids), max(result.ids)),
+                (min(result.timestamps), max(result.timestamps)),
+                result.fingerprint % 2**64,
+                choices[result.key[0]],
+            )
+            for result in results
+        ]
+        times = encode_time_summary(merge_time_summaries(self._times))
+        names = results[0].names if results else []
+        return TableSummary(splits, sorted(self._group_keys), times, names, _find_shared(splits))
 
-    def _record_static_values(self, batch: TableBatch, series: IntegerArray) -> None:
-        if (shortfall := len(self._ids) - len(self._static_codes)) > 0:
-            self._static_codes = np.pad(self._static_codes, ((0, shortfall), (0, 0)))
-        for offset, known_codes in enumerate(self._static_codes.T):
-            column_index = 2 + self._channel_count + offset
-            codes = self._static_texts.encode_column(batch.columns[column_index])
-            is_new = (codes != 0) & (known_codes[series] == 0)
-            known_codes[series[is_new]] = codes[is_new]
-            if len(conflicts := np.flatnonzero((codes != 0) & (codes != known_codes[series]))):
-                index, texts = conflicts[0], self._static_texts.list_texts()
-                raise InputError(
-                    f"{_describe_row(batch, index)}: {batch.names[column_index]!r} is in "
-                    f"data.static_columns, but is both {texts[codes[index]]!r} and "
-                    f"{texts[known_codes[series[index]]]!r}"
-                )
+    def _check_id_columns(self, results: Sequence[_SplitResult]) -> None:
+        files = {
+            bool(result.names[0]): self._source.file_names[result.key[0]] for result in results
+        }
+        if len(files) > 1:
+            raise InputError(f"{files[False]} has no id column, but {files[True]} has one")
 
-    def list_static_values(self) -> list[list[str]]:
-        """Return [series][static column]; "" is absent."""
-        texts = self._static_texts.list_texts()
-        values = np.array(texts, object)[self._static_codes[1:]]
-        for column in values.T:
-            if any("," in text for text in column):  # Later stages read numbers with float().
-                parser = NumberParser(self._config.decimal_mark, is_point_presumed=True)
-                with suppress(ValueAtIndexError):
-                    numbers = parser.parse_values(pa.array(column, pa.string()))
-                    column[:] = np.where(np.isnan(numbers), "", numbers.astype(str)).tolist()
-        return list(values.tolist())
 
-    def iterate_records(self) -> Iterator[RecordArray]:
-        with self._spill_path.open("rb") as file:
-            count = SPILL_BATCH_SIZE // self.record_type.itemsize
-            while len(records := np.fromfile(file, self.record_type, count)):
-                yield records
+def _find_shared(splits: Sequence[SplitSummary]) -> list[str | None]:
+    columns = zip(*(split.conventions for split in splits), strict=True)
+    shared = (set.intersection(*map(set, column)) for column in columns)
+    return [names.pop() if len(names) == 1 else None for names in shared]
 
-    def describe_time(self, time_index: int) -> str:
-        """Return the text of times[time_index] and the first series that has it."""
-        matches = (batch["series"][batch["time"] == time_index] for batch in self.iterate_records())
-        series = next((f" of series {self.ids[match[0]]!r}" for match in matches if len(match)), "")
-        return f"time {self.time_texts[time_index]!r}{series}"
+
+def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
+    splits = sorted((split for part in summaries for split in part.splits), key=lambda s: s.key)
+    return TableSummary(
+        splits,
+        sorted({key for part in summaries for key in part.group_keys}),
+        encode_time_summary(merge_time_summaries([part.decode_times() for part in summaries])),
+        next((part.column_names for part in summaries if part.splits), []),
+        _find_shared(splits),
+    )
+
+
+def describe_timestamp_error(
+    error: TimestampError, source: RowSource, summary: TableSummary, config: DataConfig
+) -> str | None:
+    """Return the message of error with its file and row, if the table has such a row."""
+    splits = {}
+    for split in summary.splits:
+        low, high = round_timestamps(np.array(split.timestamp_range), config.frequency)
+        if low <= error.timestamp <= high:
+            splits[split.key] = split
+
+    def find_row(key: SplitKey, parse: SplitParser) -> None:
+        for batch in parse(splits[key].conventions):
+            if chunk := batch.chunk:
+                timestamps = round_timestamps(chunk.timestamps, config.frequency)
+                is_match = (timestamps == error.timestamp)[chunk.time_codes]
+                if error.series_hash is not None:
+                    is_match &= (hash_ids(chunk.ids) == error.series_hash)[chunk.series_codes]
+                if is_match.any():
+                    raise _RowFound(batch.describe_row(int(is_match.argmax())))
+
+    try:
+        map_splits(source, sorted({key[0] for key in splits}), splits.__contains__, find_row)
+    except _RowFound as row:
+        return f"{row}: the time {error}"
+    return None
+
+
+class _RowFound(Exception):
+    """Ends the search of all threads."""

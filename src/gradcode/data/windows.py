@@ -34,6 +34,7 @@ class Windows(Struct, frozen=True):
     covariates: FloatArray  # [sample, future column, context_length + horizon]
     static_values: list[list[str]]  # [sample][static column]
     ids: list[str]  # [sample]
+    is_signed: np.ndarray  # [sample]: whether the series has a negative target at any time.
 
 
 def concatenate_windows(parts: Sequence[Windows]) -> Windows:
@@ -47,6 +48,7 @@ def concatenate_windows(parts: Sequence[Windows]) -> Windows:
         np.concatenate([part.covariates for part in parts]),
         [values for part in parts for values in part.static_values],
         [series_id for part in parts for series_id in part.ids],
+        np.concatenate([part.is_signed for part in parts]),
     )
 
 
@@ -156,6 +158,7 @@ class WindowReader:
             windows[:, 1:],
             [panel.header.static_values[row] for row in row_list],
             [panel.header.ids[row] for row in row_list],
+            panel.is_signed[rows],
         )
 
     def _cut_spread_windows(

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct, UnsetType, field
 
 Count = Annotated[int, Meta(ge=0)]
 Precision = Literal["mixed", "int16", "float32"]
@@ -95,6 +95,8 @@ class DataConfig(Section, frozen=True):
     time_format: str | None = None
     decimal_mark: Literal[".", ","] | None = None
     encoding: str = "utf-8"
+    # A date within this many days of the others is never refused as a typing error.
+    max_gap_days: PositiveCount | UnsetType | None = None
 
 
 class StorageConfig(Section, frozen=True):

@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.data.blobs import write_blob, write_chunks
+from gradcode.data.covariates import respell_categories
 from gradcode.data.dataset import FORMAT_VERSION, Dataset, decode_document
 from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
@@ -93,7 +94,12 @@ def _adapt_model(
                 f"trained with {old_settings[key]}"
             )
     # The covariates keep the encoding that the weights were trained on.
-    features = replace(architecture.features, frequency=features.frequency)
+    static_covariates = respell_categories(
+        architecture.features.static_covariates, dataset.manifest
+    )
+    features = replace(
+        architecture.features, frequency=features.frequency, static_covariates=static_covariates
+    )
     series_ids = dataset.list_series_ids()
     network = Network(replace(architecture, features=features, series_count=len(series_ids)))
     weights = network.create_weights(config.seed)

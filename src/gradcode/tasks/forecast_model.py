@@ -44,10 +44,10 @@ def choose_export_version(features: FeatureSpec) -> int:
 def forecast_windows(
     network: Network, weights: FloatArray, windows: Windows, has_negative_target: bool
 ) -> FloatArray:
-    """Return [sample, horizon, quantile]; non-negative unless the data has negative targets."""
+    """Return [sample, horizon, quantile]; non-negative for a series without negative targets."""
     batch = build_batch(network.architecture.features, windows)
     forecasts = network.predict_quantiles(weights, batch)
-    is_signed = np.logical_or(has_negative_target, (windows.history < 0).any(axis=1))
+    is_signed = has_negative_target | windows.is_signed | (windows.history < 0).any(axis=1)
     return np.where(is_signed[:, None, None] | ~(forecasts <= 0), forecasts, np.float32(0))
 
 

@@ -3,42 +3,68 @@
 import csv
 import io
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gradcode.common.atomic_files import open_atomically
+from gradcode.data.covariates import normalize_label
 from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset
-from gradcode.data.frequency import IntegerArray
-from gradcode.data.prepare import prepare_dataset
+from gradcode.data.forecast_dates import ForecastDates, plan_forecast_dates
+from gradcode.data.frequency import DAY, Frequency
+from gradcode.data.groups import NO_END
+from gradcode.data.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
 from gradcode.data.windows import WindowReader, Windows, merge_windows
 from gradcode.errors import GradcodeError, InputError
 from gradcode.schema.config import DataConfig
-from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
 from gradcode.tasks.forecast_network import Architecture
 
 # A spreadsheet evaluates a cell that starts with one of these, unless it is a plain number.
 _FORMULA_PATTERN = r"^[=@]|^[+-].*[^0-9.]"
+MAX_EXAMPLE_COUNT = 5
+READING_KEYS = ("time_format", "decimal_mark", "encoding", "max_gap_days")
 
 
 class PredictionSummary(Struct):
     series_count: int = 0
     unknown_series_count: int = 0  # Series that the model has no embedding for.
     escaped_id_count: int = 0
+    ended_series_count: int = 0  # Series whose whole forecast lies in the past of the others.
+    ended_examples: list[tuple[str, str]] = field(default_factory=list)  # An id and its last time.
+    omitted_series_count: int = 0  # Of the ended series.
+    closed_row_count: int = 0  # Rows at a time of the week that their series skips.
 
 
-def _inherit_config(config: DataConfig, trained: DataConfig) -> DataConfig:
-    """Fill the schema keys that config leaves at their defaults from the training job."""
-    keys = [*SCHEMA_KEYS, *(["time_format"] if trained.time_format == "integer" else [])]
+def _inherit_config(config: DataConfig, trained: DataConfig, keys: Sequence[str]) -> DataConfig:
+    """Fill the keys that config leaves at their defaults from the training job."""
     unset_keys = [key for key in keys if getattr(config, key) == getattr(DataConfig(), key)]
     return replace(config, **{key: getattr(trained, key) for key in unset_keys})
+
+
+def _prepare_table(
+    table: str, location: str, config: DataConfig, model: ForecastModel
+) -> PreparedTable:
+    """The training job's READING_KEYS apply only to a table that is unreadable without them."""
+    options = PrepareOptions(frequency=model.description.architecture.features.frequency)
+    try:
+        return prepare_dataset(table, location, config, options)
+    except InputError as error:
+        if (inherited := _inherit_config(config, model.description.data, READING_KEYS)) == config:
+            raise
+        try:
+            return prepare_dataset(table, location, inherited, options)
+        except InputError as second_error:
+            if str(second_error) == str(error):
+                raise
+            raise InputError(f"{error}. With the training job's settings: {second_error}") from None
 
 
 def _check_dataset(dataset: Dataset, model: ForecastModel) -> None:
@@ -52,15 +78,64 @@ def _check_dataset(dataset: Dataset, model: ForecastModel) -> None:
             raise InputError(f"data.{key} is {list(value)}, but the model needs {list(expected)}")
 
 
-def _check_future_covariates(features: FeatureSpec, windows: Windows) -> None:
-    absent = np.argwhere(np.isnan(windows.covariates[:, :, -features.horizon :]))
-    if len(absent):
+def _check_future_covariates(features: FeatureSpec, windows: Windows, dates: ForecastDates) -> None:
+    is_absent = np.isnan(windows.covariates[:, :, -features.horizon :])
+    if len(absent := np.argwhere(is_absent & dates.is_open[:, None])):
         sample, column, offset = absent[0]
-        [time] = features.frequency.format_indices(windows.origins[sample : sample + 1] + offset)
+        [time] = features.frequency.format_times(dates.times[sample, offset : offset + 1])
         raise InputError(
             f"series {windows.ids[sample]!r} has no {features.future_covariates[column].name!r} "
             f"for {time}; add {features.horizon} rows with an empty target after its last target"
         )
+
+
+def _escape_formulas(texts: pa.Array) -> tuple[pa.Array, pa.Array]:
+    """Return texts with an apostrophe before each formula, and which of them are formulas."""
+    is_formula = pc.match_substring_regex(texts, _FORMULA_PATTERN)
+    return pc.if_else(is_formula, pc.binary_join_element_wise("'", texts, ""), texts), is_formula
+
+
+def _format_dates(frequency: Frequency, dates: ForecastDates) -> pa.Array:
+    times, inverse = np.unique(dates.times[dates.is_open], return_inverse=True)
+    texts = pa.array(frequency.format_times(times), pa.string()).take(inverse)
+    if dates.utc_offsets is None:
+        return texts
+    offsets, inverse = np.unique(dates.utc_offsets[dates.is_open] // 60, return_inverse=True)
+    suffixes = [f"{'-' if m < 0 else '+'}{abs(m) // 60:02}:{abs(m) % 60:02}" for m in offsets]
+    return pc.binary_join_element_wise(texts, pa.array(suffixes, pa.string()).take(inverse), "")
+
+
+def _translate_windows(
+    windows: Windows, dataset: Dataset, features: FeatureSpec, rows: dict[str, int]
+) -> Windows:
+    """Return windows with the model's series indices, time indices and static categories."""
+    origins, frequency = windows.origins, dataset.manifest.frequency
+    if frequency != features.frequency:
+        origins = features.frequency.compute_indices(frequency.compute_times(origins))
+    spellings = [
+        {normalize_label(text): text for text in reversed(covariate.categories)}
+        | {text: text for text in covariate.categories}
+        for covariate in features.static_covariates
+    ]
+    static_values = [
+        [
+            known.get(text) or known.get(normalize_label(text), text)
+            for known, text in zip(spellings, values, strict=True)
+        ]
+        for values in windows.static_values
+    ]
+    series = np.array([rows.get(name, -1) for name in windows.ids])
+    return replace(windows, series=series, origins=origins, static_values=static_values)
+
+
+def _find_ended_limits(dataset: Dataset, horizon: int) -> tuple[int, int]:
+    """Return the origins below which a series is reported as ended, and gets no forecast."""
+    frequency, end = dataset.manifest.frequency, dataset.manifest.end
+    counts = dataset.map_panels(lambda panel: np.count_nonzero(panel.ends > end - horizon))
+    if frequency.unit == "integer" or 2 * sum(counts) < dataset.manifest.series_count:
+        return end - horizon, NO_END  # The series have no common present.
+    year_ago = frequency.compute_indices(frequency.compute_times(np.array([end])) - 365 * DAY)
+    return end - horizon, min(int(year_ago[0]), end - 2 * horizon)
 
 
 def _list_quantile_columns(architecture: Architecture) -> dict[str, int]:
@@ -69,29 +144,39 @@ def _list_quantile_columns(architecture: Architecture) -> dict[str, int]:
     return {"forecast": quantiles.index(0.5), **columns}
 
 
-def _build_rows(
-    architecture: Architecture, ids: pa.Array, origins: IntegerArray, forecasts: FloatArray
-) -> pa.Table:
-    horizon, frequency = architecture.features.horizon, architecture.features.frequency
-    indices, inverse = np.unique(origins[:, None] + np.arange(horizon), return_inverse=True)
-    times = pa.array(frequency.format_indices(indices)).take(inverse.reshape(-1))
-    columns = {"id": ids.take(np.arange(len(ids)).repeat(horizon)), "time": times}
-    for name, index in _list_quantile_columns(architecture).items():
-        columns[name] = forecasts[:, :, index].reshape(-1)
-    return pa.table(columns)
+def _record_ended_series(
+    summary: PredictionSummary, windows: Windows, frequency: Frequency, limits: tuple[int, int]
+) -> None:
+    rows = np.flatnonzero(windows.origins < limits[0])
+    summary.ended_series_count += len(rows)
+    summary.omitted_series_count += int((windows.origins < limits[1]).sum())
+    rows = rows[: MAX_EXAMPLE_COUNT - len(summary.ended_examples)]
+    times = frequency.format_indices(windows.origins[rows] - 1)
+    summary.ended_examples += zip([windows.ids[row] for row in rows], times, strict=True)
 
 
 def _write_forecasts(
-    model: ForecastModel, dataset: Dataset, file: io.BufferedWriter, escapes_formulas: bool
+    model: ForecastModel,
+    dataset: Dataset,
+    file: io.BufferedWriter,
+    escapes_formulas: bool,
+    includes_ended: bool,
 ) -> PredictionSummary:
     description, summary = model.description, PredictionSummary()
-    architecture = description.architecture
+    architecture, frequency = description.architecture, dataset.manifest.frequency
     features = architecture.features
     rows = {series_id: row for row, series_id in enumerate(description.series_ids)}
     reader = WindowReader(dataset, features.context_length, features.horizon)
+    report_limit, omit_limit = _find_ended_limits(dataset, features.horizon)
+    limits = report_limit, NO_END if includes_ended else omit_limit
     for windows in merge_windows(reader.iterate_forecast_windows()):
-        _check_future_covariates(features, windows)
-        windows = replace(windows, series=np.array([rows.get(name, -1) for name in windows.ids]))
+        dates = plan_forecast_dates(dataset, windows.series, windows.origins, features.horizon)
+        _record_ended_series(summary, windows, frequency, limits)
+        is_current = windows.origins >= limits[1]
+        summary.closed_row_count += int((~dates.is_open[is_current]).sum())
+        dates.is_open[~is_current] = False
+        _check_future_covariates(features, windows, dates)
+        windows = _translate_windows(windows, dataset, features, rows)
         forecasts = forecast_windows(
             model.network, model.weights, windows, description.has_negative_target
         )
@@ -99,13 +184,19 @@ def _write_forecasts(
             raise GradcodeError(f"the forecast of {windows.ids[invalid[0, 0]]!r} is not finite")
         ids = pa.array(windows.ids)
         if escapes_formulas:
-            is_formula = pc.match_substring_regex(ids, _FORMULA_PATTERN)
-            ids = pc.if_else(is_formula, pc.binary_join_element_wise("'", ids, ""), ids)
+            ids, is_formula = _escape_formulas(ids)
             summary.escaped_id_count += is_formula.true_count
-        table = _build_rows(architecture, ids, windows.origins, forecasts)
-        pyarrow.csv.write_csv(table, file, pyarrow.csv.WriteOptions(include_header=False))
-        summary.series_count += len(ids)
-        summary.unknown_series_count += int((windows.series < 0).sum())
+        columns = {
+            "id": ids.take(np.nonzero(dates.is_open)[0]),
+            "time": _format_dates(frequency, dates),
+        }
+        for name, index in _list_quantile_columns(architecture).items():
+            columns[name] = forecasts[:, :, index][dates.is_open]
+        pyarrow.csv.write_csv(
+            pa.table(columns), file, pyarrow.csv.WriteOptions(include_header=False)
+        )
+        summary.series_count += int(is_current.sum())
+        summary.unknown_series_count += int((windows.series[is_current] < 0).sum())
     return summary
 
 
@@ -115,9 +206,12 @@ def predict_table(
     output_path: Path,
     config: DataConfig | None = None,
     escapes_formulas: bool = True,
+    includes_ended: bool = False,
 ) -> PredictionSummary:
     """Write the forecast of every series in table, which may also be a prepared dataset."""
-    config = _inherit_config(config or DataConfig(), model.description.data)
+    trained = model.description.data
+    keys = [*SCHEMA_KEYS, *(["time_format"] if trained.time_format == "integer" else [])]
+    config = _inherit_config(config or DataConfig(), trained, keys)
     architecture = model.description.architecture
     if config.horizon not in (DataConfig().horizon, architecture.features.horizon):
         raise InputError(
@@ -126,16 +220,21 @@ def predict_table(
         )
     with tempfile.TemporaryDirectory(prefix="gradcode-predict-") as dataset_directory:
         if dataset := find_dataset(table):
+            _check_dataset(dataset, model)
+            dataset = adapt_dataset(dataset, architecture.features.frequency, dataset_directory)
             names = [dataset.manifest.config.id_column, dataset.manifest.config.time_column]
         else:
-            frequency = architecture.features.frequency
-            prepared = prepare_dataset(table, dataset_directory, config, frequency=frequency)
+            prepared = _prepare_table(table, dataset_directory, config, model)
             dataset, names = prepared.dataset, prepared.column_names[:2]
-        _check_dataset(dataset, model)
+            _check_dataset(dataset, model)
+        names[0] = names[0] or DataConfig().id_column
         header = io.StringIO()
         csv.writer(header, lineterminator="\n").writerow(
-            [*names, *_list_quantile_columns(architecture)]
+            [
+                *_escape_formulas(pa.array(names))[0].to_pylist(),
+                *_list_quantile_columns(architecture),
+            ]
         )
         with open_atomically(output_path) as file:
             file.write(header.getvalue().encode())
-            return _write_forecasts(model, dataset, file, escapes_formulas)
+            return _write_forecasts(model, dataset, file, escapes_formulas, includes_ended)

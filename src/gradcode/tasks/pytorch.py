@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradcode.data.blobs import MAX_BLOB_SIZE, write_blob, write_chunks
+from gradcode.data.covariates import respell_categories
 from gradcode.data.dataset import FORMAT_VERSION, Dataset
 from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
@@ -75,7 +76,9 @@ def _report_model_errors(source: str) -> Iterator[None]:
         raise InputError(f"{source} failed:\n{text}") from error
 
 
-def _inherit_features(features: FeatureSpec, export: Export | None) -> FeatureSpec:
+def _inherit_features(
+    features: FeatureSpec, export: Export | None, dataset: Dataset
+) -> FeatureSpec:
     """Keep the encoding of the covariates that a warm start was trained on."""
     if export is None or export.history is None:
         return features
@@ -88,7 +91,7 @@ def _inherit_features(features: FeatureSpec, export: Export | None) -> FeatureSp
             raise InputError(f"data.{key} differs from {old_names} of model.warm_start")
     return replace(
         features,
-        static_covariates=trained.static_covariates,
+        static_covariates=respell_categories(trained.static_covariates, dataset.manifest),
         future_covariates=trained.future_covariates,
     )
 
@@ -129,7 +132,7 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
     dataset = dataset_location = features = history = None
     if uses_history(function):
         dataset, dataset_location = resolve_dataset(config.data, work_directory)
-        features = _inherit_features(choose_features(config, dataset), export)
+        features = _inherit_features(choose_features(config, dataset), export, dataset)
         history = History(dataset, features, dataset.manifest.series_count)
     with _report_model_errors(source):
         training = call_factory(

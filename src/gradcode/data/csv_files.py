@@ -1,0 +1,195 @@
+"""Cuts a CSV file into splits of whole records, which pyarrow parses in parallel."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator
+from functools import cache, partial
+from itertools import islice
+from typing import IO
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from msgspec import Struct
+
+from gradcode.data.table_columns import (
+    SplitReader,
+    TableBatch,
+    find_column,
+    list_columns,
+    select_columns,
+)
+from gradcode.errors import InputError
+from gradcode.schema.config import DataConfig
+
+SPLIT_SIZE = 8 << 20  # Characters.
+MAX_RECORD_SIZE = 4 << 20
+MAX_TITLE_LINES = 50
+_DELIMITERS = ",;\t|"
+_BLANK_CHARACTERS = " \t,;|\x1a"
+
+
+class _Layout(Struct, frozen=True):
+    path: str
+    delimiter: str
+    header: list[str]
+    indices: list[int | None]  # Of the configured columns in header.
+    partitions: list[str | None]  # The values of the last columns of header.
+
+    @property
+    def field_count(self) -> int:
+        return len(self.header) - len(self.partitions)
+
+
+def _find_header(lines: list[str], config: DataConfig) -> tuple[int, str, list[str]]:
+    """Return the line index, delimiter and cells that contain the most configured columns."""
+
+    def rank_candidate(candidate: tuple[int, str, list[str]]) -> tuple[int, int]:
+        cells = candidate[2]
+        return sum(bool(find_column(cells, name)) for _, name in list_columns(config)), len(cells)
+
+    candidates = []
+    for index, line in enumerate(lines):
+        for delimiter in _DELIMITERS:
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])
+            candidates.append((index, delimiter, cells))
+            if rank_candidate(candidates[-1])[0] == len(list_columns(config)):
+                return candidates[-1]
+    return max(candidates, key=rank_candidate)
+
+
+@cache
+def _build_record_pattern(delimiter: str, is_multiline: bool) -> str:
+    """Return a pattern of one record. As in pyarrow, only a field's first quote opens it."""
+    unquoted = f"[^{delimiter}\\n]"
+    content = '[^"]' if is_multiline else '[^"\\n]'
+    tail = f'(?:[^"{delimiter}\\n]{unquoted}*)?'
+    field = f'(?:"{content}*(?:""{content}*)*")?{tail}'
+    return f"{field}(?:[{delimiter}]{field})*\\n"
+
+
+def _iterate_records(data: bytes, layout: _Layout) -> Iterator[bytes]:
+    """Yield the records of data, up to the first that has a quote without an end."""
+    pattern, position = re.compile(_build_record_pattern(layout.delimiter, True).encode()), 0
+    while match := pattern.match(data, position):
+        position = match.end()
+        yield match[0]
+
+
+def _check_multiline_record(record: bytes, layout: _Layout, line_number: int) -> None:
+    """Refuse a quoted value that spans lines, if it is malformed or those lines are rows."""
+    text, delimiter = record.decode(), layout.delimiter
+    try:
+        next(csv.reader(io.StringIO(text), delimiter=delimiter, strict=True))
+    except csv.Error:
+        raise _create_quote_error(layout, line_number) from None
+    if all(
+        line.count(delimiter) >= layout.field_count - 1 for line in text.split("\n")[:-1] if line
+    ):
+        raise _create_quote_error(layout, line_number)
+
+
+def _create_quote_error(layout: _Layout, line_number: int) -> InputError:
+    return InputError(
+        f"{layout.path}, line {line_number}: a value starts with a quotation mark that is not "
+        'closed on that line, so it would hide the next rows; write a literal " as "" inside a '
+        "quoted value"
+    )
+
+
+def _measure_whole_records(data: bytes, layout: _Layout, line_number: int) -> int:
+    """Return the size of the whole records at the start of data, whose last byte ends a line."""
+    pattern = f"^(?:{_build_record_pattern(layout.delimiter, False)})*$"
+    if b'"' not in data or pc.match_substring_regex(pa.array([data]), pattern)[0].as_py():
+        return len(data)
+    size = 0
+    for record in _iterate_records(data, layout):
+        if (line_count := record.count(b"\n")) > 1:
+            _check_multiline_record(record, layout, line_number)
+        size, line_number = size + len(record), line_number + line_count
+    return size
+
+
+def _locate_row(data: bytes, layout: _Layout, line_number: int, row_index: int) -> str:
+    """Return the line of a row of data; with row_index -1, of its first invalid row."""
+    for record in _iterate_records(data, layout):
+        fields = next(csv.reader(io.StringIO(record.decode()), delimiter=layout.delimiter), [])
+        if len(fields) == layout.field_count:
+            if row_index == 0:
+                break
+            row_index -= row_index > 0
+        elif row_index < 0 and "".join(fields).strip(_BLANK_CHARACTERS):
+            break
+        line_number += record.count(b"\n")
+    return f"{layout.path}, line {line_number}"
+
+
+def _parse_split(data: bytes, layout: _Layout, line_number: int) -> Iterator[TableBatch]:
+    keys = [str(i) for i in layout.indices if i is not None and i < layout.field_count]
+    locate_row = partial(_locate_row, data, layout, line_number)
+    read_options = pyarrow.csv.ReadOptions(
+        column_names=[str(index) for index in range(layout.field_count)],
+        block_size=len(data) + 1,
+        use_threads=False,
+    )
+    parse_options = pyarrow.csv.ParseOptions(
+        delimiter=layout.delimiter,
+        newlines_in_values=True,
+        invalid_row_handler=lambda row: "error" if row.text.strip(_BLANK_CHARACTERS) else "skip",
+    )
+    convert_options = pyarrow.csv.ConvertOptions(
+        check_utf8=False,
+        include_columns=keys,
+        column_types=dict.fromkeys(keys, pa.string()),
+        null_values=[""],
+        strings_can_be_null=True,
+    )
+    try:
+        table = pyarrow.csv.read_csv(
+            pa.py_buffer(data), read_options, parse_options, convert_options
+        )
+    except pa.ArrowInvalid as error:
+        reason = re.sub(r"^CSV parse error: (Row #\d+: )?", "", str(error))
+        raise InputError(f"{locate_row(-1)}: {reason[:300]}") from error
+
+    def get_column(index: int) -> pa.Array:
+        if index < layout.field_count:
+            return table[str(index)].combine_chunks()
+        return pa.repeat(
+            pa.scalar(layout.partitions[index - layout.field_count], "string"), len(table)
+        )
+
+    names = ["" if index is None else layout.header[index].strip() for index in layout.indices]
+    columns = [None if index is None else get_column(index) for index in layout.indices]
+    yield TableBatch(names, columns, layout.delimiter == ",", locate_row)
+
+
+def iterate_csv_splits(
+    file: IO[bytes], path: str, partitions: dict[str, str | None], config: DataConfig
+) -> Iterator[SplitReader]:
+    text = io.TextIOWrapper(file, config.encoding)
+    lines = [line.lstrip("\ufeff") for line in islice(text, MAX_TITLE_LINES)]
+    if not lines:
+        raise InputError(f"{path} is empty")
+    header_index, delimiter, cells = _find_header(lines, config)
+    partitions = {name: value for name, value in partitions.items() if not find_column(cells, name)}
+    header = [*cells, *partitions]
+    indices = select_columns(path, header, config)
+    layout = _Layout(path, delimiter, header, indices, list(partitions.values()))
+    data, line_number = "".join(lines[header_index + 1 :]).encode(), header_index + 2
+    while True:
+        block = text.read(SPLIT_SIZE) + text.readline()
+        data += block.encode()
+        if not data.endswith(b"\n"):
+            data += b"\n"
+        size = _measure_whole_records(data, layout, line_number)
+        records, data = data[:size], data[size:]
+        if records.strip(b"\n"):
+            yield partial(_parse_split, records, layout, line_number)
+        line_number += int(np.count_nonzero(np.frombuffer(records, np.uint8) == ord("\n")))
+        if data and (not block or len(data) > MAX_RECORD_SIZE):
+            raise _create_quote_error(layout, line_number)
+        if not block:
+            return

@@ -1,0 +1,118 @@
+"""The dates of each series' forecast, which continue the series' own calendar."""
+
+from itertools import pairwise
+
+import numpy as np
+from msgspec import UNSET, Struct
+
+from gradcode.data.dataset import BLOCK_LENGTH, PANEL_SIZE, Dataset
+from gradcode.data.frequency import DAY, Frequency, IntegerArray, convert_to_months
+
+HISTORY_PERIOD_COUNT = 26
+HISTORY_WEEK_COUNT = 8
+MIN_WEEK_COUNT = 3
+MAX_CHANCE = 1e-4  # That a time step of the week is absent in every week by coincidence.
+
+
+class ForecastDates(Struct, frozen=True):
+    times: IntegerArray  # [series, horizon], on the series' own clock.
+    utc_offsets: IntegerArray | None  # [series, horizon]
+    is_open: np.ndarray  # [series, horizon]; False for a time of the week that the series skips.
+
+
+def _list_monthly_dates(months: IntegerArray) -> IntegerArray:
+    """Return [rule, *months.shape]: the day that each common rule picks in each month."""
+    firsts = months.astype("datetime64[M]").astype("datetime64[D]")
+    lasts = (months + 1).astype("datetime64[M]").astype("datetime64[D]") - 1
+    days = np.array([np.minimum(firsts + day, lasts) for day in (30, *range(30))])
+    rules = [*days, *np.busday_offset(days, 0, "backward"), *np.busday_offset(days, 0, "forward")]
+    for mask in np.eye(7, dtype=int).tolist():  # The last, or the n-th, Monday to Sunday.
+        rules.append(np.busday_offset(lasts, 0, "backward", mask))
+        rules += [np.busday_offset(firsts, week, "forward", mask) for week in range(4)]
+    return np.array(rules).astype(np.int64)
+
+
+def _continue_monthly_dates(
+    frequency: Frequency, indices: IntegerArray, shifts: np.ndarray
+) -> IntegerArray:
+    """Return the days at indices, [series, time], by the rule that most known shifts follow."""
+    distinct_indices, positions = np.unique(indices, return_inverse=True)
+    starts, positions = frequency.compute_times(distinct_indices), positions.reshape(indices.shape)
+    months = convert_to_months(starts) + np.arange(frequency.step + 1)[:, None]
+    rules = _list_monthly_dates(months).reshape(-1, len(starts))
+    known_positions = positions[:, : shifts.shape[1]]
+    known_days = (starts[known_positions] + shifts) // DAY
+    distances = np.abs(rules[:, known_positions] - known_days)
+    best_rules = np.nansum(np.minimum(distances, 1) + distances / 1000, axis=2).argmin(axis=0)
+    days: IntegerArray = rules[best_rules[:, None], positions]
+    return days
+
+
+def _compute_times(
+    frequency: Frequency, origins: IntegerArray, shifts: np.ndarray, horizon: int
+) -> tuple[IntegerArray, IntegerArray]:
+    """Return the times after origins and their shifts, given the shifts before origins."""
+    indices = origins[:, None] + np.arange(-shifts.shape[1], horizon)
+    times = frequency.compute_times(indices[:, -horizon:])
+    scores = ~np.isnan(shifts) * (1 + np.arange(shifts.shape[1]) / shifts.shape[1])  # The latest.
+    if frequency.step > DAY:  # The most frequent, because a holiday shifts only one date.
+        scores += (shifts[:, :, None] == shifts[:, None]).sum(axis=2)
+    typical = np.nan_to_num(np.take_along_axis(shifts, scores.argmax(axis=1)[:, None], 1))
+    new_shifts = typical.astype(np.int64).repeat(horizon, axis=1)
+    if frequency.unit == "month":
+        days = _continue_monthly_dates(frequency, indices, shifts)[:, -horizon:]
+        is_known = ~np.isnan(shifts).all(axis=1, keepdims=True)
+        new_shifts = (days * DAY + new_shifts % DAY - times) * is_known
+    return times + new_shifts, new_shifts
+
+
+def _find_open_steps(has_target: np.ndarray, ages: IntegerArray, week_length: int) -> np.ndarray:
+    """Return [series, step of the next week]. has_target covers whole weeks up to the origins."""
+    weeks = has_target.reshape(len(ages), -1, week_length)
+    is_seen, week_counts = weeks.any(axis=1), np.minimum(ages // week_length, weeks.shape[1])
+    is_counted = np.arange(weeks.shape[1])[::-1] < week_counts[:, None]
+    counts = (weeks.sum(axis=2) * is_counted).sum(axis=1)
+    density = counts / np.maximum(is_seen.sum(axis=1) * week_counts, 1)
+    is_regular = (week_counts >= MIN_WEEK_COUNT) & ((1 - density) ** week_counts < MAX_CHANCE)
+    return np.asarray(is_seen | ~is_regular[:, None])
+
+
+def _read_history(
+    dataset: Dataset, series: IntegerArray, origins: IntegerArray, length: int
+) -> tuple[np.ndarray, IntegerArray]:
+    """Return the first and last planes before origins, and the time steps since each start."""
+    panel = dataset.read_panel(int(series[0]) // PANEL_SIZE)
+    rows, start = series - panel.first_series, int(origins.min()) - length
+    planes = dataset.read_planes(panel, slice(None), start, int(origins.max()))[[0, -1]]
+    columns = (origins - start)[:, None] + np.arange(-length, 0)
+    return planes[:, rows[:, None], columns], origins - panel.starts[rows]
+
+
+def plan_forecast_dates(
+    dataset: Dataset, series: IntegerArray, origins: IntegerArray, horizon: int
+) -> ForecastDates:
+    frequency, utc_offsets = dataset.manifest.frequency, None
+    times = frequency.compute_times(origins[:, None] + np.arange(horizon))
+    is_open = np.ones(times.shape, bool)
+    week_length = len(frequency.slots or range(frequency.weekly_period_count))
+    week_length *= dataset.manifest.config.missing == "mask"
+    if frequency.utc_offset is not UNSET:
+        utc_offsets = np.full(times.shape, frequency.utc_offset)
+    if not week_length and not frequency.has_shifts:
+        return ForecastDates(times, None, is_open)
+    week_count = HISTORY_WEEK_COUNT if week_length < 1000 else MIN_WEEK_COUNT
+    length = max(week_count * week_length, HISTORY_PERIOD_COUNT)
+    is_new_read = (np.diff(series // PANEL_SIZE) != 0) | (np.diff(origins // BLOCK_LENGTH) != 0)
+    for start, stop in pairwise([0, *(np.flatnonzero(is_new_read) + 1).tolist(), len(series)]):
+        part = slice(start, stop)
+        (targets, shifts), ages = _read_history(dataset, series[part], origins[part], length)
+        if week_length:
+            has_target = ~np.isnan(targets[:, -week_count * week_length :])
+            is_open_step = _find_open_steps(has_target, ages, week_length)
+            is_open[part] = is_open_step[:, np.arange(horizon) % week_length]
+        if frequency.has_shifts:
+            shifts = shifts[:, -HISTORY_PERIOD_COUNT:].astype(np.float64)
+            times[part], new_shifts = _compute_times(frequency, origins[part], shifts, horizon)
+            if utc_offsets is not None:
+                utc_offsets[part] += new_shifts
+    return ForecastDates(times, utc_offsets, is_open)

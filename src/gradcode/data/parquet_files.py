@@ -1,0 +1,62 @@
+"""Cuts a Parquet file into splits of row groups, which are read in parallel."""
+
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from functools import partial
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet
+
+from gradcode.data.table_columns import SplitReader, TableBatch, find_column, select_columns
+from gradcode.schema.config import DataConfig
+
+MIN_SPLIT_ROW_COUNT = 1 << 17
+BATCH_ROW_COUNT = 1 << 20
+
+
+def _locate_row(path: str, first_row: int, row_index: int) -> str:
+    return f"{path}, row {first_row + row_index}"
+
+
+def iterate_parquet_splits(
+    open_file: Callable[[], AbstractContextManager[Any]],
+    path: str,
+    partitions: dict[str, str | None],
+    config: DataConfig,
+) -> Iterator[SplitReader]:
+    with open_file() as file:
+        metadata = pyarrow.parquet.read_metadata(file)
+    stored = metadata.schema.to_arrow_schema().names
+    header = stored + [name for name in partitions if not find_column(stored, name)]
+    names = [
+        "" if index is None else header[index] for index in select_columns(path, header, config)
+    ]
+    stored_names = [name for name in names if name and name in stored]
+    label_names = names[:1] + names[len(names) - len(config.static_columns) :]
+
+    def get_column(batch: pa.RecordBatch, name: str) -> pa.Array:
+        if name in stored:
+            return batch[name]
+        return pa.repeat(pa.scalar(partitions[name], pa.string()), batch.num_rows)
+
+    def read_split(row_groups: range, first_row: int) -> Iterator[TableBatch]:
+        with open_file() as file:
+            reader = pyarrow.parquet.ParquetFile(
+                file,
+                metadata=metadata,
+                read_dictionary=[name for name in label_names if name in stored_names],
+                buffer_size=1 << 20,
+                pre_buffer=False,
+            )
+            for batch in reader.iter_batches(BATCH_ROW_COUNT, row_groups, stored_names, False):
+                columns = [get_column(batch, name) if name else None for name in names]
+                yield TableBatch(names, columns, False, partial(_locate_row, path, first_row))
+                first_row += batch.num_rows
+
+    start, first_row, row_count = 0, 1, 0
+    for index in range(metadata.num_row_groups):
+        row_count += metadata.row_group(index).num_rows
+        if row_count >= MIN_SPLIT_ROW_COUNT or index == metadata.num_row_groups - 1:
+            yield partial(read_split, range(start, index + 1), first_row)
+            start, first_row, row_count = index + 1, first_row + row_count, 0

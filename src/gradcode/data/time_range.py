@@ -1,0 +1,77 @@
+"""Finds dates that lie far from all others, and incomplete first and last periods."""
+
+import numpy as np
+
+from gradcode.data.calendar_inference import TimestampError
+from gradcode.data.frequency import DAY, WEEK, Frequency, IntegerArray, convert_to_months
+from gradcode.data.timestamps import TimeSummary, convert_to_times, get_clock_times
+from gradcode.schema.config import DataConfig
+
+MIN_OUTLIER_GAP = 60 * DAY
+MIN_OUTLIER_STEPS = 12
+MIN_DATE_COUNT = 8  # Fewer dates show no typical spacing.
+REFERENCE_CYCLE_COUNT = 8
+
+
+def check_outliers(summary: TimeSummary, config: DataConfig) -> None:
+    """Raise TimestampError for a few dates that a long gap separates from the other dates."""
+    if config.time_format == "integer":
+        return
+    days, first_indices = np.unique(get_clock_times(summary.timestamps) // DAY, return_index=True)
+    if len(days) < MIN_DATE_COUNT:
+        return
+    gaps = np.diff(days) * DAY
+    threshold = max(MIN_OUTLIER_GAP, MIN_OUTLIER_STEPS * float(np.median(gaps)))
+    clusters = np.cumsum(np.r_[0, gaps > threshold])
+    sizes = np.bincount(clusters)[clusters]
+    # The longer the gap, the more dates it may separate.
+    for max_size, min_gap in ((max(len(days) // 50, 1), 0), (len(days) // 4, 3653 * DAY)):
+        is_main = (sizes > max_size) | (sizes == sizes.max())
+        main_days = days[is_main]
+        limit = max(min_gap, 5 * DAY * np.diff(main_days).max(initial=0))
+        distances = np.maximum(main_days[0] - days, days - main_days[-1]) * DAY
+        if distances.max() > max(limit, (config.max_gap_days or 0) * DAY):
+            first, last = main_days[[0, -1]].astype("datetime64[D]")
+            day_count = distances.max() // DAY
+            raise TimestampError(
+                summary.timestamps[first_indices[distances.argmax()]],
+                f"is {day_count} days away from the other dates, {first} to {last}; correct the "
+                f"row, or set data.max_gap_days = {day_count} if it is right",
+            )
+
+
+def _is_cut_short(times: IntegerArray, stop: int, cycle: int) -> bool:
+    """Return whether earlier cycles have times where this one has none: from times[-1] to stop."""
+    lags = cycle * np.arange(1, REFERENCE_CYCLE_COUNT + 1)
+    lags = lags[times[-1] - lags >= times[0]]
+    lows = np.searchsorted(times, times[-1] - lags, side="right")
+    counts = np.searchsorted(times, min(stop, times[-1] + cycle + 1) - lags) - lows
+    # One cycle may have a holiday there.
+    return len(lags) >= 2 and int(np.count_nonzero(counts)) >= len(lags) - (len(lags) >= 6)
+
+
+def find_incomplete_periods(
+    summary: TimeSummary, frequency: Frequency, config: DataConfig
+) -> tuple[int | None, int | None]:
+    """Return the indices of the first and the last period, each if its rows cover only a part."""
+    if config.frequency is None or config.duplicates != "sum":
+        return None, None
+    times = np.unique(convert_to_times(summary.target_timestamps, frequency))
+    indices = frequency.compute_indices(times)
+    period_count = len(np.unique(indices))
+    if period_count < 3 or period_count == len(times):
+        return None, None
+    first, last = int(indices[0]), int(indices[-1])
+    grid = Frequency(frequency.unit, frequency.step, frequency.offset)
+    bounds = grid.compute_times(grid.compute_periods(times[[0, -1]]) + np.array([0, 1]))
+    if np.diff(times).min() >= 28 * DAY:  # Monthly or quarterly rows.
+        times, bounds = convert_to_months(times), convert_to_months(bounds)
+        cycle = int(np.diff(times).min())
+    elif frequency.unit == "month" or frequency.step >= WEEK or np.ptp(times) >= 3 * WEEK:
+        cycle = WEEK
+    else:
+        cycle = frequency.step
+    return (
+        first if _is_cut_short(-times[::-1], 1 - int(bounds[0]), cycle) else None,
+        last if _is_cut_short(times, int(bounds[1]), cycle) else None,
+    )

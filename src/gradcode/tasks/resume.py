@@ -1,0 +1,64 @@
+"""Prepares the inputs of a resumed job on the state of the dataset that it started with."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.data.blobs import write_blob
+from gradcode.data.dataset import Dataset, find_dataset, split_state
+from gradcode.errors import InputError
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.task import BlobReader
+from gradcode.tasks.registry import prepare_inputs
+
+logger = logging.getLogger("gradcode.data")
+
+
+class _TaskManifest(Struct):
+    dataset: str | None
+
+
+def prepare_resumed_inputs(
+    stored: JobSpec, config: JobConfig, work_directory: Path, read_stored_blob: BlobReader
+) -> JobInputs:
+    """Return the inputs of config, with data.path at the stored job's state of the dataset."""
+
+    def prepare(config: JobConfig) -> JobInputs:
+        return prepare_inputs(config, work_directory, stored.revision)
+
+    def prepare_state(location: str) -> JobInputs:
+        return prepare(replace(config, data=replace(config.data, path=f"{location}@{digest}")))
+
+    digest = msgspec.json.decode(
+        read_stored_blob(stored.inputs.manifest), type=_TaskManifest
+    ).dataset
+    path = config.data.path
+    if digest is None:
+        return prepare(config)
+    if path is not None and (current := find_dataset(path)):
+        if current.digest == digest:
+            return prepare(config)
+        try:
+            current.read_blob(digest)
+        except FileNotFoundError:
+            raise InputError(
+                f"cannot resume job {stored.job_id}: the content of its inputs has changed; "
+                f"data.path = {path!r} is another dataset, or its state {digest} was pruned"
+            ) from None
+        logger.info("The dataset has changed since the job started; the job keeps its state.")
+        return prepare_state(split_state(path)[0])
+    if stored.inputs.dataset_location is not None:
+        return prepare(config)
+    dataset = Dataset(digest, read_stored_blob)
+    if dataset.manifest.format_version > 1:
+        return prepare(config)
+    # No table gives a dataset of format 1, so the job's own copy stands in for the table.
+    for blob_digest in dataset.list_blobs():
+        if not (work_directory / "blobs" / blob_digest).exists():
+            write_blob(str(work_directory), read_stored_blob(blob_digest))
+    logger.info("The job keeps the data that it started with; data.path is not read again.")
+    return replace(prepare_state(str(work_directory)), dataset_location=None)
