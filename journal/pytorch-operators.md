@@ -29,6 +29,12 @@ statistics calls MKL's `sqrt` on non-contiguous input, as do `slogdet` (`log`) a
 (`log2`). That decided for an allowlist. It cannot see a branch that no sample takes, so all
 `special_*` operators count as dependent on the C library, including those that showed no call.
 
+I first allowed LAPACK, since MKL documents its compatible mode for it. Under qemu, 101 of the 102
+expressions in `tests/pytorch/operator_samples.py` had equal bits, and a float32 Cholesky factor did
+not. The stubs cannot see inside LAPACK, and its kernels vary with the size, so `solve`, `qr`, `svd`
+and `eigh` are refused although they agreed. `cholesky` and `solve_triangular`, which multivariate
+normal likelihoods need, are loops over portable operators.
+
 ## Options for the C library
 
 | Option | Verdict |

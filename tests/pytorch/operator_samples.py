@@ -13,7 +13,7 @@ SIZE = 150
 
 
 def make_positive_definite(x):
-    return x @ x.T + SIZE * torch.eye(SIZE, dtype=x.dtype)
+    return x @ x.mT / SIZE + torch.eye(x.shape[-2], dtype=x.dtype)
 
 
 def normalize_with_stored_statistics(x):
@@ -40,6 +40,10 @@ REPLACED = {
     "logsumexp": lambda x: x.logsumexp(0),
     "cross_entropy": lambda x: functional.binary_cross_entropy(x.abs(), x.T.abs().detach()),
     "many_distances": lambda x: torch.cdist(x, x.T),
+    "cholesky": lambda x: torch.linalg.cholesky(make_positive_definite(x[:20]), upper=True),
+    "multivariate_normal": lambda x: torch.distributions.MultivariateNormal(
+        x[0, :9], make_positive_definite(x[:18].view(2, 9, SIZE))
+    ).log_prob(x[1:3, :9]),
     "batch_norm": normalize_with_stored_statistics,
 }
 UNCHANGED = {
@@ -53,11 +57,6 @@ UNCHANGED = {
     "small_products": lambda x: (x.view(-1, 15, 15) @ x.view(-1, 15, 15)).view_as(x) @ x[0],
     "distances": lambda x: torch.cdist(x[:20], x.T[:20]),
     "fourier": lambda x: torch.fft.irfft(torch.fft.rfft(x) * torch.fft.rfft(x.T)),
-    "cholesky": lambda x: torch.linalg.cholesky(make_positive_definite(x)),
-    "solve": lambda x: torch.linalg.solve(make_positive_definite(x), x) + x.inverse(),
-    "qr": lambda x: torch.linalg.qr(x[:40, :40]).R,
-    "svd": lambda x: torch.linalg.svdvals(x[:40, :40]),
-    "eigh": lambda x: torch.linalg.eigvalsh(make_positive_definite(x)[:40, :40]),
 }
 RANDOM = {
     "normal": lambda x: (

@@ -58,6 +58,14 @@ def test_logarithm_of_a_power_of_its_base_is_an_integer():
             assert torch.equal(function(powers), exponents)
 
 
+def test_cholesky_names_the_minor_that_is_not_positive_definite():
+    matrices = torch.diag_embed(torch.tensor([[1.0, 2, 3], [1, -2, 3], [1, 2, 0]]))
+    with compute_reproducibly(0, OperatorPolicy()):
+        assert torch.linalg.cholesky_ex(matrices).info.tolist() == [0, 2, 3]
+        with pytest.raises(torch.linalg.LinAlgError, match="order 2"):
+            torch.linalg.cholesky(matrices[1])
+
+
 @pytest.mark.parametrize("name", RANDOM)
 def test_random_replacements_keep_the_distribution(name):
     with compute_reproducibly(0, OperatorPolicy()):

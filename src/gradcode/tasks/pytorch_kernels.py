@@ -176,6 +176,38 @@ def compute_distances(a: torch.Tensor, b: torch.Tensor) -> torch.Tensor:
     return compute_sqrt(squares.clamp(min=0))
 
 
+def compute_cholesky(
+    a: torch.Tensor, upper: bool = False, check_errors: bool = False
+) -> tuple[torch.Tensor, torch.Tensor]:
+    """Return the factor, and the order of the first minor that is not positive definite, or 0."""
+    source, factor = a.mT if upper else a, a.new_zeros(a.shape)
+    for index in range(a.shape[-1]):
+        products = factor[..., index:, :index] * factor[..., index : index + 1, :index]
+        column = source[..., index:, index] - products.sum(-1)
+        factor[..., index:, index] = column / compute_sqrt(column[..., :1])
+    is_valid = factor.diagonal(dim1=-2, dim2=-1) > 0
+    info = ((is_valid.cumprod(-1).sum(-1) + 1) * ~is_valid.all(-1)).int()
+    if check_errors:
+        torch.ops.aten._linalg_check_errors(info, "linalg.cholesky_ex", is_matrix=a.ndim == 2)
+    return factor.mT if upper else factor, info
+
+
+def solve_triangular(
+    a: torch.Tensor, b: torch.Tensor, upper: bool, left: bool = True, unitriangular: bool = False
+) -> torch.Tensor:
+    if not left:
+        return solve_triangular(a.mT, b.mT, not upper, True, unitriangular).mT
+    size = a.shape[-1]
+    if a.shape[-2] != size or b.shape[-2] != size:
+        raise ValueError(f"cannot solve with shapes {list(a.shape)} and {list(b.shape)}")
+    result = b.new_empty(*torch.broadcast_shapes(a.shape[:-2], b.shape[:-2]), *b.shape[-2:])
+    for index in reversed(range(size)) if upper else range(size):
+        known = slice(index + 1, None) if upper else slice(index)
+        row = b[..., index, :] - (a[..., index, known, None] * result[..., known, :]).sum(-2)
+        result[..., index, :] = row if unitriangular else row / a[..., index, index, None]
+    return result
+
+
 def compute_binary_cross_entropy(
     x: torch.Tensor, target: torch.Tensor, weight: Any = None, reduction: int = MEAN_REDUCTION
 ) -> torch.Tensor:
@@ -251,6 +283,8 @@ FUNCTIONS: dict[str, Callable[..., Any]] = {
     "logsumexp": compute_logsumexp,
     "binary_cross_entropy": compute_binary_cross_entropy,
     "_euclidean_dist": compute_distances,
+    "linalg_cholesky_ex": compute_cholesky,
+    "linalg_solve_triangular": solve_triangular,
     "bernoulli": draw_bernoulli,
     "normal": draw_normal,
     "randn": _draw_standard(torch.empty),

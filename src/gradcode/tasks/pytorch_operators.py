@@ -47,52 +47,51 @@ GENERIC_OPERATORS = _split_names(
     values view view_as_complex view_as_real view_copy where zero zeros zeros_like
     """
 )
-# Portable for float32, float64, integers and booleans.
+# Portable for float32, float64, integers and booleans. No caller of MKL's LAPACK belongs here: the
+# audit cannot see into it, and its float32 Cholesky factor depends on the CPU vendor.
 REAL_OPERATORS = _split_names(
     """
     __ilshift__ __irshift__ __lshift__ __rshift__ _adaptive_avg_pool2d _adaptive_avg_pool2d_backward
     _adaptive_avg_pool3d _adaptive_avg_pool3d_backward _cdist_backward _cdist_forward _ctc_loss
     _ctc_loss_backward _embedding_bag _embedding_bag_backward _embedding_bag_forward_only
     _embedding_bag_per_sample_weights_backward _histogramdd_bin_edges _histogramdd_from_bin_cts
-    _histogramdd_from_bin_tensors _linalg_check_errors _linalg_det _linalg_eigh _linalg_solve_ex
-    _linalg_svd _log_softmax _log_softmax_backward_data _pdist_backward _pdist_forward _prelu_kernel
-    _prelu_kernel_backward _safe_softmax _segment_reduce_backward _softmax _softmax_backward_data
-    _trilinear _unique _unique2 _unsafe_masked_index _unsafe_masked_index_put_accumulate
-    _upsample_bilinear2d_aa _upsample_bilinear2d_aa_backward _upsample_nearest_exact1d
-    _upsample_nearest_exact1d_backward _upsample_nearest_exact2d _upsample_nearest_exact2d_backward
-    _upsample_nearest_exact3d _upsample_nearest_exact3d_backward _weight_norm_interface
-    _weight_norm_interface_backward abs adaptive_max_pool2d adaptive_max_pool2d_backward
-    adaptive_max_pool3d adaptive_max_pool3d_backward addbmm addcdiv addcmul addmm addmv addr
-    allclose amax amin aminmax angle arange argmax argmin avg_pool2d avg_pool2d_backward avg_pool3d
-    avg_pool3d_backward baddbmm batch_norm_backward binary_cross_entropy_backward
-    binary_cross_entropy_with_logits bincount bitwise_and bitwise_left_shift bitwise_not bitwise_or
-    bitwise_right_shift bitwise_xor block_diag bmm bucketize ceil channel_shuffle cholesky_inverse
-    cholesky_solve clamp clamp_max clamp_min col2im convolution convolution_backward copysign cos
-    count_nonzero cummax cummin cumprod cumsum deg2rad dist dot embedding_dense_backward erf erfc
-    erfinv exp expm1 fft_fftfreq fft_rfftfreq floor floor_divide fmax fmin fmod frac
-    fractional_max_pool2d fractional_max_pool2d_backward fractional_max_pool3d
+    _histogramdd_from_bin_tensors _linalg_check_errors _log_softmax _log_softmax_backward_data
+    _pdist_backward _pdist_forward _prelu_kernel _prelu_kernel_backward _safe_softmax
+    _segment_reduce_backward _softmax _softmax_backward_data _trilinear _unique _unique2
+    _unsafe_masked_index _unsafe_masked_index_put_accumulate _upsample_bilinear2d_aa
+    _upsample_bilinear2d_aa_backward _upsample_nearest_exact1d _upsample_nearest_exact1d_backward
+    _upsample_nearest_exact2d _upsample_nearest_exact2d_backward _upsample_nearest_exact3d
+    _upsample_nearest_exact3d_backward _weight_norm_interface _weight_norm_interface_backward abs
+    adaptive_max_pool2d adaptive_max_pool2d_backward adaptive_max_pool3d
+    adaptive_max_pool3d_backward addbmm addcdiv addcmul addmm addmv addr allclose amax amin aminmax
+    angle arange argmax argmin avg_pool2d avg_pool2d_backward avg_pool3d avg_pool3d_backward baddbmm
+    batch_norm_backward binary_cross_entropy_backward binary_cross_entropy_with_logits bincount
+    bitwise_and bitwise_left_shift bitwise_not bitwise_or bitwise_right_shift bitwise_xor block_diag
+    bmm bucketize ceil channel_shuffle clamp clamp_max clamp_min col2im convolution
+    convolution_backward copysign cos count_nonzero cummax cummin cumprod cumsum deg2rad dist dot
+    embedding_dense_backward erf erfc erfinv exp expm1 fft_fftfreq fft_rfftfreq floor floor_divide
+    fmax fmin fmod frac fractional_max_pool2d fractional_max_pool2d_backward fractional_max_pool3d
     fractional_max_pool3d_backward frexp gcd glu glu_backward grid_sampler_2d
     grid_sampler_2d_backward grid_sampler_3d grid_sampler_3d_backward hamming_window hann_window
     hardshrink hardshrink_backward hardsigmoid hardsigmoid_backward hardswish hardswish_backward
     hardtanh hardtanh_backward heaviside histc histogram huber_loss huber_loss_backward im2col
     index_reduce isin isneginf isposinf kthvalue lcm leaky_relu leaky_relu_backward lerp lgamma
-    linalg_cholesky_ex linalg_cross linalg_inv_ex linalg_lu linalg_lu_factor_ex linalg_lu_solve
-    linalg_pinv linalg_qr linalg_solve_triangular linalg_vector_norm linspace log1p
-    log_sigmoid_backward logical_and logical_not logical_or logical_xor logit logit_backward
-    lu_unpack masked_scatter_backward max max_pool2d_with_indices max_pool2d_with_indices_backward
-    max_pool3d_with_indices max_pool3d_with_indices_backward max_unpool2d max_unpool3d maximum
-    median min minimum mm mode mse_loss mse_loss_backward multi_margin_loss
-    multi_margin_loss_backward multilabel_margin_loss_backward multilabel_margin_loss_forward mv
-    mvlgamma nan_to_num nanmedian nansum native_batch_norm_backward native_dropout_backward
-    native_group_norm native_group_norm_backward native_layer_norm native_layer_norm_backward
-    nextafter nll_loss2d_backward nll_loss2d_forward nll_loss_backward nll_loss_forward
-    nonzero_static norm pixel_shuffle pixel_unshuffle prod put rad2deg rand rand_like randint
-    randint_like random randperm reciprocal reflection_pad1d reflection_pad1d_backward
-    reflection_pad2d reflection_pad2d_backward reflection_pad3d reflection_pad3d_backward relu
-    remainder renorm repeat_interleave replication_pad1d replication_pad1d_backward
-    replication_pad2d replication_pad2d_backward replication_pad3d replication_pad3d_backward rot90
-    round rrelu_with_noise rrelu_with_noise_backward rsqrt scatter_reduce searchsorted
-    segment_reduce sgn sigmoid sigmoid_backward sign signbit silu silu_backward sin smooth_l1_loss
+    linalg_cross linalg_vector_norm linspace log1p log_sigmoid_backward logical_and logical_not
+    logical_or logical_xor logit logit_backward lu_unpack masked_scatter_backward max
+    max_pool2d_with_indices max_pool2d_with_indices_backward max_pool3d_with_indices
+    max_pool3d_with_indices_backward max_unpool2d max_unpool3d maximum median min minimum mm mode
+    mse_loss mse_loss_backward multi_margin_loss multi_margin_loss_backward
+    multilabel_margin_loss_backward multilabel_margin_loss_forward mv mvlgamma nan_to_num nanmedian
+    nansum native_batch_norm_backward native_dropout_backward native_group_norm
+    native_group_norm_backward native_layer_norm native_layer_norm_backward nextafter
+    nll_loss2d_backward nll_loss2d_forward nll_loss_backward nll_loss_forward nonzero_static norm
+    pixel_shuffle pixel_unshuffle prod put rad2deg rand rand_like randint randint_like random
+    randperm reciprocal reflection_pad1d reflection_pad1d_backward reflection_pad2d
+    reflection_pad2d_backward reflection_pad3d reflection_pad3d_backward relu remainder renorm
+    repeat_interleave replication_pad1d replication_pad1d_backward replication_pad2d
+    replication_pad2d_backward replication_pad3d replication_pad3d_backward rot90 round
+    rrelu_with_noise rrelu_with_noise_backward rsqrt scatter_reduce searchsorted segment_reduce sgn
+    sigmoid sigmoid_backward sign signbit silu silu_backward sin smooth_l1_loss
     smooth_l1_loss_backward soft_margin_loss soft_margin_loss_backward softshrink
     softshrink_backward sort sparse_mask std std_mean tanh tanh_backward threshold
     threshold_backward topk trace tril_indices triu_indices trunc uniform unique_consecutive
