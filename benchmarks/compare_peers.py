@@ -99,7 +99,7 @@ def measure_batch_size(
         system_settings, copy_count = settings + GRADCODE_SETTINGS.get(system, []), 1
         if system in GRADCODE_SETTINGS:
             coding = load_job_config(None, system_settings).coding
-            copy_count = coding.max_liars + 1 + coding.audits
+            copy_count = coding.signer_count
         roofline_seconds = compute_roofline_seconds(
             gradient_seconds, copy_count, worker_count, straggler_kind == "slow_compute"
         )

@@ -3,7 +3,7 @@
 import difflib
 import re
 import tomllib
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from datetime import date, time
 from pathlib import Path
 from typing import Any
@@ -13,7 +13,7 @@ from msgspec.structs import FieldInfo
 
 from gradcode.common.deadline import parse_time
 from gradcode.errors import InputError
-from gradcode.schema.config import JobConfig, Section
+from gradcode.schema.config import CodingConfig, JobConfig, Section
 
 PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
 ARGUMENTS_KEY = "model.arguments"  # A table whose keys are the user's own.
@@ -46,6 +46,7 @@ def load_job_settings(path: str | Path | None, overrides: Iterable[str] = ()) ->
         key = key.strip()
         _set_value(document, key, _parse_value(key, text.strip()), Path(), "")
     config = msgspec.convert(document, JobConfig)
+    _check_signer_count(config.coding, document.get("coding", {}))
     if config.training.deadline is not None:
         parse_time(config.training.deadline, "training.deadline")
     return JobSettings(config, frozenset(key for key, _ in _flatten_table(document)))
@@ -63,6 +64,15 @@ def replace_values(config: JobConfig, values: Mapping[str, Any]) -> JobConfig:
 def flatten_config(config: JobConfig) -> dict[str, Any]:
     """Return the value of every dotted key of config."""
     return dict(_flatten_table(msgspec.to_builtins(config)))
+
+
+def _check_signer_count(coding: CodingConfig, given_keys: Container[str]) -> None:
+    expected_count = max(coding.max_liars, coding.max_colluders) + 1
+    if "max_colluders" in given_keys and coding.signer_count != expected_count:
+        raise InputError(
+            f"coding.max_colluders = {coding.max_colluders} needs {expected_count} signers of a "
+            f"shard, but coding.audits = {coding.audits} gives {coding.signer_count}; set only one"
+        )
 
 
 def _list_fields(section: type[Section], prefix: str = "") -> Iterator[tuple[str, FieldInfo]]:

@@ -20,6 +20,7 @@ DEFAULT_SETTINGS = {
     "model.parameters": 300_000,
     "training.batch_size": 128,
     "training.steps": 10**6,
+    "coding.trusted_audits": False,
 }
 
 

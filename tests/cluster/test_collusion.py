@@ -50,6 +50,19 @@ def test_ten_colluders_are_excluded_and_nothing_wrong_is_saved(start_job, attack
     assert count_events(job.finish(possible_liars=colluders))["convictions"] >= 3
 
 
+@pytest.mark.parametrize("worker_count", [16, *(pytest.param(n, marks=long) for n in (48, 160))])
+@pytest.mark.parametrize("placement", ["one_group", pytest.param("random", marks=long)])
+def test_ten_colluders_leave_the_clean_digest_and_are_all_excluded(
+    start_job, worker_count, placement
+):
+    settings = {"training.batch_size": 8 * worker_count}
+    options = {"workers": worker_count, "relays": worker_count // 16 - 1, "settings": settings}
+    job, colluders = start_attack(start_job, {"placement": placement}, **options)
+    job.wait_for_exclusions(colluders)
+    job.wait_for_more_versions()
+    job.finish(colluders)
+
+
 def is_forgery_saved(job, colluders, min_excluded_count=0):
     job.wait_for_version(START_VERSION + 4)
     records, excluded = job.stop()
@@ -69,7 +82,7 @@ def test_only_the_audit_stops_a_group_of_ten_colluders(start_job, audit_count):
     job, colluders = start_attack(
         start_job, {"placement": "one_group"}, workers=20, settings=settings
     )
-    # The exclusion of a shard's three vouchers shows that the attack took place.
+    # The exclusion of a shard's three signers shows that the attack took place.
     assert is_forgery_saved(job, colluders, 3 * audit_count) == (audit_count == 0)
 
 

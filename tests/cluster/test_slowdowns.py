@@ -64,8 +64,8 @@ def run_step(tmp_path, history_file):
         coefficients = np.ones(2, np.uint16).tobytes()
         for message in (
             Plan(b"step", version, "parent", None, scales, 1, ()),
-            Assign(b"step", (0,)),
-            Encode(b"step", b"round", 251, (0,), coefficients, {0: LEADER}, (), 0),
+            Assign(b"step", (0,), 1),
+            Encode(b"step", b"round", 251, (0,), coefficients, {0: LEADER}, ()),
         ):
             core.handle_message(message)
             environment.run_pending()

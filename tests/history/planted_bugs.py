@@ -3,13 +3,16 @@
 import os
 
 from gradcode.nodes.coordinator import api
-from gradcode.protocol.leader.pipeline import Pipeline
+from gradcode.protocol.leader import verifier
+from gradcode.protocol.leader.adjudicator import Adjudicator
+from gradcode.protocol.leader.audits import AuditDeal
 from gradcode.protocol.messages import Part
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.storage.database import Database
 from gradcode.storage.service import StorageService
 from gradcode.testing.history.nodes import wrap_function
-from gradcode.verification.check import Check, Claims
+from gradcode.verification import check
+from gradcode.verification.summary import Claims
 
 
 def skip_payload_fsync():
@@ -41,12 +44,13 @@ def cache_ledger():
 
 
 def skip_fingerprint_check():
-    Claims.find_wrong_segments = lambda *arguments: ()
-    Claims.matches_total = lambda *arguments: True
+    Claims.compare_fingerprints = lambda *arguments: ()
 
 
 def skip_audit():
-    wrap_function(Check, "add_vouch", lambda check, *_, **__: check.unaudited.clear())
+    check.is_shard_verified = lambda *arguments: True
+    AuditDeal._add_signers = lambda *arguments: ()
+    AuditDeal.trust_shard = lambda *arguments: ()
 
 
 def send_parts_three_times():
@@ -58,14 +62,14 @@ def send_parts_three_times():
 
 
 def convict_every_signer():
-    settle_shard = Check.settle_shard
+    prove_false_attestations = verifier.prove_false_attestations
 
-    def list_all_vouches(check, shard, summary):
-        has_liar = settle_shard(check, shard, summary)
-        return [vouch for vouch in check.vouches if has_liar and shard in vouch.shards]
+    def prove_all_attestations(attestations, shard, digest):
+        has_liar = any(prove_false_attestations(attestations, shard, digest))
+        return prove_false_attestations(attestations, shard, b"" if has_liar else digest)
 
-    Check.settle_shard = list_all_vouches
+    verifier.prove_false_attestations = prove_all_attestations
 
 
 def convict_nobody():
-    Pipeline.handle_conviction = lambda *arguments: None
+    Adjudicator.exclude = lambda *arguments: None

@@ -31,6 +31,7 @@ from gradcode.testing.local_job import start_job
 STALL_TIMEOUT_SECONDS = 90
 READ_INTERVAL_SECONDS = 0.1
 SETTINGS = [
+    "coding.trusted_audits=false",
     "model.parameters=300000",  # Large enough for the bit budget to apply as stated.
     "training.batch_size=128",
     "training.steps=1000000",

@@ -28,7 +28,7 @@ def run_plan(capsys):
 
 def test_text_names_the_choices_and_the_limit(run_plan):
     output = run_plan(LARGE_JOB)
-    for expected in ("30 of 16 workers", "other sites", "limiting resource", "200,000,000"):
+    for expected in ("30 of 16 workers", "10 colluders", "limiting resource", "200,000,000"):
         assert expected in output
 
 
@@ -36,7 +36,7 @@ def test_job_file_and_overrides_reach_the_plan(run_plan, tmp_path):
     (tmp_path / "job.toml").write_text("[coding]\nmax_liars = 10\naudits = 2\n")
     plan = run_plan(f"{tmp_path}/job.toml --workers 64 --set coding.audits=0 --steps 7 --json")
     assert (plan["computed_copies"], plan["steps"]) == (11, 7)
-    assert plan["collusion_risk"]["worst_placement"] == 0
+    assert plan["max_colluders"] == 10
 
 
 @pytest.mark.parametrize("budget", [4, 8.5, 16])

@@ -6,13 +6,12 @@ from protocol.protocol_fixtures import create_identity
 
 from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.grouping import assign_groups
-from gradcode.protocol.timing import Timings
 
 GROUP_COUNT, HOLDER_COUNT = 4, 8
 
 
 def create_member(name, site="site-0", host=None):
-    return Member(create_identity(name, site, host), Timings(1), None)
+    return Member(create_identity(name, site, host), None)
 
 
 def create_members(count=64, site_count=1):

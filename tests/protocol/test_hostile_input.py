@@ -18,8 +18,7 @@ from gradcode.protocol.messages import (
     CoordinatorInput,
     Part,
     Probe,
-    RelayStepMessage,
-    WorkerStepMessage,
+    StepMessage,
 )
 from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.testing.faults import RelayFault
@@ -27,7 +26,7 @@ from gradcode.transport.frames import get_wire_size
 
 # The large budget lets frames reach their handlers; the wraparound causes traces and repairs.
 SCHEDULE = Schedule(
-    coding=CodingConfig(1, 1),
+    coding=CodingConfig(1, 1, trusted_audits=False, max_colluders=3),
     compression=CompressionConfig(bit_budget=500, prime=251),
     group_count=2,
     group_size=5,
@@ -60,7 +59,7 @@ def capture_frames(simulation, version):
     simulation.run_until(
         lambda: (
             frames
-            and type(frames[-1][1]).__name__ == "TracedPart"
+            and type(frames[-1][1]).__name__ == "TraceReply"
             and simulation.history.plans[frames[-1][1].step_id].version == version
         )
     )
@@ -71,7 +70,7 @@ def capture_frames(simulation, version):
 def send_mutations(simulation, frames, count, random):
     """Hand mutated frames straight to the leader's and the relay's cores."""
     for sender, message, payload in random.choices(frames, k=count):
-        message, payload = mutate_frame(message, payload, random, sender.sign)
+        message, payload = mutate_frame(message, payload, random, sender)
         message = msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=CoordinatorInput)
         wire_size = get_wire_size(message, len(payload))
         simulation.leader.core.handle_message(sender.name, message, payload, wire_size)
@@ -94,7 +93,7 @@ def test_a_flood_of_every_message_type_uses_bounded_memory():
         gc.collect()
         retained_bytes, _ = tracemalloc.get_traced_memory()
         tracemalloc.stop()
-    assert sent_types == set(get_args(Probe | WorkerStepMessage | RelayStepMessage))
+    assert sent_types == set(get_args(Probe | StepMessage))
     assert retained_bytes < 8 * simulation.spec.byte_budget
     finish_simulation(simulation)
 

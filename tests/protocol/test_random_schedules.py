@@ -11,7 +11,7 @@ from simulation.cluster import Simulation
 from simulation.promises import list_violations
 from simulation.schedule import Schedule, draw_schedule
 
-from gradcode.protocol.leader.step import Step
+from gradcode.protocol.leader.adjudicator import Adjudicator
 from gradcode.testing.faults import Lie
 
 PRINT_DIGESTS = """
@@ -43,7 +43,7 @@ def test_a_seed_gives_the_same_trace_in_another_process():
 
 
 def test_the_checker_catches_a_skipped_fingerprint_check(monkeypatch):
-    monkeypatch.setattr("gradcode.verification.check.Claims.find_wrong_segments", lambda *_: ())
+    monkeypatch.setattr("gradcode.verification.summary.Claims.compare_fingerprints", lambda *_: ())
     lie = Lie(workers=("worker-0",), behavior="garbage")
     simulation = Simulation(Schedule(shards_per_group=2, group_size=3, behaviors=(lie,)))
     simulation.run_until()
@@ -53,7 +53,7 @@ def test_the_checker_catches_a_skipped_fingerprint_check(monkeypatch):
 def test_the_checker_catches_a_liar_that_is_not_excluded(monkeypatch):
     schedule = Schedule(behaviors=(Lie(workers=("worker-0",), target="fingerprint"),))
     finish_simulation(Simulation(schedule))
-    monkeypatch.setattr(Step, "_convict", lambda *_: None)
+    monkeypatch.setattr(Adjudicator, "exclude", lambda *_: None)
     simulation = Simulation(schedule)
     simulation.run_until()
     assert list_violations(simulation)[0].startswith("P5: ['worker-0'] lied")

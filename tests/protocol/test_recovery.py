@@ -20,9 +20,11 @@ from gradcode.schema.config import CodingConfig
 from gradcode.testing import faults
 from gradcode.testing.faults import Collude, Lie, RelayFault, Stop
 
+SCHEDULING_EVENTS = {"copies", "moved_copies", "raced_copies"}
 BASE = Schedule(shards_per_group=8)
 WITH_RELAYS = replace(BASE, group_count=2, relay_count=3)
-STATIC = CodingConfig(schedule="static")
+ADAPTIVE = BASE.coding
+STATIC = CodingConfig(audits=1, schedule="static", trusted_audits=False)
 
 
 def list_groups(schedule):
@@ -43,8 +45,7 @@ def test_a_run_without_faults_needs_no_recovery(schedule):
     simulation = run_schedule(schedule)
     assert len(simulation.history.plans) == schedule.step_count
     for commit in simulation.history.commits:
-        # A simulated shard runs to its end after a cancellation, which can make an auditor late.
-        assert set(commit.record.metrics.event_counts) <= {"moved_copies", "replaced_auditors"}
+        assert set(commit.record.metrics.event_counts) <= SCHEDULING_EVENTS
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -93,7 +94,7 @@ def test_a_gradient_without_a_quantized_form_fails_the_job_and_blames_nobody(amp
     assert get_excluded_names(simulation) == set()
 
 
-@pytest.mark.parametrize("coding", [CodingConfig(), STATIC])
+@pytest.mark.parametrize("coding", [ADAPTIVE, STATIC])
 @pytest.mark.parametrize("target", ["both", "message", "fingerprint"])
 def test_max_liars_liars_are_excluded(coding, target):
     lie = Lie(workers=("worker-1", "worker-2"), target=target)
@@ -110,7 +111,7 @@ def test_a_lying_relay_is_excluded_before_any_repair(behavior):
     assert count_recoveries(simulation, "repair") == 0
 
 
-@pytest.mark.parametrize("coding", [CodingConfig(), STATIC])
+@pytest.mark.parametrize("coding", [ADAPTIVE, STATIC])
 @pytest.mark.parametrize("behavior", ["silent", "withhold_sum", "false_receipts"])
 def test_a_withholding_relay_costs_a_resend_and_no_refusal(coding, behavior):
     fault = RelayFault(relays=("relay-1",), behavior=behavior)
@@ -119,14 +120,14 @@ def test_a_withholding_relay_costs_a_resend_and_no_refusal(coding, behavior):
     assert list_events(simulation, "refusal") == []
 
 
-def test_a_group_that_leaves_after_the_last_sum_is_refilled_to_vouch():
+def test_a_group_that_leaves_after_the_last_sum_causes_no_refusal():
     schedule = replace(BASE, group_count=2)
     loss = Fault("leave", schedule.step_count, "vouch", list_groups(schedule)[0])
     assert list_events(run_schedule(replace(schedule, faults=(loss,))), "refusal") == []
 
 
 def test_an_attempt_whose_frames_were_dropped_is_retried():
-    fault = Fault("withhold", 2, "plan", tuple(BASE.worker_names), 3, message_type="Vouch")
+    fault = Fault("withhold", 2, "plan", tuple(BASE.worker_names), 3, message_type="Progress")
     simulation = run_schedule(replace(BASE, faults=(fault,)))
     assert "no phase has finished" in list_events(simulation, "refusal")[0]
 
@@ -142,18 +143,17 @@ def test_false_fingerprints_of_a_recomputed_group_are_convicted():
     for name in names:
         core = simulation.clients[name].core
 
-        def summarize_shards(step, request, shards, summarize=core.summarize_shards):
-            first_key = simulation.channel.propose_value("key", request.key.hex())
-            is_honest = request.key.hex() == first_key
-            return summarize(step, request, [s.honest for s in shards] if is_honest else shards)
+        def summarize_shard(step, key, shard, result, summarize=core.summarize_shard):
+            is_honest = simulation.channel.propose_value("key", key.hex()) == key.hex()
+            return summarize(step, key, shard, result.quantized.honest if is_honest else result)
 
-        core.summarize_shards = summarize_shards
+        core.summarize_shard = summarize_shard
     simulation.run_until(lambda: len(list_events(simulation, "refusal")) > 3)
     assert simulation.record.state == "finished"
     assert len(get_excluded_names(finish_simulation(simulation))) > 1
 
 
-def test_vouched_energies_that_are_not_finite_never_reach_a_plan():
+def test_attested_energies_that_are_not_finite_never_reach_a_plan():
     names = tuple(BASE.worker_names[:7])
     collusion = Collude(step=1, workers=names, behavior="zero", strategy="answer_first")
     schedule = replace(BASE, step_count=6, write_seconds=2, liar_compute_factor=0.01)
@@ -161,12 +161,11 @@ def test_vouched_energies_that_are_not_finite_never_reach_a_plan():
     for name in names:
         core = simulation.clients[name].core
 
-        def summarize_shards(*arguments, summarize=core.summarize_shards):
-            summaries = summarize(*arguments)
-            is_awake = arguments[0].plan.version > 1
-            return [s[:-4] + b"\xff" * 4 for s in summaries] if is_awake else summaries
+        def summarize_shard(step, *arguments, summarize=core.summarize_shard):
+            summary = summarize(step, *arguments)
+            return summary[:-12] + b"\xff" * 4 + summary[-8:] if step.plan.version > 1 else summary
 
-        core.summarize_shards = summarize_shards
+        core.summarize_shard = summarize_shard
     finish_simulation(simulation)
     for plan in simulation.history.plans.values():
         simulation.job.numerics.check_scales(np.frombuffer(plan.scales, np.float32))

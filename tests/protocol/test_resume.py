@@ -3,14 +3,12 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 from simulation.schedule import Schedule
 
 from gradcode.errors import InputError
 from gradcode.nodes.coordinator.leader import Leader
-from gradcode.protocol.leader.step import OpenAudit
 from gradcode.schema.records import ControlState, JobRecord
 
 
@@ -31,9 +29,3 @@ def test_a_job_that_halts_while_its_resubmission_loads_is_not_resumed():
         assert leader.control.latest.job == halted
 
     asyncio.run(resubmit_job())
-
-
-def test_an_audit_note_of_an_unknown_format_is_refused():
-    note = msgspec.msgpack.encode(OpenAudit("job", 1, "parent", b"", [], format=2))
-    with pytest.raises(msgspec.ValidationError, match="format"):
-        msgspec.msgpack.decode(note, type=OpenAudit)

@@ -4,28 +4,29 @@ from itertools import combinations
 
 import numpy as np
 import pytest
-from protocol.protocol_fixtures import create_attempt
+from protocol.protocol_fixtures import DispatchedGroup
 
-from gradcode.protocol.decoder import SignedPart, SliceDecoder, decode_group_sum
+from gradcode.coding import lift_residues
+from gradcode.protocol.decoder import SliceDecoder, decode_inputs
 from gradcode.protocol.encoding import encode_part
-from gradcode.protocol.group.rounds import GroupRounds
-from gradcode.protocol.messages import LEADER, Encode, Part
+from gradcode.protocol.messages import LEADER, Encode, PartDigest
 from gradcode.training.numerics import QuantizedShard
 
 
-class Group:
-    """A group after its cut, in which the first copy_count holders contribute each shard."""
+class Group(DispatchedGroup):
+    """A group after its cut, in which every worker has done an equal share."""
 
     def __init__(self, **options):
-        attempt = self.attempt = create_attempt(**options)
-        self.rounds, self.decoder = GroupRounds(attempt, 0), SliceDecoder()
-        shape = (attempt.spec.shard_count, attempt.layout.padded_length)
+        super().__init__(**options)
+        self.attempt, self.rounds, self.decoder = (
+            self.step.attempt,
+            self.step.rounds,
+            SliceDecoder(),
+        )
+        shape = (self.spec.shards_per_group, self.layout.padded_length)
         self.vectors = np.random.default_rng(0).integers(-15, 16, shape, np.int16)
-        self.rounds.start(attempt.environment.now)
-        for shard, holders in enumerate(attempt.placements[0].holders):
-            for member in holders[: attempt.spec.code.copy_count]:
-                attempt.finished[shard][member] = None
-                self.rounds.handle_progress(member, shard, attempt.environment.now)
+        while self.step.phase == "computing":
+            self.run_tick(self.names)
 
     @property
     def kinds(self):
@@ -33,30 +34,28 @@ class Group:
 
     def answer_orders(self, silent_names=()):
         """Return the orders, by worker."""
-        attempt = self.attempt
-        frames = attempt.environment.take_frames()
+        frames = self.environment.take_frames()
         orders = {name: message for name, message in frames if isinstance(message, Encode)}
         for name, order in orders.items():
             if name not in silent_names:
                 shards = [QuantizedShard(self.vectors[shard], None) for shard in order.shards]
-                coefficients = np.frombuffer(order.coefficients, np.uint16).reshape(len(shards), -1)
+                segments = range(self.layout.segment_count)
                 payload = encode_part(
-                    attempt.layout, shards, coefficients, order.prime, attempt.slices[0]
+                    self.layout, shards, order.coefficients, order.prime, segments
                 )
-                header = Part(order.step_id, order.round_id, 0, b"")
-                identity = attempt.fleet.workers[name].identity
-                self.decoder.add_part(SignedPart(identity, header, b""), payload)
-                assert self.rounds.record_arrival(order.round_id, 0, name, attempt.environment.now)
+                self.decoder.add_part(PartDigest(name, order.round_id, 0, b"", b""), payload)
+                arrival = (order.routes[0], order.round_id, 0, name)
+                assert self.rounds.record_arrival(*arrival, self.environment.now)
         return orders
 
     def hedge(self, seconds=30):
-        self.attempt.environment.now += seconds
-        self.rounds.hedge({0: {}}, self.attempt.environment.now)
+        self.run_tick(seconds=seconds)
 
     def is_decoded(self):
         inputs = self.decoder.take_inputs(self.rounds.list_headers())
         if inputs is not None:
-            total, _ = decode_group_sum(inputs, self.attempt.layout.padded_length, 2)
+            decoded = decode_inputs(inputs, self.layout.padded_length, 2)
+            total = lift_residues(decoded.residues, self.spec.code.prime)
             np.testing.assert_array_equal(total, self.vectors.sum(axis=0))
         return inputs is not None
 
@@ -80,13 +79,13 @@ def test_no_hedge_starts_before_the_timeout():
 def test_a_patch_replaces_a_late_message_at_half_the_length(silent_names):
     group = Group()
     group.answer_orders(silent_names)
-    first_bytes = max(group.attempt.used_bytes.values())
+    first_bytes = max(group.attempt.received_bytes.values())
     assert not group.is_decoded()
     group.hedge()
     assert group.answer_orders().keys().isdisjoint(silent_names)
     assert group.kinds == ["first", "patch"]
     assert group.is_decoded()
-    assert max(group.attempt.used_bytes.values()) == pytest.approx(1.5 * first_bytes, rel=0.01)
+    assert max(group.attempt.received_bytes.values()) == pytest.approx(1.5 * first_bytes, rel=0.01)
 
 
 def test_a_patch_never_spends_the_reserve_for_the_terminal_message():
@@ -94,6 +93,17 @@ def test_a_patch_never_spends_the_reserve_for_the_terminal_message():
     group.answer_orders({"w0", "w1"})
     group.hedge()
     assert group.kinds == ["first", "terminal"]
+
+
+@pytest.mark.parametrize("late_count", [1, 2])
+def test_late_messages_need_no_terminal_round_at_a_budget_of_four_and_a_half_bits(late_count):
+    group = Group(worker_count=16, shard_count=2, bit_budget=4.5, audits=None)
+    (first,) = group.rounds.list_headers()
+    group.answer_orders(first.workers[:late_count])
+    group.hedge()
+    group.answer_orders()
+    assert group.is_decoded()
+    assert "terminal" not in group.kinds
 
 
 def test_the_terminal_round_survives_max_stragglers_plus_max_liars_workers():
@@ -106,7 +116,7 @@ def test_the_terminal_round_survives_max_stragglers_plus_max_liars_workers():
     group.answer_orders(silent_names)
     assert group.kinds[-1] == "terminal"
     assert group.is_decoded()
-    assert max(group.attempt.used_bytes.values()) <= group.attempt.spec.byte_budget
+    assert max(group.attempt.received_bytes.values()) <= group.attempt.spec.byte_budget
 
 
 def test_the_terminal_round_goes_from_all_holders_straight_to_the_leader():
@@ -131,7 +141,7 @@ def test_a_repeated_or_unordered_part_is_not_counted():
     group = Group(worker_count=16)
     round_id = group.answer_orders()["w0"].round_id
     for arrival in [(round_id, 0, "w0"), (round_id, 0, "w15"), (round_id, 1, "w0"), (b"", 0, "w0")]:
-        assert not group.rounds.record_arrival(*arrival, 0.0)
+        assert not group.rounds.record_arrival(LEADER, *arrival, 0.0)
 
 
 def test_the_static_schedule_waits_for_max_liars_parity_messages():

@@ -1,110 +1,123 @@
 """Each test is named after a rule of the adaptive schedule."""
 
 from collections import Counter
+from itertools import takewhile
 
-from protocol.protocol_fixtures import create_attempt
+from protocol.protocol_fixtures import DispatchedGroup
 
-from gradcode.protocol.group.scheduler import ShardScheduler
+from gradcode.protocol.dispatch_messages import Departure
+from gradcode.protocol.messages import Assign, Progress
+
+AUDITS = dict.fromkeys(range(8, 16), 4)  # Shards of the other group.
 
 
-class Group:
-    """A scheduler, and the queue that it last sent to each worker."""
+def get_first_round(group):
+    return next(iter(group.step.rounds.rounds.values()))
 
-    def __init__(self, attempt):
-        self.attempt, self.workers, self._queues = attempt, dict(attempt.fleet.workers), {}
-        self.scheduler = ShardScheduler(attempt, 0)
-        self.scheduler.start()
 
-    @property
-    def queues(self):
-        for name, message in self.attempt.environment.take_frames():
-            self._queues[name] = list(message.shards)
-        return self._queues
-
-    def count_queued_copies(self, skipped_name=""):
-        queues = (queue for name, queue in self.queues.items() if name != skipped_name)
-        return Counter(shard for queue in queues for shard in queue)
-
-    def run_tick(self, working_names=()):
-        """Let a shard's duration pass, in which each working worker finishes one."""
-        now = self.attempt.environment.now = self.attempt.environment.now + 1
-        for name in working_names:
-            if queue := self.queues.get(name):
-                self.workers[name].last_progress_at = now
-                self.scheduler.handle_progress(self.workers[name], queue.pop(0))
-        self.scheduler.discard_lost_copies()
-        self.scheduler.rebalance(now)
-
-    def count_ticks(self, working_names):
-        for tick_count in range(1, 50):
-            self.run_tick(working_names)
-            if self.scheduler.is_complete:
-                return tick_count
-        return None
+def count_contributions(group):
+    combinations = get_first_round(group).combinations.values()
+    return Counter(shard for combination in combinations for shard in combination.shards)
 
 
 def test_each_shard_gets_copy_count_copies_on_its_holders():
-    group = Group(create_attempt(worker_count=16, shard_count=16))
-    assert group.count_queued_copies() == dict.fromkeys(range(16), 3)
-    for name, queue in group.queues.items():
-        assert all(group.workers[name] in group.attempt.placements[0].holders[s] for s in queue)
+    group = DispatchedGroup(worker_count=16, shard_count=16)
+    assert group.count_ticks_to_cut(group.names) == 3
+    assert count_contributions(group) == dict.fromkeys(range(16), 3)
+    for name, combination in get_first_round(group).combinations.items():
+        assert all(name in group.holders[shard] for shard in combination.shards)
 
 
 def test_equal_workers_finish_without_a_moved_copy():
-    group = Group(create_attempt())
-    assert group.count_ticks(group.workers) == 3
-    assert group.attempt.event_counts["moved_copies"] == 0
+    group = DispatchedGroup()
+    assert group.count_ticks_to_cut(group.names) == 3
+    assert [report.event_counts for report in group.reports] == [{"copies": 24}]
 
 
 def test_a_slow_worker_gets_fewer_copies():
-    attempt = create_attempt(shard_count=16)
-    attempt.fleet.workers["w0"].add_shard_sample(3.0)
-    sizes = {name: len(queue) for name, queue in Group(attempt).queues.items()}
-    assert 2 * sizes.pop("w0") < min(sizes.values())
+    group = DispatchedGroup(shard_count=16)
+    for tick in takewhile(lambda _: group.step.phase == "computing", range(50)):
+        group.run_tick(group.names if tick % 3 == 2 else group.names[1:])
+    sizes = Counter(name for copies in group.step.attempt.finished.values() for name in copies)
+    assert 2 * sizes.pop("w0", 0) < min(sizes.values())
 
 
 def test_the_copies_of_silent_workers_move_to_other_holders():
-    group = Group(create_attempt())
-    assert group.count_ticks(list(group.workers)[2:]) <= 5
+    group = DispatchedGroup()
+    assert group.count_ticks_to_cut(group.names[2:]) <= 5
 
 
-def test_only_a_holder_counts_and_only_once():
-    group = Group(create_attempt(worker_count=16))
+def test_only_the_first_report_of_a_dealt_shard_counts():
+    group = DispatchedGroup(worker_count=16)
     for name in ("w15", "w0", "w0"):
-        group.scheduler.handle_progress(group.workers[name], 0)
-    assert group.scheduler.copies[0] == [group.workers["w0"]]
+        group.report_shard(name, 0)
+    assert list(group.step.attempt.finished[0]) == ["w0"]
+
+
+def test_reports_of_other_shards_do_not_postpone_a_timeout():
+    group = DispatchedGroup(worker_count=16)
+    for _ in range(4):
+        group.send("w0", Progress(group.step_ids[0], 5, 1e-6))
+        group.run_tick(seconds=0.4)
+    assert group.dispatcher._schedulers[0].queues["w0"].is_overdue
 
 
 def test_a_shard_with_enough_copies_leaves_every_queue():
-    group = Group(create_attempt())
-    for name in [name for name, queue in group.queues.items() if 0 not in queue][:3]:
-        group.scheduler.handle_progress(group.workers[name], 0)
-    assert group.count_queued_copies()[0] == 0
+    group = DispatchedGroup()
+    group.count_ticks_to_cut(group.names[1:])
+    for _ in range(3):
+        group.run_tick(group.names[1:])
+    assert not any(group.queues.values())
 
 
 def test_the_finished_copies_of_a_departed_worker_are_computed_again():
-    group = Group(create_attempt())
-    group.run_tick(group.workers)
-    group.attempt.fleet.remove_member("w0")
-    assert group.count_ticks(list(group.workers)[1:]) is not None
-    assert all(group.workers["w0"] not in copies for copies in group.scheduler.copies.values())
+    group = DispatchedGroup()
+    group.run_tick(group.names)
+    group.dispatcher.handle_order(Departure("w0"))
+    assert group.count_ticks_to_cut(group.names[1:]) is not None
+    assert "w0" not in get_first_round(group).combinations
 
 
-def test_a_lost_copy_is_reassigned_once_another_holder_is_ready():
-    attempt = create_attempt(shard_count=2)
-    ready_at, attempt.ready_at = attempt.ready_at, {}
-    group = Group(attempt)
-    attempt.fleet.remove_member("w0")
-    group.run_tick()
-    attempt.ready_at = dict.fromkeys(ready_at, attempt.environment.now)
-    group.scheduler.rebalance(attempt.environment.now)
-    assert group.count_queued_copies(skipped_name="w0") == {0: 3, 1: 3}
-
-
-def test_too_few_holders_make_the_schedule_infeasible():
-    group = Group(create_attempt())
+def test_too_few_holders_block_the_group():
+    group = DispatchedGroup()
     for index in range(6):
-        assert group.scheduler.is_feasible
-        group.attempt.fleet.remove_member(f"w{index}")
-        group.run_tick()
-    assert not group.scheduler.is_feasible
+        assert not any(report.blockage for report in group.reports)
+        group.dispatcher.handle_order(Departure(f"w{index}"))
+        group.run_tick(seconds=0.2)
+    assert group.reports[-1].blockage.is_final
+
+
+def test_a_cut_does_not_wait_for_the_replacement_of_an_overdue_copy():
+    group = DispatchedGroup(worker_count=12, shard_count=2)
+    group.run_tick(group.names[1:])
+    assert group.step.phase == "computing"
+    group.run_tick(seconds=0.5)
+    assert count_contributions(group) == {0: 2, 1: 2}
+
+
+def test_audits_fill_the_time_after_the_cut():
+    group = DispatchedGroup(signer_counts=AUDITS)
+    assert group.count_ticks_to_cut(group.names) == 3
+    for _ in range(4):
+        assert all(group.queues.values())
+        group.run_tick(group.names)
+    finished = group.step.attempt.finished
+    assert {shard: len(finished[shard]) for shard in AUDITS} == AUDITS
+
+
+def test_the_next_step_starts_with_critical_shards_although_audits_are_open():
+    group = DispatchedGroup(signer_counts=AUDITS)
+    group.count_ticks_to_cut(group.names)
+    group.environment.take_frames()
+    group.start_step()
+    assignments = [m for _, m in group.environment.frames if isinstance(m, Assign)]
+    assert [assignment.critical_count for assignment in assignments] == [2] * 8
+
+
+def test_audits_that_no_member_is_left_for_return_to_the_leader():
+    group = DispatchedGroup(signer_counts={8: 7})
+    group.count_ticks_to_cut(group.names)
+    for name in group.names[:3]:
+        group.dispatcher.handle_order(Departure(name))
+    group.run_tick()
+    assert group.reports[-1].shortfalls == {8: 2}

@@ -1,19 +1,15 @@
 """A single worker or relay cannot keep the leader from saving versions."""
 
 from msgspec.structs import replace
-from protocol.protocol_fixtures import count_recoveries, finish_simulation
+from protocol.protocol_fixtures import count_recoveries, finish_simulation, list_events
 from simulation.cluster import Simulation
 from simulation.schedule import Fault, Schedule
 
 from gradcode.protocol.leader.core import TAKEOVER_QUIET_SECONDS
-from gradcode.protocol.leader.relay_sums import RelayTask
-from gradcode.protocol.messages import (
-    LEADER,
-    Objection,
-    Progress,
-    encode_objection_statement,
-)
+from gradcode.protocol.messages import LEADER, ErrorReport, Progress
+from gradcode.protocol.statements import encode_error_statement
 from gradcode.schema.config import CodingConfig
+from gradcode.testing.faults import RelayFault
 
 SCHEDULE = Schedule(shards_per_group=8)
 
@@ -42,34 +38,28 @@ def test_a_reconnecting_worker_forces_one_recomputation_per_step():
     worker, pipeline = simulation.clients["worker-0"], simulation.leader.core.pipeline
     step_id = pipeline.steps[-1].attempt.plan.step_id
 
-    def object_and_reconnect(count):
+    def report_and_reconnect(count):
         fields = (step_id, count % SCHEDULE.shards_per_group, "error")
-        signature = worker.sign(encode_objection_statement(*fields))
-        worker.send(LEADER, Objection(*fields, "", signature))
+        signature = worker.sign(encode_error_statement(*fields))
+        worker.send(LEADER, ErrorReport(*fields, "", signature))
         worker.reconnect()
         if count < 100:
             delay_seconds = SCHEDULE.shard_seconds / 4
-            simulation.clock.call_later(delay_seconds, lambda: object_and_reconnect(count + 1))
+            simulation.clock.call_later(delay_seconds, lambda: report_and_reconnect(count + 1))
 
-    simulation.clock.call_later(0, lambda: object_and_reconnect(0))
+    simulation.clock.call_later(0, lambda: report_and_reconnect(0))
     finish_simulation(simulation)
     assert count_recoveries(simulation, "recomputed_shards") == 1
 
 
-def test_a_withheld_trace_does_not_block_a_dispute_about_a_complete_sum():
-    """The terminal message has completed a slice whose relay still owes a trace."""
-    simulation = Simulation(Schedule(relay_count=2))
-    pipeline = simulation.leader.core.pipeline
-    simulation.run_until(lambda: pipeline.steps and pipeline.steps[0].collection.is_complete)
-    collection = pipeline.steps[0].collection
-    relay = simulation.leader.core.fleet.relays["relay-0"]
-    collection._tasks[relay.name, 0] = RelayTask(relay, 0, [0], "tracing")
-    collection.disputed_groups.add(0)
-    finish_simulation(simulation)
+def test_a_withheld_trace_costs_a_resend_and_no_refusal():
+    lie = RelayFault(relays=("relay-0",), behavior="wrong_sum_without_trace")
+    simulation = finish_simulation(Simulation(Schedule(relay_count=2, behaviors=(lie,))))
+    assert count_recoveries(simulation, "traces") > 0
+    assert list_events(simulation, "refusal") == []
 
 
 def test_false_durations_do_not_delay_the_hedge_for_a_silent_worker():
-    """One worker of four is the upper quartile, from which the timeouts derive."""
     schedule = Schedule(coding=CodingConfig(1, 1), group_size=4, segment_count=1, step_count=44)
     simulation = Simulation(schedule)
     liar = simulation.clients["worker-1"]
@@ -80,6 +70,6 @@ def test_false_durations_do_not_delay_the_hedge_for_a_silent_worker():
 
     liar.send = send_false_duration
     simulation.run_until_saved(40)
-    assert simulation.leader.core.fleet.timings.shard.upper_quartile < 1
+    assert simulation.leader.core.fleet.timings.latencies.shard < 1
     simulation.clients["worker-0"].pause()
     finish_simulation(simulation)

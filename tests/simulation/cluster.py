@@ -20,6 +20,7 @@ from gradcode.training.chain import create_checkpoint
 from simulation.history import History
 from simulation.nodes import (
     ClientProcess,
+    DispatcherProcess,
     LeaderProcess,
     RelayProcess,
     Storage,
@@ -34,6 +35,11 @@ LIVENESS_TIMEOUT_SECONDS = 300.0
 AUTOSCALER_INTERVAL_SECONDS = 3.0
 SLOWDOWN_FACTOR = 5
 MUTATION_RATE = 0.6
+PROCESS_TYPES = {
+    "worker": ("worker", WorkerProcess),
+    "relay": ("relay", RelayProcess),
+    "dispatcher": ("coordinator", DispatcherProcess),
+}
 RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace")
 
 
@@ -70,7 +76,7 @@ class Simulation:
             self._faults[fault.phase, fault.version].append(fault)
         self._faults_end_at = self.clock.now
         self._start_leader()
-        for name in (*schedule.relay_names, *schedule.worker_names):
+        for name in (*schedule.dispatcher_names, *schedule.relay_names, *schedule.worker_names):
             self.start_client(name)
         self.clock.call_later(AUTOSCALER_INTERVAL_SECONDS, self._run_autoscaler)
 
@@ -119,14 +125,14 @@ class Simulation:
     def start_client(self, name: str) -> None:
         if name in self.clients and self.clients[name].is_alive:
             return
-        is_relay = name.startswith("relay")
-        identity = self._create_identity(name, "relay" if is_relay else "worker")
-        self.clients[name] = (RelayProcess if is_relay else WorkerProcess)(self, identity)
+        role, process_type = PROCESS_TYPES[name.partition("-")[0]]
+        self.clients[name] = process_type(self, self._create_identity(name, role))
         self.clients[name].connect()
 
     def crash_client(self, client: ClientProcess, detection_seconds: float) -> None:
         client.is_alive = False
         client.disconnect(detection_seconds)
+        self._close_dispatcher_connections(client, detection_seconds)
 
     def inject_fault(self, fault: Fault) -> None:
         if fault.kind == "failover":
@@ -183,10 +189,19 @@ class Simulation:
 
     def _drop_connections(self, client: ClientProcess, detection_seconds: float) -> None:
         client.disconnect(detection_seconds)
+        self._close_dispatcher_connections(client, detection_seconds)
         for worker in self.clients.values():
             if isinstance(worker, WorkerProcess):
                 for connection in worker.relay_connections.values():
                     connection.is_closed |= client in (worker, connection.server)
+
+    def _close_dispatcher_connections(self, client: ClientProcess, seconds: float) -> None:
+        connections = [*client.dispatcher_connections.values()]
+        connections += client.sessions.values() if isinstance(client, DispatcherProcess) else ()
+        for connection in filter(None, connections):
+            connection.is_closed = True
+            server = connection.server
+            server.call_later(seconds, partial(server.close_connection, connection))
 
     def _end_fault(self, fault: Fault, undo: Callable[[], None]) -> None:
         if fault.seconds < float("inf"):
@@ -205,7 +220,8 @@ class Simulation:
             client.run_event(client.connect)
 
     def _add_worker(self) -> None:
-        self.start_client(f"worker-{len(self.clients) - self.schedule.relay_count}")
+        count = sum(isinstance(client, WorkerProcess) for client in self.clients.values())
+        self.start_client(f"worker-{count}")
 
     def _run_autoscaler(self) -> None:
         """Keep the least number of honest workers with which no group waits."""

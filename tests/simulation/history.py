@@ -6,18 +6,18 @@ from typing import TYPE_CHECKING
 
 from blake3 import blake3
 
-from gradcode.common.hashing import Buffer, compute_short_digest
+from gradcode.common.hashing import Buffer
 from gradcode.protocol.messages import (
+    KEY_PREFIX_SIZE,
+    Assign,
+    AttestationRequest,
     Encode,
-    FingerprintRequest,
     Message,
     Plan,
-    Vouch,
-    encode_vouch_statement,
 )
 from gradcode.schema.records import VersionRecord
 from gradcode.transport.frames import compute_wire_size, encode_header
-from gradcode.verification.check import SUMMARY_BYTES_PER_SEGMENT
+from gradcode.verification.check import SignedAttestation
 from simulation.processes import Process
 
 if TYPE_CHECKING:
@@ -25,19 +25,11 @@ if TYPE_CHECKING:
 
 
 @dataclass(frozen=True)
-class ReceivedVouch:
-    signer: str
-    message: Vouch
-    summaries: tuple[bytes, ...]
-    is_audit: bool
-
-
-@dataclass(frozen=True)
 class Commit:
     record: VersionRecord
     payload: bytes
     plan: Plan
-    vouches: tuple[ReceivedVouch, ...]  # Those of the attempt that the leader had by then.
+    attestations: tuple[SignedAttestation, ...]  # Those of the attempt that the leader had by then.
     excluded_names: frozenset[str]  # Durable by then.
 
 
@@ -47,10 +39,10 @@ class History:
         self._trace_hash = blake3()
         self.lines: list[str] | None = None  # Set to a list to get one line per frame.
         self.plans: dict[bytes, Plan] = {}
+        self.keys: dict[bytes, bytes] = {}  # By their prefix.
         self.commits: list[Commit] = []
-        self.vouches: list[ReceivedVouch] = []
+        self.attestations: list[SignedAttestation] = []  # That reached a leader.
         self.sent_bytes: Counter[tuple[Process, bytes]] = Counter()  # By worker and step_id.
-        self.requests: dict[tuple[str, bytes, bytes, tuple[int, ...]], FingerprintRequest] = {}
 
     @property
     def trace_digest(self) -> str:
@@ -73,30 +65,27 @@ class History:
             simulation.reach_phase("plan", message.version)
         elif isinstance(message, Encode):
             simulation.reach_phase("encode", self.plans[message.step_id].version)
-        elif isinstance(message, FingerprintRequest):
-            self.requests[receiver.name, message.step_id, message.key, message.shards] = message
-            version = self.plans[message.step_id].version
-            simulation.reach_phase("audit" if message.is_audit else "vouch", version)
+        elif isinstance(message, AttestationRequest):
+            self.keys[message.key[:KEY_PREFIX_SIZE]] = message.key
+            simulation.reach_phase("vouch", self.plans[message.step_id].version)
+        elif isinstance(message, Assign) and message.critical_count < len(message.shards):
+            simulation.reach_phase("audit", self.plans[message.step_id].version)
 
-    def record_delivery(self, sender: Process, message: Message, payload: Buffer) -> None:
-        """Keep the first validly signed answer to a fingerprint request."""
-        if not isinstance(message, Vouch):
-            return
-        fields = (message.step_id, message.key, message.shards)
-        size = SUMMARY_BYTES_PER_SEGMENT * self._simulation.job.layout.segment_count
-        summaries = tuple(bytes(payload[i : i + size]) for i in range(0, len(payload), size))
-        statement = encode_vouch_statement(*fields, tuple(map(compute_short_digest, summaries)))
-        request = self.requests.get((sender.name, *fields))
-        is_complete = len(payload) == size * len(message.shards)
-        if request and is_complete and message.signature == sender.sign(statement):
-            del self.requests[(sender.name, *fields)]
-            self.vouches.append(ReceivedVouch(sender.name, message, summaries, request.is_audit))
+    def observe_reports(self, pipeline) -> None:
+        """The leader's own dispatcher sends no frames, so reports are observed where they end."""
+        handle_report = pipeline._handle_report
+
+        def record_report(attempt, verifier, report, now):
+            self.attestations += report.attestations
+            handle_report(attempt, verifier, report, now)
+
+        pipeline._handle_report = record_report
 
     def record_commit(self, record: VersionRecord, payload: bytes) -> Commit:
         plan = self._simulation.leader.core.pipeline.steps[0].attempt.plan
-        vouches = tuple(vouch for vouch in self.vouches if vouch.message.step_id == plan.step_id)
+        attestations = tuple(a for a in self.attestations if a.step_id == plan.step_id)
         excluded_names = frozenset(self._simulation.storage.control.exclusions)
-        return Commit(record, payload, plan, vouches, excluded_names)
+        return Commit(record, payload, plan, attestations, excluded_names)
 
 
 def describe_message(message: Message) -> str:

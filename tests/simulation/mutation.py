@@ -1,14 +1,15 @@
 """Frames that pass the transport's type check, with hostile field values and valid signatures."""
 
-from collections.abc import Callable
 from random import Random
 from typing import Any, get_args
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer, compute_short_digest
-from gradcode.protocol import messages
+from gradcode.protocol import messages, statements
 from gradcode.protocol.messages import Message
+from simulation.processes import Process
 
 Frame = tuple[Message, Buffer]
 INTEGERS = (-(2**63), -1, 0, 1, 2, 3, 7, 2**31, 2**64 - 1)
@@ -31,7 +32,7 @@ def mutate_value(value: Any, random: Random) -> Any:
             flipped = bytes(byte ^ (index == len(value) // 2) for index, byte in enumerate(value))
             extremes = (b"\xff" * len(value), random.randbytes(len(value)))
             return random.choice((b"", value[:-1], value + b"\0", flipped, *extremes))
-        case Message():
+        case Struct():
             names = [name for name in value.__struct_fields__ if name != "kind"]
             name = random.choice(names)
             return replace(value, **{name: mutate_value(getattr(value, name), random)})
@@ -51,51 +52,49 @@ def _mutate_item(items: tuple[Any, ...], random: Random) -> tuple[Any, ...]:
 def _create_unrequested_message(step_id: bytes, random: Random) -> Message:
     """Return a message of any type, whatever the sender's role."""
     index = random.randrange(4)
-    kind = random.choice(get_args(messages.Objection.__annotations__["kind"]))
+    kind = random.choice(get_args(messages.ErrorReport.__annotations__["kind"]))
     part = messages.Part(step_id, step_id, index, b"")
+    digest = messages.PartDigest("worker-0", step_id, index, step_id, b"")
     return random.choice(
         (
             messages.Probe("job", "probe", 1.0, ""),
             messages.Ready(step_id, 0),
-            messages.Progress(step_id, index, 1.0, 1.0),
-            messages.Objection(step_id, index, kind, "", b""),
+            messages.Progress(step_id, index, 1.0),
+            messages.ErrorReport(step_id, index, kind, "", b""),
             part,
-            messages.Vouch(step_id, step_id * 2, (index,), b""),
+            messages.Attestation(step_id, step_id[:8], (index,), (step_id,), b""),
             messages.Receipt(step_id, ((step_id, index, "worker-0"),)),
-            messages.SliceSum(step_id, index, (0,), 1, b"", False, b""),
-            messages.TracedPart(step_id, "worker-0", part),
+            messages.SliceSum(step_id, index, (0,), (digest,), b""),
+            messages.TraceReply(step_id, index, (messages.TracedGroup(0, b"", (digest,)),), b""),
+            messages.TracedSum(step_id, index, 0),
         )
     )
 
 
-def sign_frame(message: Message, payload: bytes, sign: Callable[[bytes], bytes]) -> Frame:
+def sign_frame(message: Message, payload: bytes, process: Process) -> Frame:
+    keys, sign = process.simulation.history.keys, process.sign
     digest = compute_short_digest(payload)
     match message:
         case messages.Part():
-            statement = messages.encode_part_statement(
+            statement = statements.encode_part_statement(
                 message.round_id, message.slice_index, digest
             )
-        case messages.Vouch() if payload and message.shards:
-            size = -(-len(payload) // len(message.shards))
-            summaries = (payload[i : i + size] for i in range(0, len(payload), size))
-            digests = tuple(map(compute_short_digest, summaries))
-            statement = messages.encode_vouch_statement(
-                message.step_id, message.key, message.shards, digests
+        case messages.Attestation() if message.key_prefix in keys:
+            statement = statements.encode_attestation_statement(
+                message.step_id, keys[message.key_prefix], message.shards, message.digests
             )
-        case messages.Objection():
-            statement = messages.encode_objection_statement(
+        case messages.ErrorReport():
+            statement = statements.encode_error_statement(
                 message.step_id, message.shard, message.kind
             )
         case messages.SliceSum():
-            statement = messages.encode_sum_statement(message, digest)
+            statement = statements.encode_sum_statement(message, digest)
         case _:
             return message, payload
     return replace(message, signature=sign(statement)), payload
 
 
-def mutate_frame(
-    message: Message, payload: Buffer, random: Random, sign: Callable[[bytes], bytes]
-) -> Frame:
+def mutate_frame(message: Message, payload: Buffer, random: Random, process: Process) -> Frame:
     payload = bytes(payload)
     if random.random() < 0.2:
         message = _create_unrequested_message(getattr(message, "step_id", b""), random)
@@ -103,4 +102,4 @@ def mutate_frame(
         payload = mutate_value(payload, random)
     elif random.random() < 0.9:
         message = mutate_value(message, random)
-    return sign_frame(message, payload, sign) if random.random() < 0.9 else (message, payload)
+    return sign_frame(message, payload, process) if random.random() < 0.9 else (message, payload)

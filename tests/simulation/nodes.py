@@ -1,40 +1,33 @@
 """What gradcode.nodes does around each state machine, on simulated connections and storage."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, cast
 
-import msgspec
-
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Identity
+from gradcode.protocol.dispatch_messages import DispatcherReport
 from gradcode.protocol.environment import Executor
+from gradcode.protocol.group.service import DispatcherService
+from gradcode.protocol.leader.adjudicator import decode_disputes
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
 from gradcode.protocol.leader.events import EventLog
-from gradcode.protocol.leader.step import OpenAudit
 from gradcode.protocol.messages import (
     LEADER,
-    Assign,
     Dismissal,
-    Encode,
-    FingerprintRequest,
+    DispatcherDirectory,
+    DispatcherInput,
     JobOffer,
     Message,
     Part,
-    Plan,
     Probe,
     RelayAddress,
     RelayDirectory,
-    RelayPlan,
-    RelayStepMessage,
-    Round,
-    Trace,
-    UpdateChunk,
+    RelayOrder,
     UpdateManifest,
-    Withdraw,
-    WorkerStepMessage,
+    WorkerOrder,
 )
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.schema.job import JobSpec
@@ -51,6 +44,7 @@ if TYPE_CHECKING:
     from simulation.cluster import Simulation
 
 RECEIPT_DELAY_SECONDS = 0.005
+RECONNECT_SECONDS = 0.5
 # Returns whether a faulty node's frame is withheld.
 FrameFilter = Callable[[Message], bool]
 
@@ -65,18 +59,21 @@ class Storage:
 
 
 class LeaderProcess(Process):
+    audit_thread_count = 4
+
     def __init__(self, simulation: "Simulation", identity: Identity, term: int) -> None:
         super().__init__(simulation, identity)
         self.sessions: dict[str, Connection] = {}
         storage = self._storage = simulation.storage
         self.control = ControlWriter(self, storage.control)
         self.events = EventLog(self.get_time)
-        audits = [msgspec.msgpack.decode(note, type=OpenAudit) for note in storage.notes.values()]
+        disputes = decode_disputes(storage.notes)
         start = JobStart(
-            simulation.job, storage.checkpoint, simulation.probe_scales, audits, term > 1
+            simulation.job, storage.checkpoint, simulation.probe_scales, disputes, term > 1
         )
         self.core = LeaderCore(self, term, self.control, self.events, start)
-        self.call_later(self.core.tick_seconds, self._run_tick)
+        simulation.history.observe_reports(self.core.pipeline)
+        self.start_ticks(self.core)
 
     def get_unix_time(self) -> float:
         return self.clock.now
@@ -85,17 +82,23 @@ class LeaderProcess(Process):
         return 0, 0
 
     def is_parallel(self, executor: Executor) -> bool:
-        return executor in ("coding", "check")
+        return executor in ("coding", "check", "audit", "optimizer")
 
     def send(self, name: str, message: Message, payload: Buffer = b"") -> None:
         if connection := self.sessions.get(name):
             connection.send(self, message, payload)
 
-    def publish_chunk(
-        self, parent_id: str, index: int, chunk: Buffer, relay_names: Sequence[str]
-    ) -> None:
-        for name in relay_names:
-            self.send(name, UpdateChunk(parent_id, index), chunk)
+    def publish_chunk(self, parent_id, index, chunk, relay_names) -> None:
+        """Downloads are simulated by their duration alone."""
+
+    def stage_payload(self, buffers) -> None:
+        """Writes are simulated by their duration alone."""
+
+    def load_weights(self, version, weights_id, callback) -> None:
+        saved_ids = [self.simulation.initial.weights_id]
+        saved_ids += [commit.record.weights_id for commit in self.simulation.history.commits]
+        weights = self.simulation.weights[weights_id] if saved_ids[version] == weights_id else None
+        self.call_later(self.simulation.schedule.write_seconds, partial(callback, weights))
 
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         weights = self.simulation.weights
@@ -135,7 +138,10 @@ class LeaderProcess(Process):
         if not connection.is_closed:
             self.sessions[identity.name] = connection
             address = RelayAddress(identity.name, identity.host, 1)
-            self.core.handle_join(identity, address if identity.role == "relay" else None)
+            if identity.role == "coordinator":
+                self.core.handle_dispatcher_join(identity.name, identity.site)
+            else:
+                self.core.handle_join(identity, address if identity.role == "relay" else None)
 
     def close_connection(self, connection: Connection) -> None:
         connection.is_closed = True
@@ -144,14 +150,11 @@ class LeaderProcess(Process):
             self.core.handle_leave(connection.client.name)
 
     def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
-        core_message = cast(Probe | WorkerStepMessage | RelayStepMessage, message)
-        wire_size = get_wire_size(message, len(payload))
-        step = self.core.pipeline.steps_by_id.get(getattr(message, "step_id", b""))
-        size = wire_size + (step.attempt.used_bytes[sender.name] if step else 0)
-        member = self.core.fleet.get_member(sender.name)
-        if member and member.is_compatible and size <= self.simulation.spec.byte_budget:
-            self.simulation.history.record_delivery(sender, message, payload)
-        self.core.handle_message(sender.name, core_message, payload, wire_size)
+        if isinstance(message, DispatcherReport):
+            self.core.handle_dispatcher_message(sender.name, message)
+        else:
+            wire_size = get_wire_size(message, len(payload))
+            self.core.handle_message(sender.name, message, payload, wire_size)
 
     def _write(self, apply: Callable[[], None], callback: Callable[[], None]) -> None:
         """A crash may come before the write, or between the write and its callback."""
@@ -160,25 +163,14 @@ class LeaderProcess(Process):
         self.call_later(seconds / 2, apply)
         self.call_later(seconds, callback)
 
-    def _run_tick(self) -> None:
-        due_at = self.clock.now + self.core.tick_seconds
-        self.core.handle_tick()
-
-        def start_tick() -> None:
-            if self.clock.now > due_at:  # After a pause, the queued frames are read first.
-                self.call_later(0, self._run_tick)
-            else:
-                self._run_tick()
-
-        self.clock.call_at(due_at, partial(self.run_event, start_tick))
-
 
 class ClientProcess(Process):
-    """A worker or a relay."""
+    """A worker, a relay or a dispatcher."""
 
     def __init__(self, simulation: "Simulation", identity: Identity) -> None:
         super().__init__(simulation, identity)
         self.connection: Connection | None = None
+        self.dispatcher_connections: dict[str, Connection | None] = {}
         self.filters: list[FrameFilter] = []
         self.mutation_rate = 0.0  # The probability of one more mutated copy before a frame.
 
@@ -210,14 +202,27 @@ class ClientProcess(Process):
         self.clock.call_later(seconds, close_connection)
 
     def find_connection(self, name: str) -> Connection | None:
-        return self.connection
+        return self.connection if name == LEADER else self.dispatcher_connections.get(name)
+
+    def set_dispatchers(self, names) -> None:
+        if not self.dispatcher_connections and names:
+            self.call_later(0, self._connect_dispatchers)
+        self.dispatcher_connections |= {n: self.dispatcher_connections.get(n) for n in names}
+
+    def _connect_dispatchers(self) -> None:
+        for name, connection in self.dispatcher_connections.items():
+            server = self.simulation.clients[name]
+            if (connection is None or connection.is_closed) and server.is_alive:
+                connection = self.dispatcher_connections[name] = Connection(self, server)
+                server.run_event(partial(server.accept_connection, connection))
+        self.call_later(RECONNECT_SECONDS, self._connect_dispatchers)
 
     def send(self, name: str, message: Message, payload: Buffer = b"") -> None:
         connection = self.find_connection(name)
         is_withheld = any(is_match(message) for is_match in self.filters)
         if connection and not connection.is_closed and not is_withheld:
             while self.mutation_rate and self.random.random() < self.mutation_rate:
-                connection.send(self, *mutate_frame(message, payload, self.random, self.sign))
+                connection.send(self, *mutate_frame(message, payload, self.random, self))
             connection.send(self, message, payload)
 
 
@@ -244,10 +249,8 @@ class WorkerProcess(ClientProcess):
         return ScriptedTask(spec, self.simulation.schedule.amplitudes)
 
     def find_connection(self, name: str) -> Connection | None:
-        if name == LEADER:
-            return self.connection
         if not any(relay.name == name for relays in self._directories for relay in relays):
-            return None
+            return super().find_connection(name)
         connection, relay = self.relay_connections.get(name), self.simulation.clients[name]
         if connection is None or connection.is_closed or connection.server is not relay:
             connection = self.relay_connections[name] = Connection(self, relay)
@@ -255,9 +258,11 @@ class WorkerProcess(ClientProcess):
 
     def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
         match message:
-            case Plan() | Assign() | Encode() | FingerprintRequest():
+            case _ if isinstance(message, WorkerOrder):
                 self.core.handle_message(message)
                 self._download_weights()
+            case DispatcherDirectory():
+                self.set_dispatchers(message.names)
             case RelayDirectory():
                 self._directories = (self._directories[1], message.relays)
             case JobOffer():
@@ -299,12 +304,17 @@ class RelayProcess(ClientProcess):
         match message:
             case JobOffer():
                 self.core = self.simulation.create_relay_core(self)
+                self.core.request_receipts = self._schedule_receipts
+            case DispatcherDirectory():
+                self.set_dispatchers(message.names)
             case Dismissal():
                 self.simulation.crash_client(self, 0)
             case Part() if self.core:
                 self.core.handle_part(sender.identity, message, payload)
-            case RelayPlan() | Round() | Withdraw() | Trace() if self.core:
+            case _ if self.core and isinstance(message, RelayOrder):
                 self.core.handle_message(message)
+
+    def _schedule_receipts(self) -> None:
         if not self._is_receipt_scheduled:
             self._is_receipt_scheduled = True
             self.call_later(RECEIPT_DELAY_SECONDS, self._send_receipts)
@@ -313,3 +323,32 @@ class RelayProcess(ClientProcess):
         self._is_receipt_scheduled = False
         if self.core:
             self.core.send_receipts()
+
+
+class DispatcherProcess(ClientProcess):
+    def __init__(self, simulation: "Simulation", identity: Identity) -> None:
+        super().__init__(simulation, identity)
+        self.service = DispatcherService(self)
+        self.sessions: dict[str, Connection] = {}
+        self.start_ticks(self.service)
+
+    def accept_connection(self, connection: Connection) -> None:
+        if previous := self.sessions.get(connection.client.name):
+            previous.is_closed = True
+        self.sessions[connection.client.name] = connection
+        self.service.handle_attach(connection.client.name)
+
+    def close_connection(self, connection: Connection) -> None:
+        if self.sessions.get(connection.client.name) is connection:
+            del self.sessions[connection.client.name]
+            self.service.handle_detach(connection.client.name)
+
+    def find_connection(self, name: str) -> Connection | None:
+        return self.connection if name == LEADER else self.sessions.get(name)
+
+    def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
+        if sender.identity.role == "coordinator":
+            self.service.handle_leader_message(message)
+        elif isinstance(message, DispatcherInput):
+            wire_size = get_wire_size(message, len(payload))
+            self.service.handle_message(sender.name, message, payload, wire_size)

@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 Handler = Callable[[], object]
 SIGNATURE_SIZE = 64
-# Of every executor but "gradient", as a fraction of a shard's duration.
+# Of every executor that computes no gradient, as a fraction of a shard's duration.
 KERNEL_DURATION_FRACTION = 0.02
 
 
@@ -101,7 +101,7 @@ class Process:
         schedule = self.simulation.schedule
         seconds = schedule.shard_seconds * self.compute_factor
         seconds *= 1 + schedule.jitter * self.random.random()
-        seconds *= 1 if executor == "gradient" else KERNEL_DURATION_FRACTION
+        seconds *= 1 if executor in ("gradient", "audit") else KERNEL_DURATION_FRACTION
         start = self.clock.now
         if not self.is_parallel(executor):
             start = max(start, self._busy_until[executor])
@@ -122,6 +122,21 @@ class Process:
             self._deferred.append(handler)
         elif self.is_alive:
             handler()
+
+    def start_ticks(self, core) -> None:
+        due_at = self.clock.now + core.tick_seconds
+
+        def run_tick() -> None:
+            core.handle_tick()
+            self.start_ticks(core)
+
+        def start_tick() -> None:
+            if self.clock.now > due_at:  # After a pause, the queued frames are read first.
+                self.call_later(0, run_tick)
+            else:
+                run_tick()
+
+        self.clock.call_at(due_at, partial(self.run_event, start_tick))
 
     def pause(self) -> None:
         self._pause_count += 1

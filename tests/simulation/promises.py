@@ -5,10 +5,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from gradcode.common.hashing import compute_digest
+from gradcode.common.hashing import compute_digest, compute_short_digest
 from gradcode.training.chain import Checkpoint, advance_checkpoint, compute_step
 from gradcode.training.shard import ShardResult
-from gradcode.verification.check import summarize_shard
+from gradcode.verification.summary import summarize_shard
 from simulation.cluster import Simulation
 from simulation.history import Commit
 
@@ -34,13 +34,14 @@ def _replay(simulation: Simulation) -> Iterator[tuple[Commit, Checkpoint, bool]]
     """Yield each commit, its parent and whether it is right, up to the first that is wrong."""
     numerics, parent = simulation.job.numerics, simulation.initial
     for commit in simulation.history.commits:
-        payload = compute_step(numerics, simulation.job.task, parent).payload
+        payload, loss, _ = compute_step(numerics, simulation.job.task, parent)
         child = advance_checkpoint(numerics, parent, payload)
         is_true = (commit.payload, commit.record.model_digest, commit.record.weights_id) == (
             numerics.encode_payload(payload),
             compute_digest(child.state.weights.data),
             child.weights_id,
         )
+        is_true &= commit.record.metrics.loss == loss
         yield commit, parent, is_true
         if not is_true:
             return
@@ -51,16 +52,16 @@ def _classify_signers(simulation: Simulation, commit: Commit, parent: Checkpoint
     job, plan = simulation.job, commit.plan
     weights, scales = simulation.weights[parent.weights_id], np.frombuffer(plan.scales, np.float32)
     signers: Signers = defaultdict(lambda: (set(), set()))
-    for vouch in commit.vouches:
-        key = vouch.message.key
-        for shard, summary in zip(vouch.message.shards, vouch.summaries, strict=True):
+    for attestation in commit.attestations:
+        key, name = attestation.key, attestation.signer.name
+        for shard, digest in zip(attestation.shards, attestation.digests, strict=True):
             is_false = False
-            if vouch.signer in simulation.liar_names:
+            if name in simulation.liar_names:
                 result = job.compute_shard(weights, plan.version, shard, scales)
                 is_false = not isinstance(result, ShardResult) or (
-                    summary != summarize_shard(job.layout, key, result.quantized)
+                    digest != compute_short_digest(summarize_shard(job.layout, key, result))
                 )
-            signers[key, shard][is_false].add(vouch.signer)
+            signers[key, shard][is_false].add(name)
     return signers
 
 
@@ -75,23 +76,11 @@ def _check_versions(simulation: Simulation) -> Iterator[str]:
         for (_, shard), (truthful, lying) in signers.items():
             if truthful and (missed := lying - commit.excluded_names):
                 yield f"P5: {sorted(missed)} lied about shard {shard} of version {version}"
-        is_residual_risk = any(
-            not truthful
-            and len(lying - auditors) > coding.max_liars
-            and len(auditors) >= coding.audits
-            for cell, (truthful, lying) in signers.items()
-            for auditors in [lying & _list_auditors(commit, *cell)]
-        )
-        if not is_true and not is_residual_risk:
-            yield f"P3, P7, P9: version {version} is wrong, and no coalition passed an audit"
-
-
-def _list_auditors(commit: Commit, key: bytes, shard: int) -> set[str]:
-    return {
-        vouch.signer
-        for vouch in commit.vouches
-        if vouch.is_audit and vouch.message.key == key and shard in vouch.message.shards
-    }
+        count = max(coding.max_liars, coding.max_colluders) + 1
+        count = count if coding.audits is None else coding.max_liars + 1 + coding.audits
+        is_outvoted = any(not true and len(lying) >= count for true, lying in signers.values())
+        if not is_true and not is_outvoted:
+            yield f"P3, P7, P9: version {version} is wrong, and no {count} workers signed a lie"
 
 
 def _check_budget(simulation: Simulation) -> Iterator[str]:

@@ -4,10 +4,13 @@ from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Literal, get_args
 
+import msgspec
+
 from gradcode.protocol.group.rounds import PART_FRAMING_BYTES
 from gradcode.schema.config import CodingConfig, CompressionConfig, JobConfig, TrainingConfig
 from gradcode.schema.job import (
     CONTROL_BITS,
+    JOB_REVISION,
     MIN_BUDGETED_PARAMETERS,
     JobInputs,
     JobSpec,
@@ -34,8 +37,8 @@ FaultKind = Literal[
     "failover",
 ]
 WITHHELD_TYPES = {
-    "worker": ("Ready", "Progress", "Part", "Vouch"),
-    "relay": ("Receipt", "SliceSum", "TracedPart"),
+    "worker": ("Ready", "Progress", "Part", "Attestation"),
+    "relay": ("Receipt", "SliceSum", "TraceReply", "TracedSum"),
 }
 BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (6, 61), (13, 4093), (24, 251))
 # Idle; beyond the first prime's range; beyond the range of a repair.
@@ -56,13 +59,17 @@ class Fault:
 @dataclass(frozen=True)
 class Schedule:
     seed: int = 0
-    coding: CodingConfig = field(default_factory=CodingConfig)
+    coding: CodingConfig = field(
+        default_factory=lambda: CodingConfig(audits=1, trusted_audits=False)
+    )
     compression: CompressionConfig = field(default_factory=CompressionConfig)
     group_count: int = 1
     group_size: int = 8
     shards_per_group: int = 4
     site_count: int = 1
     relay_count: int = 0
+    dispatcher_count: int = 0  # In processes of their own.
+    revision: int = 1  # With 2, the small simulated model often needs finer scales at first.
     segment_count: int = 3
     step_count: int = 4
     shard_seconds: float = 0.1
@@ -85,6 +92,10 @@ class Schedule:
     def relay_names(self) -> list[str]:
         return [f"relay-{index}" for index in range(self.relay_count)]
 
+    @property
+    def dispatcher_names(self) -> list[str]:
+        return [f"dispatcher-{index}" for index in range(self.dispatcher_count)]
+
     def create_spec(self) -> JobSpec:
         """Return a job whose budget binds as tightly as that of a large model."""
         training = TrainingConfig(steps=self.step_count, warmup_steps=0)
@@ -98,7 +109,9 @@ class Schedule:
         bit_budget = CONTROL_BITS / 2 + message_bits / MIN_BUDGETED_PARAMETERS
         compression = CompressionConfig(bit_budget, code.prime, self.compression.reference)
         config = JobConfig(self.seed, config.model, training, self.coding, compression)
-        return JobSpec("job", config, inputs, code, self.group_count, self.shards_per_group)
+        return JobSpec(
+            "job", config, inputs, code, self.group_count, self.shards_per_group, self.revision
+        )
 
 
 def draw_job(seed: int, random: Random) -> Schedule:
@@ -206,9 +219,33 @@ def draw_schedule(seed: int) -> Schedule:
     schedule = draw_job(seed, random)
     faults = tuple(_draw_fault(schedule, random) for _ in range(random.choice((0, 1, 2, 4, 8))))
     behavior_count = random.choice((0, 1, 1, 2, 3))
-    return replace(
+    schedule = replace(
         schedule,
         faults=faults,
         behaviors=tuple(_draw_behavior(schedule, random) for _ in range(behavior_count)),
         liar_compute_factor=random.choice((1, 1, 0.01)),
     )
+    return _draw_dispatch(schedule, random)
+
+
+def _draw_dispatch(schedule: Schedule, random: Random) -> Schedule:
+    """Add the count of signers, the routing, dispatchers and their faults."""
+    coding = msgspec.structs.replace(
+        schedule.coding,
+        audits=random.choice((schedule.coding.audits, None)),
+        max_colluders=random.choice((3, 10)),
+        trusted_audits=random.random() < 0.3,
+        routing=random.choice(("site", "site", "fleet")),
+    )
+    schedule = replace(schedule, coding=coding, dispatcher_count=random.choice((0, 1, 3)))
+    schedule = replace(schedule, revision=random.choice((1, JOB_REVISION)))
+    faults = tuple(
+        replace(
+            _draw_fault(schedule, random),
+            kind=random.choice(("crash", "leave", "pause", "disconnect", "slow_network")),
+            names=(name,),
+        )
+        for name in schedule.dispatcher_names
+        if random.random() < 0.3
+    )
+    return replace(schedule, faults=schedule.faults + faults)

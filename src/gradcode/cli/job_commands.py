@@ -13,6 +13,7 @@ from gradcode.cli.options import (
     create_integer_type,
     load_settings,
     parse_positive_integer,
+    print_coalition_size,
     print_json,
     use_all_cores,
 )
@@ -124,6 +125,7 @@ def run_submit(args: argparse.Namespace) -> int:
         job = prepare_remote_job(client, config, args.workers, args.resume)
         earlier_status = client.get_status()
         first_version = 1 + (earlier_status.saved_version if args.resume else 0)
+        print_coalition_size(config.coding)
         client.submit(job)
         print(f"Submitted job {job.spec.job_id}", flush=True)
         if not args.wait:

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import sys
 from collections.abc import Callable
 from enum import IntEnum
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import TYPE_CHECKING, TypeAlias
 
 if TYPE_CHECKING:
     from gradcode.job_file import JobSettings
+    from gradcode.schema.config import CodingConfig
 
 Subparsers: TypeAlias = "argparse._SubParsersAction"
 CLUSTER_VARIABLE = "GRADCODE_CLUSTER"
@@ -112,3 +114,13 @@ def print_json(value: object) -> None:
     import msgspec
 
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
+
+
+def print_coalition_size(coding: "CodingConfig") -> None:
+    """coding.audits overrides coding.max_colluders, so say what it protects against."""
+    if coding.audits is not None:
+        print(
+            f"coding.audits = {coding.audits} stops a coalition of up to "
+            f"{coding.signer_count - 1} workers",
+            file=sys.stderr,
+        )

@@ -1,6 +1,7 @@
 """The plan command."""
 
 import argparse
+import sys
 import tempfile
 from pathlib import Path
 
@@ -15,7 +16,6 @@ from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 
 DEFAULT_WORKER_COUNT = 16
-DEFAULT_COLLUDER_COUNT = 10
 # Option: the field of Fleet, its inclusive range and the help text.
 FLEET_OPTIONS = {
     "--workers": ("worker_count", 1, 20_000, "number of workers"),
@@ -33,7 +33,7 @@ FLEET_OPTIONS = {
 
 
 def add_commands(subparsers: Subparsers) -> None:
-    summary = "show the code, bits, collusion risk, resources and step time of a job"
+    summary = "show the code, bits, copies, resources and step time of a job"
     parser = add_command(subparsers, "plan", run_plan, summary)
     add_job_options(parser)
     defaults = Fleet(DEFAULT_WORKER_COUNT)
@@ -47,7 +47,9 @@ def add_commands(subparsers: Subparsers) -> None:
             default=None if option == "--relays" else default,
             help=text if option == "--relays" else f"{text} (default: {default:g})",
         )
-    parser.add_argument("--colluders", type=int, metavar="N", help="coalition size (default: 10)")
+    parser.add_argument(
+        "--colluders", type=int, metavar="N", help="say whether N colluders are stopped"
+    )
     parser.add_argument("--costs", type=Path, metavar="FILE", help="TOML file of measured costs")
     parser.add_argument("--json", action="store_true", help="print JSON")
 
@@ -88,10 +90,13 @@ def run_plan(arguments: argparse.Namespace) -> int:
     costs, inputs = _load_costs(arguments.costs), _describe_inputs(config)
     fleet = _create_fleet(arguments, inputs.parameter_count)
     spec = create_job_spec("plan", config, inputs, fleet.worker_count)
-    colluder_count = arguments.colluders
-    if colluder_count is None:
-        colluder_count = min(DEFAULT_COLLUDER_COUNT, fleet.worker_count)
-    plan = create_plan(spec, fleet, colluder_count, costs)
+    plan = create_plan(spec, fleet, costs)
+    if (arguments.colluders or 0) > plan.max_colluders:
+        print(
+            f"{arguments.colluders} colluders can get a wrong step saved; to stop them, set "
+            f"coding.max_colluders = {arguments.colluders}",
+            file=sys.stderr,
+        )
     if arguments.json:
         print_json(plan)
     else:

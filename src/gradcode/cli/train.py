@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from gradcode.cli.failure_report import FailureReporter
 from gradcode.cli.job_commands import DEFAULT_WORKER_COUNT
+from gradcode.cli.options import print_coalition_size
 from gradcode.cli.progress import ProgressPrinter, wait_for_job
 from gradcode.cli.verdict import conclude_job
 from gradcode.client import submission
@@ -93,6 +94,7 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
                 f"{relay_count} relays",
                 file=sys.stderr,
             )
+            print_coalition_size(config.coding)
             earlier_events = client.get_status().events if ledger.job else []
             if ledger.job is not None:
                 stack.enter_context(reporter)

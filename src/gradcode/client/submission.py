@@ -34,6 +34,7 @@ MUTABLE_KEYS = (
     "coding.audits",
     "coding.max_colluders",
     "coding.trusted_audits",
+    "coding.routing",
 )
 READY_STATES = ("joining", "syncing", "active", "slow", "probation")
 

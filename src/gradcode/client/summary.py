@@ -9,7 +9,7 @@ import numpy as np
 from gradcode.monitoring.history import History
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import judge_quality
-from gradcode.schema.records import VersionRecord
+from gradcode.schema.records import JobRecord, VersionRecord
 
 SUMMARY_FORMAT = 1
 
@@ -44,6 +44,8 @@ def compute_summary(
         "step_seconds_p50": quantiles.get(0.5),
         "step_seconds_p99": quantiles.get(0.99),
         "step_seconds_max": quantiles.get(1.0),
+        "copies_per_step_mean": _divide_by_shards(("copies", "recomputed_shards"), job, records),
+        "trusted_audit_fraction": _divide_by_shards(("trusted_shards",), job, records),
         "refused_steps": history.totals["refused_steps"],
         "bits_per_parameter_mean": _compute_mean([item.bits_mean for item in metrics]),
         "bits_per_parameter_max": max((item.bits_max for item in metrics), default=None),
@@ -69,3 +71,10 @@ def compute_summary(
 
 def _compute_mean(values: Sequence[float]) -> float | None:
     return fmean(values) if values else None
+
+
+def _divide_by_shards(
+    kinds: Sequence[str], job: JobRecord, records: Sequence[VersionRecord]
+) -> float | None:
+    counts = [sum(record.metrics.event_counts.get(kind, 0) for kind in kinds) for record in records]
+    return fmean(counts) / job.spec.shard_count if counts else None

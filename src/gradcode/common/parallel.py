@@ -26,8 +26,13 @@ def set_thread_count(thread_count: int) -> None:
     _thread_count = thread_count
 
 
+def use_one_thread() -> None:
+    """Make the kernels that this thread calls run on it alone."""
+    _local.thread_count = 1
+
+
 def get_thread_count() -> int:
-    return _thread_count
+    return getattr(_local, "thread_count", _thread_count)
 
 
 @cache
@@ -41,7 +46,7 @@ def run_in_ranges(function: Callable[[int, int], object], item_count: int) -> No
     function must not call run_in_ranges.
     """
     raise_if_cancelled()
-    range_count = min(_thread_count, item_count)
+    range_count = min(get_thread_count(), item_count)
     if range_count <= 1:
         function(0, item_count)
         return

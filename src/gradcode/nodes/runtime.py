@@ -14,6 +14,7 @@ from typing import Protocol, TypeVar
 import uvloop
 
 from gradcode.common.hashing import Buffer
+from gradcode.common.parallel import use_one_thread
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Executor
 from gradcode.protocol.messages import Message
@@ -62,7 +63,8 @@ class NodeEnvironment:
         self._send = send
         self._loop = asyncio.get_running_loop()
         self.executors = {
-            name: ThreadPoolExecutor(count, name) for name, count in thread_counts.items()
+            name: ThreadPoolExecutor(count, name, use_one_thread if name == "audit" else None)
+            for name, count in thread_counts.items()
         }
         self.failure: asyncio.Future[None] = self._loop.create_future()
 

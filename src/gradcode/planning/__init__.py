@@ -1,7 +1,6 @@
-"""Predictions for a job on a fleet: bits, collusion risk, resources and step time."""
+"""Predictions for a job on a fleet: bits, copies, resources and step time."""
 
-from gradcode.planning.collusion import compute_collusion_risk
 from gradcode.planning.fleet import Fleet, choose_relay_count
 from gradcode.planning.resources import check_resources
 
-__all__ = ["Fleet", "check_resources", "choose_relay_count", "compute_collusion_risk"]
+__all__ = ["Fleet", "check_resources", "choose_relay_count"]

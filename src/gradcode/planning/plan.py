@@ -3,7 +3,6 @@
 from msgspec import Struct
 
 from gradcode.common.formatting import format_bytes, format_duration, format_number
-from gradcode.planning.collusion import CollusionRisk, compute_collusion_risk
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, list_group_sizes
 from gradcode.planning.resources import (
@@ -11,6 +10,7 @@ from gradcode.planning.resources import (
     compute_message_bytes,
     compute_shards_per_worker,
     estimate_resources,
+    get_audit_count,
     get_copy_count,
 )
 from gradcode.planning.step_time import StepTime, predict_step_time
@@ -43,10 +43,10 @@ class Plan(Struct, frozen=True):
     code: CodeParameters
     max_stragglers: int
     max_liars: int
+    max_colluders: int  # No coalition of this size can get a wrong step saved.
     audits: int
     computed_copies: int  # Of the batch, including audits.
     bits: Bits
-    collusion_risk: CollusionRisk
     resources: Resources
     step_time: StepTime
     steps_per_hour: float
@@ -54,9 +54,8 @@ class Plan(Struct, frozen=True):
 
 
 def _estimate_bits(spec: JobSpec, fleet: Fleet, costs: Costs) -> Bits:
-    coding, parameter_count = spec.config.coding, spec.inputs.parameter_count
+    parameter_count = spec.inputs.parameter_count
     vouch_count = compute_shards_per_worker(spec, fleet)
-    vouch_count += coding.audits * spec.shard_count / fleet.worker_count
     sent_bytes = (
         compute_message_bytes(spec) * costs.framing_overhead
         + vouch_count * costs.vouch_bytes_per_parameter * parameter_count
@@ -69,7 +68,7 @@ def _estimate_bits(spec: JobSpec, fleet: Fleet, costs: Costs) -> Bits:
     )
 
 
-def create_plan(spec: JobSpec, fleet: Fleet, colluder_count: int, costs: Costs = COSTS) -> Plan:
+def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
     coding, training = spec.config.coding, spec.config.training
     group_sizes = list_group_sizes(spec.group_count, fleet)
     step_time = predict_step_time(spec, fleet, costs)
@@ -89,12 +88,10 @@ def create_plan(spec: JobSpec, fleet: Fleet, colluder_count: int, costs: Costs =
         code=spec.code,
         max_stragglers=coding.max_stragglers,
         max_liars=coding.max_liars,
-        audits=coding.audits,
-        computed_copies=get_copy_count(spec, fleet) + coding.audits,
+        max_colluders=coding.signer_count - 1,
+        audits=get_audit_count(spec, fleet),
+        computed_copies=get_copy_count(spec, fleet) + get_audit_count(spec, fleet),
         bits=_estimate_bits(spec, fleet, costs),
-        collusion_risk=compute_collusion_risk(
-            group_sizes, colluder_count, coding.max_liars, coding.audits
-        ),
         resources=estimate_resources(spec, fleet, training.steps, costs),
         step_time=step_time,
         steps_per_hour=3600 / step_time.seconds,
@@ -102,13 +99,9 @@ def create_plan(spec: JobSpec, fleet: Fleet, colluder_count: int, costs: Costs =
     )
 
 
-def _format_risk(probability: float) -> str:
-    return f"{probability * 100:.3g}%"
-
-
 def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
     fleet, placement, code, bits = plan.fleet, plan.placement, plan.code, plan.bits
-    risk, resources, step_time = plan.collusion_risk, plan.resources, plan.step_time
+    resources, step_time = plan.resources, plan.step_time
     sizes = [size for site in placement.group_sizes for size in site]
     size_range = " to ".join(map(str, sorted({min(sizes), max(sizes)})))
     return {
@@ -134,6 +127,7 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
         },
         f"Code ({plan.schedule} schedule)": {
             "tolerated per group": f"{plan.max_stragglers} stragglers, {plan.max_liars} liars",
+            "tolerated anywhere": f"{plan.max_colluders} colluders",
             "prime (p)": str(code.prime),
             "stripes (m)": f"{code.stripe_count}, terminal message {code.terminal_stripe_count}",
             "copies computed": f"{plan.computed_copies - plan.audits} + {plan.audits} for audits",
@@ -142,12 +136,6 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
             "mean": f"{bits.mean:.2f}",
             "with terminal message": f"{bits.with_terminal_message:.2f}",
             "worst case": f"{bits.worst_case:.2f} (the enforced budget)",
-        },
-        f"Risk that {risk.colluder_count} colluders get one forged step saved in the run": {
-            "auditors from": risk.audit_pool if plan.audits else "no audits",
-            "random placement": _format_risk(risk.random_placement),
-            "worst placement": _format_risk(risk.worst_placement),
-            "all in one site": _format_risk(risk.single_site),
         },
         "Memory and disk per node (estimates)": {
             "worker memory": format_bytes(resources.worker_memory_bytes),

@@ -36,6 +36,14 @@ def get_copy_count(spec: JobSpec, fleet: Fleet) -> int:
     return min(copy_count, fleet.worker_count // spec.group_count)
 
 
+def get_audit_count(spec: JobSpec, fleet: Fleet) -> int:
+    """Return how many more workers compute each shard, if the coordinator recomputes none."""
+    signer_count = spec.config.coding.signer_count
+    if signer_count > fleet.worker_count:
+        return 0
+    return max(0, signer_count - get_copy_count(spec, fleet))
+
+
 def compute_shards_per_worker(spec: JobSpec, fleet: Fleet) -> float:
     """Return the mean number of shards that a worker computes per step, before the audit."""
     return spec.shard_count * get_copy_count(spec, fleet) / fleet.worker_count

@@ -15,6 +15,7 @@ from gradcode.planning.resources import (
     compute_message_bytes,
     compute_shards_per_worker,
     estimate_payload_bytes,
+    get_audit_count,
 )
 from gradcode.schema.job import JobSpec
 
@@ -123,7 +124,7 @@ class _StepModel:
 
     def time_resources(self, phases: dict[str, Duration]) -> dict[str, float]:
         spec, fleet, costs = self.spec, self.fleet, self.costs
-        audit_count = spec.config.coding.audits * spec.shard_count / fleet.worker_count
+        audit_count = get_audit_count(spec, fleet) * spec.shard_count / fleet.worker_count
         shard_seconds = self.shard_seconds + self.time_pass(costs.fingerprint_ns, self.worker_speed)
         worker_seconds = (self.shards_per_worker + audit_count) * shard_seconds / self.mean_speed
 

@@ -3,17 +3,16 @@
 Relays and the leader run the same code.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode.coding import decode_messages, get_message_size, lift_residues, pack_residues
-from gradcode.common.hashing import Buffer, compute_identifier, compute_short_digest
+from gradcode.coding import decode_messages, get_message_size, pack_residues
+from gradcode.common.hashing import Buffer
 from gradcode.compression.layout import Layout
-from gradcode.pki.credentials import Identity, verify_signature
-from gradcode.protocol.messages import Part, Round, encode_part_statement
+from gradcode.protocol.messages import PartDigest, Round
 from gradcode.schema.job import JobSpec
 
 STRIPE_BLOCK_LENGTH = 256
@@ -21,18 +20,11 @@ IntegerArray = NDArray[np.int32]
 
 
 @dataclass(frozen=True)
-class SignedPart:
-    signer: Identity
-    header: Part
-    digest: bytes
-
-
-@dataclass(frozen=True)
 class Inputs:
     """The parts from which one slice is decoded. rounds[0] is the base; the rest patch it."""
 
     rounds: tuple[Round, ...]
-    parts: tuple[tuple[SignedPart, Buffer], ...]
+    parts: tuple[tuple[PartDigest, Buffer], ...]
 
 
 @dataclass(frozen=True)
@@ -45,17 +37,6 @@ def get_part_size(spec: JobSpec, layout: Layout, header: Round, segments: Sequen
     stripe_count = header.stripe_count * (spec.code.stripe_count if header.kind == "patch" else 1)
     length = layout.get_length(header.segments or segments)
     return get_message_size(length, stripe_count, header.prime)
-
-
-def verify_part(signer: Identity, header: Part, payload: Buffer) -> SignedPart | None:
-    digest = compute_short_digest(payload)
-    statement = encode_part_statement(header.round_id, header.slice_index, digest)
-    is_valid = verify_signature(signer.public_key, header.signature, statement)
-    return SignedPart(signer, header, digest) if is_valid else None
-
-
-def compute_input_digest(parts: Iterable[SignedPart]) -> bytes:
-    return compute_identifier(sorted((p.header.round_id, p.signer.name, p.digest) for p in parts))
 
 
 def find_sufficient_rounds(
@@ -91,12 +72,12 @@ def find_sufficient_rounds(
 
 class SliceDecoder:
     def __init__(self) -> None:
-        self._parts: dict[bytes, dict[str, tuple[SignedPart, Buffer]]] = {}
+        self._parts: dict[bytes, dict[str, tuple[PartDigest, Buffer]]] = {}
         self.failed_counts: dict[bytes, int] = {}
         self.is_busy = False  # Inputs were taken, and have not been rejected.
 
-    def add_part(self, part: SignedPart, payload: Buffer) -> None:
-        self._parts.setdefault(part.header.round_id, {})[part.signer.name] = (part, payload)
+    def add_part(self, part: PartDigest, payload: Buffer) -> None:
+        self._parts.setdefault(part.round_id, {})[part.worker] = (part, payload)
 
     def take_inputs(self, rounds: Collection[Round]) -> Inputs | None:
         if self.is_busy:
@@ -111,7 +92,7 @@ class SliceDecoder:
     def reject_inputs(self, inputs: Inputs) -> None:
         """Wait for one more message after inputs proved nothing."""
         base_id = inputs.rounds[0].round_id
-        message_count = sum(part.header.round_id == base_id for part, _ in inputs.parts)
+        message_count = sum(part.round_id == base_id for part, _ in inputs.parts)
         self.failed_counts[base_id] = message_count + len(inputs.rounds) - 1
         self.is_busy = False
 
@@ -121,8 +102,8 @@ def decode_inputs(inputs: Inputs, length: int, max_liars: int) -> DecodedSlice |
     messages: dict[bytes, dict[int, Buffer]] = {header.round_id: {} for header in inputs.rounds}
     headers = {header.round_id: header for header in inputs.rounds}
     for part, payload in inputs.parts:
-        index = headers[part.header.round_id].workers.index(part.signer.name)
-        messages[part.header.round_id][index] = payload
+        index = headers[part.round_id].workers.index(part.worker)
+        messages[part.round_id][index] = payload
 
     def decode_round(header: Round, decoded_length: int) -> DecodedSlice | None:
         decoded = decode_messages(
@@ -145,14 +126,3 @@ def decode_inputs(inputs: Inputs, length: int, max_liars: int) -> DecodedSlice |
         index = base.workers.index(patch.patched_worker)
         messages[base.round_id][index] = pack_residues(patched.residues, base.prime)
     return decode_round(base, length)
-
-
-def decode_group_sum(
-    inputs: Inputs, length: int, max_liars: int, reference: IntegerArray | None = None
-) -> tuple[IntegerArray, bool] | None:
-    """Return the lifted sum and whether the parity located an error."""
-    decoded = decode_inputs(inputs, length, max_liars)
-    if decoded is None:
-        return None
-    prime = inputs.rounds[0].prime
-    return lift_residues(decoded.residues, prime, reference), decoded.has_parity_errors

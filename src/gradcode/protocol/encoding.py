@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gradcode.coding import encode_message
 from gradcode.common.hashing import Buffer
@@ -14,9 +13,10 @@ from gradcode.training.numerics import QuantizedShard
 def encode_part(
     layout: Layout,
     shards: Sequence[QuantizedShard],
-    coefficients: NDArray[np.uint16],
+    coefficients: bytes,
     prime: int,
     segments: Sequence[int],
 ) -> Buffer:
     vectors = [layout.gather_segments(shard.values, segments) for shard in shards]
-    return encode_message(vectors, coefficients, prime)
+    factors = np.frombuffer(coefficients, np.uint16).reshape(len(shards), -1)
+    return encode_message(vectors, factors, prime)

@@ -7,11 +7,13 @@ from typing import Literal, Protocol, TypeVar
 from gradcode.common.hashing import Buffer
 from gradcode.protocol.messages import Message, UpdateManifest
 from gradcode.schema.records import ControlState, VersionRecord
+from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
 
 Result = TypeVar("Result")
-# Each executor has its own threads, so a long gradient never delays an encoding.
-Executor = Literal["gradient", "coding", "optimizer", "check"]
+# Each executor has its own threads, so a long gradient never delays an encoding. The kernels
+# of "gradient" use all cores; those of "audit" use one, and several run at once.
+Executor = Literal["gradient", "audit", "coding", "optimizer", "check"]
 
 
 class Environment(Protocol):
@@ -34,6 +36,7 @@ class Environment(Protocol):
 
 class LeaderEnvironment(Environment, Protocol):
     random: Random  # Unpredictable to workers.
+    audit_thread_count: int
 
     def get_unix_time(self) -> float: ...
 
@@ -51,6 +54,14 @@ class LeaderEnvironment(Environment, Protocol):
 
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         """Make an update available for download."""
+
+    def stage_payload(self, buffers: Sequence[memoryview]) -> None:
+        """Start to replicate buffers that save_version may receive."""
+
+    def load_weights(
+        self, version: int, weights_id: str, callback: Callable[[FloatArray | None], None]
+    ) -> None:
+        """Restore a saved version. callback gets None unless its weights have this identifier."""
 
     def save_version(
         self,

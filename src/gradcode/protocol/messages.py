@@ -2,14 +2,14 @@
 
 from typing import Literal
 
-import msgspec
 from msgspec import Struct
 
 from gradcode.schema.job import JobSpec
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
+LEADER = ""  # As a destination: the leader, which is also a relay and a dispatcher.
 HOSTED_RELAY_SUFFIX = "/relay"  # After a worker's name, it names the relay on that machine.
-LEADER = ""  # The destination of a part that bypasses the relays.
+KEY_PREFIX_SIZE = 8
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -66,6 +66,12 @@ class RelayDirectory(Message, frozen=True):
     """The relays from which a worker downloads. Update chunk i is at relay i modulo their count."""
 
     relays: tuple[RelayAddress, ...]
+
+
+class DispatcherDirectory(Message, frozen=True):
+    """The dispatchers to which a worker or a relay keeps a connection."""
+
+    names: tuple[str, ...]
 
 
 class FollowerReport(Message, frozen=True):
@@ -130,7 +136,7 @@ class SyncReply(Message, frozen=True):
     updates: tuple[UpdateManifest, ...] = ()
 
 
-# Steps. step_id is a digest of the job, term, version, attempt, parent, scales and slice count.
+# Steps. step_id is a digest of the job, the plan and a random value, so no two attempts share it.
 
 
 class Plan(Message, frozen=True):
@@ -141,6 +147,8 @@ class Plan(Message, frozen=True):
     scales: bytes
     slice_count: int
     live_steps: tuple[bytes, ...]  # Every other step is forgotten.
+    issued_at: tuple[int, float] = (0, 0.0)  # The term and the leader's clock, which order plans.
+    dispatcher: str = LEADER  # Receives the worker's reports.
 
 
 class Ready(Message, frozen=True):
@@ -149,25 +157,25 @@ class Ready(Message, frozen=True):
 
 
 class Assign(Message, frozen=True):
-    """Replaces the worker's queue of shards."""
+    """Replaces the worker's queue. Its first critical_count shards precede every audit."""
 
     step_id: bytes
     shards: tuple[int, ...]
+    critical_count: int = 0
 
 
 class Progress(Message, frozen=True):
     step_id: bytes
     shard: int
-    seconds: float  # Zero if an earlier attempt computed the shard.
-    loss: float
+    seconds: float  # Zero if an earlier attempt computed the shard. No timeout depends on it.
 
 
-class Objection(Message, frozen=True):
+class ErrorReport(Message, frozen=True):
     """The shard has no quantized gradient. Only "overflow" and "non_finite" can be lies."""
 
     step_id: bytes
     shard: int
-    kind: Literal["overflow", "non_finite", "unavailable", "error"]
+    kind: Literal["overflow", "non_finite", "error", "unavailable"]
     detail: str
     signature: bytes
 
@@ -186,6 +194,7 @@ class Round(Message, frozen=True):
     parity_count: int = 0  # Messages to await beyond dimension.
     patched_worker: str = ""  # A patch decodes to this worker's message of the first round.
     segments: tuple[int, ...] = ()  # A repair covers these segments of one slice.
+    dispatcher: str = LEADER  # Receives the receipts.
 
 
 class Encode(Message, frozen=True):
@@ -198,7 +207,6 @@ class Encode(Message, frozen=True):
     coefficients: bytes  # uint16[shard, stripe]
     routes: dict[int, str]
     segments: tuple[int, ...]
-    checked_version: int  # Gradients up to this version are no longer needed.
 
 
 class Part(Message, frozen=True):
@@ -210,26 +218,37 @@ class Part(Message, frozen=True):
     signature: bytes
 
 
-class FingerprintRequest(Message, frozen=True):
-    step_id: bytes
-    key: bytes
-    shards: tuple[int, ...]
-    is_audit: bool
-
-
-class Vouch(Message, frozen=True):
-    """Payload: for each shard, its fingerprints (uint64) and energies (float32) by segment."""
+class AttestationRequest(Message, frozen=True):
+    """Asks for the fingerprints of every shard of the step that the worker has or will compute."""
 
     step_id: bytes
     key: bytes
+    group: int  # The worker's own.
+
+
+class Attestation(Message, frozen=True):
+    """Payload: the summaries of those shards that belong to the worker's own group."""
+
+    step_id: bytes
+    key_prefix: bytes
     shards: tuple[int, ...]
+    digests: tuple[bytes, ...]  # Of each shard's summary.
     signature: bytes
+
+
+class Release(Message, frozen=True):
+    """The sum has matched, so attested gradients are not needed. With is_final, nothing is."""
+
+    step_id: bytes
+    is_final: bool
 
 
 # Relays
 
 
 class RelayPlan(Message, frozen=True):
+    """A second plan for the same step adds slices."""
+
     step_id: bytes
     slice_count: int
     groups_by_slice: dict[int, tuple[int, ...]]
@@ -245,16 +264,26 @@ class Denylist(Message, frozen=True):
 
 
 class Withdraw(Message, frozen=True):
-    """The leader has decoded this group's slice itself."""
+    """The leader has the sum of this group in these slices."""
 
     step_id: bytes
     group: int
-    slice_index: int
+    slices: tuple[int, ...]
 
 
 class Receipt(Message, frozen=True):
     step_id: bytes
     arrivals: tuple[tuple[bytes, int, str], ...]  # round_id, slice_index, worker
+
+
+class PartDigest(Struct, frozen=True, array_like=True):
+    """A part without its payload. That suffices as evidence, since a coordinator re-encodes it."""
+
+    worker: str
+    round_id: bytes
+    slice_index: int
+    digest: bytes
+    signature: bytes
 
 
 class SliceSum(Message, frozen=True):
@@ -263,29 +292,49 @@ class SliceSum(Message, frozen=True):
     step_id: bytes
     slice_index: int
     groups: tuple[int, ...]
-    input_count: int
-    input_digest: bytes
-    has_parity_errors: bool
+    suspect_parts: tuple[PartDigest, ...]  # The inputs of groups whose parity showed an error.
     signature: bytes
 
 
 class Trace(Message, frozen=True):
-    """Asks a relay for the signed parts behind a SliceSum."""
+    """Asks a relay which groups' sums lack the expected fingerprints under key."""
 
     step_id: bytes
     slice_index: int
+    key: bytes
+    expected: dict[int, bytes]  # By group: uint64[segment].
 
 
-class TracedPart(Message, frozen=True):
-    """Payload: the payload of part."""
+class TracedGroup(Struct, frozen=True, array_like=True):
+    group: int
+    digest: bytes  # Of its packed sum.
+    parts: tuple[PartDigest, ...]
+
+
+class TraceReply(Message, frozen=True):
+    """The wrong groups. A TracedSum follows for each."""
 
     step_id: bytes
-    worker: str
-    part: Part
+    slice_index: int
+    groups: tuple[TracedGroup, ...]
+    signature: bytes
 
 
-WorkerStepMessage = Ready | Progress | Objection | Part | Vouch
-RelayStepMessage = Receipt | SliceSum | TracedPart
+class TracedSum(Message, frozen=True):
+    """Payload: the packed integer sum of one group."""
+
+    step_id: bytes
+    slice_index: int
+    group: int
+
+
+# What a dispatcher exchanges with workers and relays.
+DispatcherInput = Ready | Progress | ErrorReport | Attestation | Receipt
+WorkerOrder = Plan | Assign | Encode | AttestationRequest | Release
+RelayOrder = RelayPlan | Round | Withdraw | Trace
+# What reaches the leader itself.
+SumMessage = Part | SliceSum | TraceReply | TracedSum
+StepMessage = DispatcherInput | SumMessage
 CoordinatorInput = (
     Hello
     | Heartbeat
@@ -295,48 +344,20 @@ CoordinatorInput = (
     | BlobRequest
     | Subscription
     | SyncRequest
-    | WorkerStepMessage
-    | RelayStepMessage
+    | StepMessage
 )
 CoordinatorOutput = (
     Heartbeat
     | Dismissal
     | JobOffer
     | RelayDirectory
+    | DispatcherDirectory
     | StatusReply
     | Blob
     | UpdateChunk
     | SyncReply
-    | Plan
-    | Assign
-    | Encode
-    | FingerprintRequest
-    | RelayPlan
-    | Round
     | Denylist
-    | Withdraw
-    | Trace
+    | WorkerOrder
+    | RelayOrder
 )
 RelayInput = Part | BlobRequest | Subscription
-
-
-# The bytes that each signature covers.
-
-
-def encode_part_statement(round_id: bytes, slice_index: int, digest: bytes) -> bytes:
-    return msgspec.msgpack.encode(("part", round_id, slice_index, digest))
-
-
-def encode_vouch_statement(
-    step_id: bytes, key: bytes, shards: tuple[int, ...], digests: tuple[bytes, ...]
-) -> bytes:
-    return msgspec.msgpack.encode(("vouch", step_id, key, shards, digests))
-
-
-def encode_objection_statement(step_id: bytes, shard: int, kind: str) -> bytes:
-    return msgspec.msgpack.encode(("objection", step_id, shard, kind))
-
-
-def encode_sum_statement(message: SliceSum, digest: bytes) -> bytes:
-    unsigned = msgspec.structs.replace(message, signature=b"")
-    return msgspec.msgpack.encode(("sum", unsigned, digest))

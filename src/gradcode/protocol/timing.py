@@ -2,13 +2,19 @@
 
 from collections import deque
 
+from msgspec import Struct
+
 UNKNOWN_LATENCY_SECONDS = 1.0
 TIMER_SLACK_SECONDS = 0.01
-SLOW_TRANSFER_RATE = 25e6  # Parameters per second, assumed until transfers have been timed.
+MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.05
+
+
+def compute_timeout(median_seconds: float, factor: float) -> float:
+    return factor * median_seconds + TIMER_SLACK_SECONDS
 
 
 class LatencyTracker:
-    """Quantiles of recent samples. A minority of slow or lying nodes cannot move them far."""
+    """The median of recent samples, which a minority of slow or lying nodes cannot move."""
 
     def __init__(
         self, capacity: int, min_count: int = 1, initial_seconds: float = UNKNOWN_LATENCY_SECONDS
@@ -16,7 +22,7 @@ class LatencyTracker:
         """The first samples are the fastest, so initial_seconds holds until there are min_count."""
         self._samples: deque[float] = deque(maxlen=capacity)
         self._min_count = min_count
-        self.median = self.upper_quartile = initial_seconds
+        self.median = initial_seconds
         self._is_stale = False
 
     def add_sample(self, seconds: float) -> None:
@@ -25,27 +31,28 @@ class LatencyTracker:
 
     def refresh(self) -> None:
         if self._is_stale and len(self._samples) >= self._min_count:
-            ordered = sorted(self._samples)
-            self.median = ordered[len(ordered) // 2]
-            self.upper_quartile = ordered[len(ordered) * 3 // 4]
+            self.median = sorted(self._samples)[len(self._samples) // 2]
             self._is_stale = False
 
     def get_timeout(self, factor: float) -> float:
-        return factor * self.upper_quartile + TIMER_SLACK_SECONDS
+        return compute_timeout(self.median, factor)
 
 
-class Timings:
-    def __init__(self, worker_count: int, parameter_count: int = 0) -> None:
-        capacity = max(128, 2 * worker_count)
-        transfer_seconds = UNKNOWN_LATENCY_SECONDS + parameter_count / SLOW_TRANSFER_RATE
-        transfer = (capacity, min(worker_count // 2, 64), transfer_seconds)
-        self.ready = LatencyTracker(*transfer)  # From a plan to its acknowledgement.
-        self.shard = LatencyTracker(capacity)  # One quantized gradient.
-        self.part = LatencyTracker(*transfer)  # From an order to the last slice of a message.
-        self.relay = LatencyTracker(64, 4, transfer_seconds)  # From the last input to a sum.
-        self.vouch = LatencyTracker(capacity)  # From a request to cached fingerprints.
-        self.step = LatencyTracker(9)  # From a plan to the sum.
+class Latencies(Struct, frozen=True, array_like=True):
+    """Medians over the fleet, in seconds."""
 
-    def refresh(self) -> None:
-        for tracker in (self.ready, self.shard, self.part, self.relay, self.vouch, self.step):
-            tracker.refresh()
+    ready: float  # From a plan to its acknowledgement.
+    shard: float  # One quantized gradient.
+    part: float  # From an order to the last slice of a message.
+    attestation: float  # From a key to the fingerprints of computed shards.
+    step: float  # From a plan to the sum.
+
+    @property
+    def tick_seconds(self) -> float:
+        """How often timeouts should be checked."""
+        return min(max(self.shard / 10, MIN_TICK_SECONDS), MAX_TICK_SECONDS)
+
+    @property
+    def stall_timeout(self) -> float:
+        """The time without progress after which another placement is tried."""
+        return max(1.0, 3 * self.step, 10 * self.shard)

@@ -57,7 +57,8 @@ class TrainingConfig(Section, frozen=True):
 class CodingConfig(Section, frozen=True):
     max_stragglers: Count = 2
     max_liars: Count = 2
-    audits: Count = 1
+    # Signers of a shard beyond max_liars + 1. None: as many as max_colluders needs.
+    audits: Count | None = None
     # "static" locates liars from the parity and needs no cut, but computes every holder's copy and
     # is over twice as slow at large batches; select it to compare (journal/adaptive-schedule.md).
     schedule: Literal["static", "adaptive"] = "adaptive"
@@ -67,6 +68,19 @@ class CodingConfig(Section, frozen=True):
     copies: PositiveCount | None = None
     group_size: PositiveCount | None = None
     shards_per_group: Annotated[int, Meta(ge=2, le=1024, multiple_of=2)] | None = None
+    max_colluders: Count = 10
+    trusted_audits: bool = True
+    # Which relays add a slice: one per site, or one for the whole fleet. "fleet" sends the leader
+    # one vector in place of one per site, but sends most messages between sites; select it where
+    # those links are as fast as the ones within a site (journal/sum-routing.md).
+    routing: Literal["site", "fleet"] = "site"
+
+    @property
+    def signer_count(self) -> int:
+        """The number of distinct workers whose equal signatures verify a shard."""
+        if self.audits is not None:
+            return self.max_liars + 1 + self.audits
+        return max(self.max_liars, self.max_colluders) + 1
 
 
 class CompressionConfig(Section, frozen=True):

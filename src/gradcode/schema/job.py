@@ -12,6 +12,8 @@ from gradcode.schema.config import JobConfig, Precision
 
 JOB_REVISION = 2
 DEFAULT_GROUP_SIZE = 16
+TARGET_SHARD_SAMPLES = 512
+MAX_SHARD_FACTOR = 8
 # Bits per parameter that every budget reserves for framing, progress reports and fingerprints.
 CONTROL_BITS = 0.25
 # Framing does not shrink with the model, so a smaller model is budgeted as one of this size.
@@ -91,6 +93,13 @@ class JobSpec(Struct, frozen=True):
         """The bytes that one worker may send for one step."""
         return int(self.config.compression.bit_budget * self.budgeted_parameter_count / 8)
 
+    @property
+    def contributor_count(self) -> int:
+        """The copies of a shard at a cut. If audits pay for it, one may be late at no cost."""
+        code = self.code
+        spare_count = min(code.stripe_count + 1, self.config.coding.signer_count)
+        return max(code.copy_count, spare_count)
+
     def get_group_shards(self, group: int) -> range:
         return range(group * self.shards_per_group, (group + 1) * self.shards_per_group)
 
@@ -166,13 +175,15 @@ def choose_code(config: JobConfig) -> CodeParameters:
 def choose_shard_count(config: JobConfig, code: CodeParameters, groups: int, workers: int) -> int:
     """Return an even number of shards per group.
 
-    Each shard costs time per parameter whatever its size, while small shards let the schedule
-    absorb a straggler. A worker therefore computes 2 to 8 shards of about 384 samples.
+    Each shard costs time per parameter whatever its size, and every signer pays it. So there are
+    only enough for each worker to compute one, with one spare copy of each. A large batch has a
+    multiple of that, because smaller shards balance unequal workers.
     """
-    samples_per_worker = config.training.batch_size * code.copy_count / workers
-    shards_per_worker = min(max(samples_per_worker / 384, 2), 8)
-    shard_count = shards_per_worker * workers / groups / code.copy_count
-    return 2 * max(1, min(int(shard_count / 2), config.training.batch_size // groups // 2))
+    batch_size = config.training.batch_size
+    least_count = 2 * max(1, round(workers / groups / (code.copy_count + 1) / 2 - 0.01))
+    factor = round(batch_size / groups / least_count / TARGET_SHARD_SAMPLES)
+    shard_count = least_count * min(max(factor, 1), MAX_SHARD_FACTOR)
+    return 2 * max(1, min(shard_count // 2, batch_size // groups // 2))
 
 
 def resolve_precision(config: JobConfig, default: Precision) -> JobConfig:

@@ -7,15 +7,14 @@ from gradcode.common.hashing import Buffer
 from gradcode.protocol.decoder import IntegerArray
 from gradcode.protocol.environment import Environment, Executor, Result
 from gradcode.protocol.messages import (
-    LEADER,
     Message,
     Receipt,
+    RelayOrder,
     RelayPlan,
     Round,
     SliceSum,
-    Trace,
-    TracedPart,
-    Withdraw,
+    TracedSum,
+    TraceReply,
 )
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.schema.job import JobSpec
@@ -26,7 +25,7 @@ from gradcode.testing.victims import VictimDraw
 WITHHELD_TYPES: dict[str, tuple[type[Message], ...]] = {
     "silent": (Message,),
     "withhold_sum": (SliceSum,),
-    "wrong_sum_without_trace": (TracedPart,),
+    "wrong_sum_without_trace": (TraceReply, TracedSum),
     "false_receipts": (SliceSum,),
 }
 
@@ -74,16 +73,16 @@ class FaultyRelayCore(RelayCore):
     def behavior(self) -> str:
         return self._fault.behavior if self._fault else ""
 
-    def handle_message(self, message: RelayPlan | Round | Withdraw | Trace) -> None:
+    def handle_message(self, message: RelayOrder) -> None:
         if isinstance(message, RelayPlan):
             active = (fault for fault in self._faults if fault.affects_version(message.version))
             self._fault, self._slices = next(active, None), tuple(message.groups_by_slice)
         elif isinstance(message, Round) and self.behavior == "false_receipts":
             arrivals = [(message.round_id, i, n) for i in self._slices for n in message.workers]
-            self._send(LEADER, Receipt(message.step_id, tuple(arrivals)))
+            self._send(message.dispatcher, Receipt(message.step_id, tuple(arrivals)))
         super().handle_message(message)
 
-    def create_sum(self, header: SliceSum, total: IntegerArray) -> tuple[SliceSum, Buffer]:
+    def create_sum(self, header: SliceSum, total: IntegerArray) -> tuple[Message, Buffer]:
         if self.behavior == "add_prime":
             total[0] += self.spec.code.prime
         elif self.behavior.startswith("wrong_sum"):

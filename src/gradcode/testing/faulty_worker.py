@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cached_property
 from random import Random
 from typing import Literal
 
@@ -11,20 +11,17 @@ from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer, compute_short_digest, derive_seed
 from gradcode.protocol.messages import (
-    LEADER,
     Assign,
+    Attestation,
     Encode,
-    FingerprintRequest,
+    ErrorReport,
     Message,
-    Objection,
     Part,
-    Plan,
     Progress,
     Ready,
-    Vouch,
-    encode_objection_statement,
-    encode_part_statement,
+    WorkerOrder,
 )
+from gradcode.protocol.statements import encode_error_statement, encode_part_statement
 from gradcode.protocol.worker.core import WorkerStep
 from gradcode.schema.task import FloatArray
 from gradcode.testing.faults import Collude, Lie
@@ -34,13 +31,10 @@ from gradcode.testing.victims import draw_uniform
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 
-# How long after its vouch a colluder waits to learn that an accomplice is the auditor.
-AUDITOR_WAIT_SECONDS = 0.02
-
 
 @dataclass(frozen=True, eq=False)
 class ForgedShard(QuantizedShard):
-    honest: QuantizedShard | None  # None if the liar never shows the true gradient.
+    honest: ShardResult | None  # None if the liar never shows the true gradient.
 
 
 class FaultyWorkerCore(SlowWorkerCore):
@@ -61,12 +55,13 @@ class FaultyWorkerCore(SlowWorkerCore):
             self._previous_weights = next(reversed(self.weights.values()), None)
         super().handle_weights(weights_id, weights)
 
-    def handle_message(self, message: Plan | Assign | Encode | FingerprintRequest) -> None:
+    def handle_message(self, message: WorkerOrder) -> None:
         step = self.steps.get(message.step_id)
-        if step and isinstance(message, FingerprintRequest) and message.is_audit:
+        if step and isinstance(message, Assign) and self.group is not None:
             lie = self.find_lie(step)
-            for shard in message.shards if lie and lie.abandon else ():
-                self.effects.channel.propose_value(self._get_key(step, "auditor", shard), "1")
+            if lie and lie.strategy == "answer_first":  # It computes the shards that it claims.
+                shards = (*message.shards, *self.job.spec.get_group_shards(self.group))
+                message = replace(message, shards=tuple(dict.fromkeys(shards)))
         super().handle_message(message)
 
     def compute_result(
@@ -91,7 +86,7 @@ class FaultyWorkerCore(SlowWorkerCore):
         try:
             forged = FORGERS[lie.behavior](inputs)
             needs_honest = lie.target != "both" or lie.strategy == "covered"
-            honest = inputs.honest.quantized if needs_honest else None
+            honest = inputs.honest if needs_honest else None
         except GradientUnavailable:
             return super().compute_result(step, weights, shard)
         shard_pair = ForgedShard(forged.quantized.values, forged.quantized.energies, honest)
@@ -100,7 +95,10 @@ class FaultyWorkerCore(SlowWorkerCore):
     def encode_slice(
         self, step: WorkerStep, order: Encode, slice_index: int, shards: Sequence[QuantizedShard]
     ) -> Buffer:
-        shown = self._select_shards(step, "message", order.shards, shards)
+        shown = [
+            honest.quantized if (honest := self._find_honest(step, "message", *pair)) else pair[1]
+            for pair in zip(order.shards, shards, strict=True)
+        ]
         payload = super().encode_slice(step, order, slice_index, shown)
         if (lie := self.find_lie(step)) is None:
             return payload
@@ -111,11 +109,11 @@ class FaultyWorkerCore(SlowWorkerCore):
             return np.resize(np.frombuffer(stale, np.uint8), len(payload)).tobytes()
         return payload
 
-    def summarize_shards(
-        self, step: WorkerStep, request: FingerprintRequest, shards: Sequence[QuantizedShard]
-    ) -> list[bytes]:
-        shown = self._select_shards(step, "fingerprint", request.shards, shards)
-        return super().summarize_shards(step, request, shown)
+    def summarize_shard(
+        self, step: WorkerStep, key: bytes, shard: int, result: ShardResult
+    ) -> bytes:
+        shown = self._find_honest(step, "fingerprint", shard, result.quantized) or result
+        return super().summarize_shard(step, key, shard, shown)
 
     def send_frame(
         self, step: WorkerStep, destination: str, message: Message, payload: Buffer = b""
@@ -123,9 +121,8 @@ class FaultyWorkerCore(SlowWorkerCore):
         lie = self.find_lie(step)
         for frame in self._rewrite_frame(step, lie, message, payload):
             super().send_frame(step, destination, *frame)
-        if lie and lie.abandon and isinstance(message, Vouch):
-            abandon = partial(self._abandon_forgery, step, message.shards)
-            self.effects.call_later(AUDITOR_WAIT_SECONDS, abandon)
+        if lie and lie.abandon and isinstance(message, Attestation):
+            self._abandon_forgery(step, lie, message.shards)
 
     def _rewrite_frame(
         self, step: WorkerStep, lie: Lie | Collude | None, message: Message, payload: Buffer
@@ -135,22 +132,25 @@ class FaultyWorkerCore(SlowWorkerCore):
             return frames
         step_id = step.plan.step_id
         if isinstance(message, Ready) and lie.strategy == "answer_first" and self.group is not None:
-            # The leader ignores the claims on shards that this worker does not hold.
+            # The dispatcher ignores the claims on shards that it has not dealt to this worker.
             shards = self.job.spec.get_group_shards(self.group)
-            frames += [(Progress(step_id, shard, 0.0, float("nan")), b"") for shard in shards]
+            frames += [(Progress(step_id, shard, 0.0), b"") for shard in shards]
         elif isinstance(message, Progress) and lie.strategy == "covered":
-            self._announce_copy(step, message.shard)
+            if message.shard in step.assignment.shards[: step.assignment.critical_count]:
+                self._announce_copy(step, message.shard)
         elif isinstance(message, Part) and lie.behavior == "equivocate":
             other = bytes([payload[0] ^ 1]) + bytes(payload[1:])
             digest = compute_short_digest(other)
             statement = encode_part_statement(message.round_id, message.slice_index, digest)
             frames.append((replace(message, signature=self.environment.sign(statement)), other))
             Random(self._derive_seed(lie, step, message.slice_index)).shuffle(frames)
-        elif isinstance(message, Part | Vouch) and lie.behavior == "replay":
+        elif isinstance(message, Part | Attestation) and lie.behavior == "replay":
             return self._replay_frame(message, payload)
         return frames
 
-    def _replay_frame(self, message: Part | Vouch, payload: Buffer) -> list[tuple[Message, Buffer]]:
+    def _replay_frame(
+        self, message: Part | Attestation, payload: Buffer
+    ) -> list[tuple[Message, Buffer]]:
         """Return the previous frame of this type: with the new header fields, and unchanged."""
         old_message, old_payload = self._old_frames.get(type(message), (message, payload))
         self._old_frames[type(message)] = (message, payload)
@@ -158,7 +158,7 @@ class FaultyWorkerCore(SlowWorkerCore):
         return [(relabeled, old_payload), (old_message, old_payload)]
 
     @cached_property
-    def _old_frames(self) -> dict[type, tuple[Part | Vouch, Buffer]]:
+    def _old_frames(self) -> dict[type, tuple[Part | Attestation, Buffer]]:
         return {}
 
     @cached_property
@@ -173,21 +173,16 @@ class FaultyWorkerCore(SlowWorkerCore):
         owner = self.name if isinstance(lie, Lie) else ""
         return derive_seed(self.draw.seed, owner, step.plan.version, *context)
 
-    def _select_shards(
-        self,
-        step: WorkerStep,
-        target: str,
-        numbers: Sequence[int],
-        shards: Sequence[QuantizedShard],
-    ) -> list[QuantizedShard]:
-        """Replace each forged shard by the honest one where the lie does not apply."""
-        lie, shown = self.find_lie(step), list(shards)
-        for index, (number, shard) in enumerate(zip(numbers, shards, strict=True)):
-            if isinstance(shard, ForgedShard) and shard.honest is not None:
-                is_target = lie is not None and lie.target in ("both", target)
-                if not (lie and is_target and self._is_forgeable(step, lie, number)):
-                    shown[index] = shard.honest
-        return shown
+    def _find_honest(
+        self, step: WorkerStep, target: str, shard: int, quantized: QuantizedShard
+    ) -> ShardResult | None:
+        """Return the true result behind a forged shard, where the lie does not apply."""
+        lie = self.find_lie(step)
+        if not isinstance(quantized, ForgedShard) or (
+            lie and lie.target in ("both", target) and self._is_forgeable(step, lie, shard)
+        ):
+            return None
+        return quantized.honest
 
     @staticmethod
     def _get_key(step: WorkerStep, *parts: object) -> str:
@@ -208,17 +203,14 @@ class FaultyWorkerCore(SlowWorkerCore):
         decision_key = self._get_key(step, "forge", shard)
         return channel.propose_value(decision_key, str(is_covered)) == "True"
 
-    def _abandon_forgery(self, step: WorkerStep, shards: Sequence[int]) -> None:
-        """Try to get the step refused if an honest worker audits one of the forged shards."""
-        lie, faults, channel = self.find_lie(step), self.get_faults(step), self.effects.channel
+    def _abandon_forgery(self, step: WorkerStep, lie: Lie | Collude, shards: Sequence[int]) -> None:
+        """Try to get the step refused before an audit contradicts the attested forgery."""
+        faults = self.get_faults(step)
         for shard in shards:
-            is_safe = channel.get_value(self._get_key(step, "auditor", shard)) is not None
-            if lie and not (is_safe or faults.is_silent) and self._is_forgeable(step, lie, shard):
+            if not faults.is_silent and self._is_forgeable(step, lie, shard):
                 step_id = step.plan.step_id
-                signature = self.environment.sign(
-                    encode_objection_statement(step_id, shard, "error")
-                )
-                objection = Objection(step_id, shard, "error", "a read failed", signature)
-                super().send_frame(step, LEADER, objection)
+                signature = self.environment.sign(encode_error_statement(step_id, shard, "error"))
+                report = ErrorReport(step_id, shard, "error", "a read failed", signature)
+                super().send_frame(step, step.plan.dispatcher, report)
                 faults.is_silent = True
                 self.effects.reconnect()

@@ -105,7 +105,7 @@ def fabricate_weight_decay(inputs: ShardInputs) -> ShardResult:
     target_rms = GROUP_RMS_PER_PRIME * job.spec.code.prime / job.spec.shards_per_group
     scales = (np.sqrt(energies / job.layout.lengths) / target_rms + 1e-20).astype(np.float32)
     quantized = job.numerics.quantize(weights, inputs.version, inputs.shard, scales)
-    return ShardResult(quantized, float("nan"))  # The leader ignores a loss that is not finite.
+    return ShardResult(quantized, float("nan"))
 
 
 FORGERS: dict[GradientBehavior | str, Callable[[ShardInputs], ShardResult]] = {

@@ -13,13 +13,14 @@ from gradcode.common.hashing import Buffer
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     Assign,
+    Attestation,
+    AttestationRequest,
     Encode,
-    FingerprintRequest,
     Message,
     Part,
     Plan,
     Progress,
-    Vouch,
+    WorkerOrder,
 )
 from gradcode.protocol.worker.core import WorkerCore, WorkerStep
 from gradcode.schema.task import FloatArray
@@ -70,20 +71,21 @@ class SlowWorkerCore(WorkerCore):
             self._step_faults[step] = StepFaults(self._select_faults(step.plan.version))
         return self._step_faults[step]
 
-    def handle_message(self, message: Plan | Assign | Encode | FingerprintRequest) -> None:
+    def handle_message(self, message: WorkerOrder) -> None:
         if self._stopped_by:
             if not isinstance(message, Plan) or self._stopped_by.affects_version(message.version):
                 return
             self._stopped_by = None
         if step := self.steps.get(message.step_id):
-            if isinstance(message, Assign) and message.shards:
+            if isinstance(message, Assign) and message.critical_count:
                 self.group = message.shards[0] // self.job.spec.shards_per_group
             elif isinstance(message, Encode):
                 order = (self.environment.get_time(), len(message.routes))
                 self.get_faults(step).orders[message.round_id] = order
                 self._enter_phase(step, "cut")
-            elif isinstance(message, FingerprintRequest):
-                self._enter_phase(step, "audit" if message.is_audit else "vouch")
+            elif isinstance(message, AttestationRequest):
+                self.group = message.group
+                self._enter_phase(step, "vouch")
             if self.get_faults(step).is_silent:
                 return
         super().handle_message(message)
@@ -108,15 +110,20 @@ class SlowWorkerCore(WorkerCore):
         faults = self.get_faults(step)
         self._enter_phase(step, "plan")
         if isinstance(message, Progress):
+            is_audit = message.shard in step.assignment.shards[step.assignment.critical_count :]
             self._enter_phase(step, "compute")
+            if is_audit:
+                self._enter_phase(step, "audit")
         if faults.is_silent or self._stopped_by:
             return
         send = partial(super().send_frame, step, destination, message, payload)
         if isinstance(message, Part):
             self._record_part(faults, message)
             self._enter_phase(step, "part")
+        elif isinstance(message, Attestation):  # For a worker that gets no audit.
+            self._enter_phase(step, "audit")
         fault = faults.find_fault(SlowReply)
-        if fault and isinstance(message, Part | Vouch) and self._reply_seconds:
+        if fault and isinstance(message, Part | Attestation) and self._reply_seconds:
             self.effects.call_later((fault.factor - 1) * median(self._reply_seconds), send)
         else:
             send()

@@ -1,6 +1,7 @@
 """The storage and the randomness behind the leader's state machines."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from random import Random, SystemRandom
@@ -9,6 +10,7 @@ import msgspec
 
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_thread_count
+from gradcode.history.reader import HistoryError, restore_checkpoint
 from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.coordinator.staging import PayloadStager
 from gradcode.nodes.coordinator.standby import LoadedJob
@@ -17,9 +19,12 @@ from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.messages import Message, UpdateChunk, UpdateManifest
 from gradcode.schema.records import CONTROL_STREAM, ControlState, VersionRecord
+from gradcode.schema.task import FloatArray
 from gradcode.storage.replica import Leadership, Replica
 from gradcode.training.chain import Checkpoint
 from gradcode.transport.connection import traffic
+
+logger = logging.getLogger(__name__)
 
 
 class TrafficMeter:
@@ -49,14 +54,25 @@ class LeadershipEnvironment(NodeEnvironment):
         self,
         credentials: Credentials,
         send: Callable[[str, Message, Buffer], None],
+        replica: Replica,
         leadership: Leadership,
         meter: TrafficMeter,
     ) -> None:
+        thread_count = get_thread_count()
+        # The optimizer and the event loop keep a quarter of the cores.
+        self.audit_thread_count = max(1, thread_count * 3 // 4)
         super().__init__(
             credentials,
             send,
-            {"gradient": 1, "coding": get_thread_count(), "optimizer": 1, "check": 2},
+            {
+                "gradient": 1,
+                "audit": self.audit_thread_count,
+                "coding": thread_count,
+                "optimizer": thread_count,
+                "check": max(2, thread_count // 2),
+            },
         )
+        self._replica = replica
         self.random: Random = SystemRandom()
         self.take_traffic = meter.take_bytes
         self._leadership = leadership
@@ -88,6 +104,31 @@ class LeadershipEnvironment(NodeEnvironment):
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         if self.weights:
             self.weights.add_update(weights_id, update, chunks)
+
+    def load_weights(
+        self, version: int, weights_id: str, callback: Callable[[FloatArray | None], None]
+    ) -> None:
+        job = self._job
+        assert job is not None
+        resources = job.resources
+
+        async def restore_weights() -> FloatArray | None:
+            try:
+                checkpoint = await restore_checkpoint(
+                    resources.numerics,
+                    resources.task,
+                    self._replica,
+                    resources.spec.job_id,
+                    version,
+                    job.checkpoint,
+                )
+            except HistoryError as error:
+                logger.warning("cannot restore version %d for a dispute: %s", version, error)
+                return None
+            return checkpoint.state.weights if checkpoint.weights_id == weights_id else None
+
+        task = asyncio.create_task(restore_weights())
+        self.start_task(task, lambda: callback(task.result()))
 
     def stage_payload(self, buffers: Sequence[memoryview]) -> None:
         """Start to replicate buffers that save_version may receive. Calling this is optional.

@@ -17,9 +17,9 @@ from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.nodes.probe import check_coordinator, check_probe, check_release
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.leader.adjudicator import decode_disputes
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
-from gradcode.protocol.leader.step import OpenAudit
 from gradcode.protocol.messages import (
     HOSTED_RELAY_SUFFIX,
     CoordinatorInput,
@@ -27,19 +27,18 @@ from gradcode.protocol.messages import (
     FollowerReport,
     JobOffer,
     Probe,
-    RelayStepMessage,
     StatusReply,
     StatusRequest,
+    StepMessage,
     Subscription,
     SyncRequest,
-    WorkerStepMessage,
 )
 from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import ControlState, JobRecord, Readmission, VersionRecord
 from gradcode.schema.status import ClusterStatus, NodeStatus
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 
-CoreMessage = Probe | WorkerStepMessage | RelayStepMessage
+CoreMessage = Probe | StepMessage
 MAX_TICK_DELAY_SECONDS = 0.005
 # How long a leader that cannot load the job serves status, stop and submit before it resigns.
 LOAD_FAILURE_TERM_SECONDS = 5.0
@@ -67,7 +66,7 @@ class Leader:
         self._standby = standby
         self._meter = meter
         self._environment = LeadershipEnvironment(
-            credentials, sessions.send_frame, leadership, meter
+            credentials, sessions.send_frame, replica, leadership, meter
         )
         self.control = ControlWriter(self._environment, state)
         self.events = TimelineRecorder(replica, leadership, self._get_own_status)
@@ -354,10 +353,9 @@ class Leader:
             await asyncio.to_thread(
                 check_checkpoint, job.checkpoint, decode_entry(head, VersionRecord)
             )
-        notes = await self._leadership.read_notes()
-        audits = [msgspec.msgpack.decode(note, type=OpenAudit) for note in notes.values()]
+        disputes = decode_disputes(await self._leadership.read_notes())
         self._environment.set_job(job)
-        return JobStart(job.resources, job.checkpoint, job.probe_scales, audits, is_takeover)
+        return JobStart(job.resources, job.checkpoint, job.probe_scales, disputes, is_takeover)
 
     async def _run_ticks(self, core: LeaderCore) -> None:
         while not (core.pipeline.is_ended and self.control.saved is self.control.latest):

@@ -25,12 +25,9 @@ from gradcode.protocol.messages import (
     JobOffer,
     Message,
     RelayInput,
-    RelayPlan,
-    Round,
+    RelayOrder,
     Subscription,
-    Trace,
     UpdateChunk,
-    Withdraw,
 )
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.schema.job import JobSpec
@@ -135,7 +132,6 @@ class Relay:
             self._chunk_feed.add_subscription(connection.peer.name, message.parent_id)
         elif self._core:
             self._core.handle_part(connection.peer, message, payload)
-            self._schedule_receipts(self._core)
 
     def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
         self._coordinators.send_to_leader(message, payload)
@@ -158,9 +154,8 @@ class Relay:
 
     def _handle_leader_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:
-            case RelayPlan() | Round() | Withdraw() | Trace() if self._core:
+            case _ if self._core and isinstance(message, RelayOrder):
                 self._core.handle_message(message)
-                self._schedule_receipts(self._core)
             case UpdateChunk():
                 self._chunk_feed.add_chunk(message, payload)
             case Blob():
@@ -168,6 +163,8 @@ class Relay:
             case JobOffer():
                 spec = message.spec
                 self._core = self.create_core(self._environment, spec) if spec else None
+                if self._core:
+                    self._core.request_receipts = partial(self._schedule_receipts, self._core)
                 self._chunk_feed.clear_chunks()
             case Denylist() if message.readmission_count >= self._readmission_count:
                 if message.readmission_count > self._readmission_count:

@@ -23,11 +23,8 @@ from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     LEADER,
     PROTOCOL_VERSION,
-    Assign,
     Blob,
     Dismissal,
-    Encode,
-    FingerprintRequest,
     Hello,
     JobOffer,
     Message,
@@ -36,6 +33,7 @@ from gradcode.protocol.messages import (
     RelayDirectory,
     SyncReply,
     UpdateChunk,
+    WorkerOrder,
 )
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.redaction import redact_text
@@ -70,7 +68,7 @@ class Worker:
     async def run(self) -> None:
         set_thread_count(self._thread_count)
         self._environment = NodeEnvironment(
-            self.credentials, self._send_frame, {"gradient": 1, "coding": 1}
+            self.credentials, self._send_frame, {"gradient": 1, "coding": 1, "check": 1}
         )
         self._coordinators = CoordinatorLinks(
             self.credentials, Hello(PROTOCOL_VERSION), self._handle_frame, (Blob, Dismissal)
@@ -92,7 +90,7 @@ class Worker:
 
     def _handle_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:
-            case Plan() | Assign() | Encode() | FingerprintRequest() if self._core:
+            case _ if self._core and isinstance(message, WorkerOrder):
                 # The subscription that a plan causes is charged to its step.
                 if isinstance(message, Plan) and self._weight_client:
                     self._weight_client.handle_plan(message)

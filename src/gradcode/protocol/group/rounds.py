@@ -8,15 +8,16 @@ from statistics import median
 
 from gradcode.coding import get_message_size
 from gradcode.protocol.decoder import find_sufficient_rounds, get_part_size
-from gradcode.protocol.group.scheduler import ShardScheduler
-from gradcode.protocol.leader.attempt import Attempt
-from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.group.attempt import GroupAttempt
+from gradcode.protocol.group.scheduler import TaskScheduler
 from gradcode.protocol.messages import LEADER, Encode, Round
 from gradcode.protocol.rounds import CodedRound, create_round
+from gradcode.protocol.timing import compute_timeout
 
 PART_FRAMING_BYTES = 160
 TLS_EXPANSION = 1.002
 MAX_PATCH_STRIPES = 4
+PART_FACTOR = 2.5
 # When most of a group is late, the cause is probably shared and a hedge would only add load.
 SHARED_DELAY_FACTOR = 4
 # A part is not late before this multiple of the time that half of its round needed.
@@ -26,223 +27,206 @@ MIN_PART_GAP_SECONDS = 1.0
 
 
 class GroupRounds:
-    def __init__(self, attempt: Attempt, group: int) -> None:
+    def __init__(self, attempt: GroupAttempt, scheduler: TaskScheduler) -> None:
         self._attempt = attempt
-        self.group = group
-        self._placement = attempt.placements[group]
-        self._holders = dict(
-            zip(attempt.spec.get_group_shards(group), self._placement.holders, strict=True)
-        )
-        relays = self._placement.relays
-        self.routes = {
-            index: relays[index % len(relays)].name if relays else LEADER
-            for index in range(len(attempt.slices))
-        }
-        self.scheduler: ShardScheduler | None = None
+        self._scheduler = scheduler
+        self._slices = attempt.layout.split_slices(attempt.plan.slice_count)
+        relays = attempt.order.relays or (LEADER,)
+        self.routes = {index: relays[index % len(relays)] for index in range(len(self._slices))}
         self.rounds: dict[bytes, CodedRound] = {}
+        self.pending = set(self.routes)  # The slices that lack parts.
+        self.repairs: dict[int, Round] = {}  # By slice; those that lack parts.
         self.is_blocked = False  # No hedge is left within this attempt.
-        self.cut_at = self.progress_at = attempt.started_at
+        self.progress_at = self._cut_at = attempt.started_at
         # By slice, then by round.
         self.senders: dict[int, dict[bytes, set[str]]] = {index: {} for index in self.routes}
         self._ordered_at: dict[tuple[bytes, int], float] = {}
         self._median_seconds: dict[tuple[bytes, int], float] = {}  # Until half had arrived.
         self._part_sizes: dict[tuple[bytes, int], int] = {}
-        self._half_message_seconds: dict[str, float] = {}
+        self._arrival_seconds: dict[str, list[float]] = {}  # Of each worker's first message.
+        self._suspects: set[str] = set()
         self._terminal: CodedRound | None = None
-        self._terminal_bytes = self._get_order_size(
-            get_message_size(
-                attempt.layout.get_length(segments),
-                attempt.spec.code.terminal_stripe_count,
-                attempt.spec.code.prime,
-            )
-            for segments in attempt.slices
+        self._timeout = compute_timeout(attempt.latencies.part, PART_FACTOR)
+        code = attempt.spec.code
+        self._terminal_bytes = self._get_message_size(code.terminal_stripe_count)
+        attempt.reserved_bytes = self._terminal_bytes + self._get_message_size(code.stripe_count)
+
+    def list_headers(self) -> list[Round]:
+        return [coded.header for coded in self.rounds.values() if coded.header.kind != "repair"]
+
+    def order_first_round(
+        self, contributors: Mapping[int, Sequence[str]], parity_count: int, now: float
+    ) -> None:
+        attempt, code = self._attempt, self._attempt.spec.code
+        coded = create_round(
+            attempt.plan,
+            attempt.group,
+            "first",
+            contributors,
+            code.prime,
+            code.stripe_count,
+            parity_count=parity_count,
         )
+        attempt.reserved_bytes, self._cut_at = self._terminal_bytes, now
+        self._send_orders(coded, list(self.routes), now)
 
-    def list_headers(self, is_repair: bool = False) -> list[Round]:
-        headers = (coded.header for coded in self.rounds.values())
-        return [header for header in headers if (header.kind == "repair") == is_repair]
-
-    def start(self, now: float) -> None:
-        coding = self._attempt.spec.config.coding
-        if coding.schedule == "adaptive":
-            self.scheduler = ShardScheduler(self._attempt, self.group)
-            self.scheduler.start()
-            return
-        spare_count = len(self._placement.holders[0]) - self._attempt.spec.code.stripe_count
-        parity_count = max(0, min(coding.max_liars, spare_count - coding.max_stragglers))
-        self._order_first_round(self._holders, parity_count, now)
-
-    def handle_progress(self, member: Member, shard: int, now: float) -> None:
-        if self.scheduler is None:
-            return
-        self.progress_at = now
-        self.scheduler.handle_progress(member, shard)
-        if self.scheduler.is_complete:
-            self.scheduler.discard_lost_copies()
-        if self.scheduler.is_complete:
-            copy_count = self.scheduler.copy_count
-            cut = {shard: copies[:copy_count] for shard, copies in self.scheduler.copies.items()}
-            self.scheduler, self.cut_at = None, now
-            self._order_first_round(cut, 0, now)
-
-    def record_arrival(self, round_id: bytes, slice_index: int, name: str, now: float) -> bool:
+    def record_arrival(
+        self, destination: str, round_id: bytes, slice_index: int, name: str, now: float
+    ) -> bool:
         """Count a part against its sender's budget. Return False if it was not expected."""
         senders = self.senders.get(slice_index, {}).get(round_id)
-        if senders is None or name in senders or name not in self.rounds[round_id].members:
+        if senders is None or name in senders:
+            return False
+        attempt, coded = self._attempt, self.rounds[round_id]
+        header = coded.header
+        if name not in coded.combinations or destination != self._get_route(header, slice_index):
             return False
         senders.add(name)
         self.progress_at = now
-        coded = self.rounds[round_id]
-        self._attempt.used_bytes[name] += self._part_sizes[round_id, slice_index]
-        self._attempt.arrival_at[self._get_destination(coded.header, slice_index)] = now
-        if len(senders) == (len(coded.members) + 1) // 2 and coded.header.kind != "patch":
-            waited = now - max(
-                self._ordered_at[round_id, slice_index], self._get_finish_time(coded)
-            )
-            self._median_seconds[round_id, slice_index] = waited
-        is_timed = coded.header.kind == "first" and not self._is_static
-        if is_timed:
-            self._time_message(round_id, name, now - self._ordered_at[round_id, slice_index])
-        elif self._is_static and slice_index == 0:
-            started_at = max(coded.members[name].last_progress_at, self._ordered_at[round_id, 0])
-            self._attempt.timings.part.add_sample(now - started_at)
+        attempt.received_bytes[name] += self._part_sizes[round_id, slice_index]
+        ordered_at = self._ordered_at[round_id, slice_index]
+        if len(senders) == (len(header.workers) + 1) // 2 and header.kind != "patch":
+            finished_at = median(attempt.finished_at.get(n, 0.0) for n in header.workers)
+            self._median_seconds[round_id, slice_index] = now - max(ordered_at, finished_at)
+        if header.kind == "first":
+            started_at = max(ordered_at, attempt.finished_at.get(name, 0.0))
+            self._arrival_seconds.setdefault(name, []).append(now - started_at)
+        if header.kind == "repair":
+            if len(senders) >= header.dimension:
+                self.repairs.pop(slice_index, None)
+        elif slice_index in self.pending and self._suffice(self.senders[slice_index]):
+            self.finish_slices([slice_index])
         return True
 
-    def _time_message(self, round_id: bytes, name: str, seconds: float) -> None:
-        """Sample a complete message. A minority of slow relays can at most double the sample."""
-        slice_count = sum(name in rounds.get(round_id, ()) for rounds in self.senders.values())
-        if 2 * slice_count >= len(self.routes) and len(set(self.routes.values())) > 1:
-            seconds = min(seconds, 2 * self._half_message_seconds.setdefault(name, seconds))
-        if slice_count == len(self.routes):
-            self._attempt.timings.part.add_sample(seconds)
+    def finish_slices(self, slices: Collection[int]) -> None:
+        if self.pending and self.pending.issubset(slices):
+            self._attempt.report.is_decodable = self._attempt.is_report_due = True
+            self.is_blocked = False
+        self.pending.difference_update(slices)
 
-    def is_sufficient(self, slice_index: int) -> bool:
-        senders = self.senders[slice_index]
-        return find_sufficient_rounds(self.list_headers(), senders, {}) is not None
+    def measure_message_seconds(self) -> float | None:
+        """Return the median duration of a message. A minority of slow relays cannot double it."""
+        count = len(self.routes)
+        samples = [
+            min(seconds[count - 1], 2 * seconds[(count - 1) // 2])
+            for seconds in self._arrival_seconds.values()
+            if len(seconds) >= count
+        ]
+        return median(samples) if samples else None
 
     def may_recover(self, now: float) -> bool:
         """Return whether late workers, unlike lost ones, may soon unblock the group."""
-        timeout = max(MIN_PART_GAP_SECONDS, self._attempt.timings.step.median)
-        return (
-            self.scheduler is None
-            and now - self.progress_at < timeout
-            and any(map(self._attempt.is_available, self.list_late_workers(now)))
+        timeout = max(MIN_PART_GAP_SECONDS, self._attempt.latencies.step)
+        return now - self.progress_at < timeout and any(
+            map(self._attempt.is_available, self.list_late_workers(now))
         )
 
-    def list_late_workers(self, now: float) -> list[Member]:
-        if self.scheduler:
-            return self.scheduler.list_overdue_workers(now)
+    def list_late_workers(self, now: float) -> list[str]:
         late = {
-            coded.members[name]: None
-            for slice_index, rounds in self.senders.items()
-            for coded in map(self.rounds.__getitem__, rounds)
-            for name in self._find_late_senders(coded, slice_index, now)
+            name
+            for index in self.pending
+            for round_id in self.senders[index]
+            for name in self._find_late_senders(round_id, index, now)
         }
-        return list(late)
+        return sorted(late)
 
-    def hedge(self, pending: Mapping[int, Mapping[bytes, int]], now: float) -> list[str]:
-        """Advance the group. pending maps each undecoded slice to its failed message counts.
-
-        Return the relays that seem to withhold parts.
-        """
-        if self.scheduler:
-            self.scheduler.discard_lost_copies()
-            self.scheduler.rebalance(now)
-            self.is_blocked = not self.scheduler.is_feasible
-            return []
+    def hedge(self, now: float) -> None:
+        attempt = self._attempt
+        for index, header in list(self.repairs.items()):
+            late = self._find_late_senders(header.round_id, index, now)
+            if len(header.workers) - len(late) < header.dimension:
+                del self.repairs[index]
+                self._fail_repair(index)
         self.is_blocked = False
-        is_early = now - self.cut_at < self._attempt.timings.part.get_timeout(2)
-        if is_early and all(map(self._attempt.is_available, self._placement.members)):
-            return []
-        blocked = [i for i, failed in pending.items() if not self._can_finish(i, failed, now)]
+        if now - self._cut_at < self._timeout and not attempt.dropped:
+            return
+        pending = sorted(self.pending)
+        blocked = [index for index in pending if not self._can_finish(index, now)]
         if not blocked:
-            return []
+            return
         first = next(iter(self.rounds.values()))
-        late_by_slice = {i: self._find_late_senders(first, i, now) for i in blocked}
-        late = set.intersection(*late_by_slice.values()) or late_by_slice[blocked[0]]
-        # Connected workers that another destination has heard from are not the cause.
-        heard_elsewhere = {
-            index: sum(
-                first.members[name].is_connected and self._has_reached_other_route(name, index)
-                for name in names
-            )
+        first_id = first.header.round_id
+        late_by_slice = {index: self._find_late_senders(first_id, index, now) for index in blocked}
+        suspects = {
+            self.routes[index]: None
             for index, names in late_by_slice.items()
+            if self._is_relay_suspect(first.header, index, names)
         }
-        coding = self._attempt.spec.config.coding
-        suspects = [
-            self.routes[index]
-            for index, names in late_by_slice.items()
-            if self.routes[index] != LEADER
-            and (
-                heard_elsewhere[index] > max(coding.max_stragglers, 1)
-                or (names and not self.senders[index][first.header.round_id])
-                or sum(first.members[name].is_connected for name in names) > len(first.members) / 2
-            )
-        ]
-        if suspects:
-            return suspects
+        if suspects:  # The leader answers with another route.
+            new_suspects = [name for name in suspects if name not in self._suspects]
+            attempt.report.suspect_relays += new_suspects
+            attempt.is_report_due |= bool(new_suspects)
+            self._suspects.update(suspects)
+            return
+        late = set.intersection(*late_by_slice.values()) or late_by_slice[blocked[0]]
         for name in sorted(late):
             if len(self.rounds) == 1 and not self._has_reached_other_route(name, blocked[0]):
-                self._attempt.fleet.add_strike(name, now)
-                self._attempt.fleet.mark_slow(first.members[name], now)
-        if not self._order_patch(first, late, list(pending), now):
-            self.is_blocked = not self._order_terminal_round(list(pending), now)
-        return []
+                attempt.add_penalty(name, 1, "its coded message was late")
+        if not self._order_patch(first, late, pending, now):
+            self.is_blocked = not self._order_terminal_round(pending, now)
 
-    def reroute(self, slice_index: int, now: float) -> bool:
-        """Have a slice sent to the leader in place of its relay. Return False if over budget."""
-        self.routes[slice_index] = LEADER
-        relayed = [
-            self.rounds[round_id]
-            for round_id in self.senders[slice_index]
-            if self.rounds[round_id].header.kind in ("first", "patch")
-        ]
-        while relayed and self._order_round(relayed[0], [slice_index], now):
-            relayed.pop(0)
-        for coded in relayed:  # Only the relay has these parts.
-            del self.senders[slice_index][coded.header.round_id]
+    def reroute(self, destinations: Mapping[int, str], now: float) -> bool:
+        """Have slices sent to other destinations. Return False if that exceeds the budget."""
+        self._suspects.difference_update(self.routes[index] for index in destinations)
+        self.routes.update(destinations)
+        self.pending.update(destinations)
+        lost: set[int] = set()
+        for coded in [c for c in self.rounds.values() if c.header.kind in ("first", "patch")]:
+            round_id = coded.header.round_id
+            slices = [index for index in destinations if round_id in self.senders[index]]
+            if slices and (lost or not self._order_round(coded, slices, now)):
+                lost.update(slices)
+                for index in slices:  # Only the former relay has these parts.
+                    del self.senders[index][round_id]
+        self.finish_slices([i for i in destinations if self._suffice(self.senders[i])])
         terminal_id = self._terminal and self._terminal.header.round_id
-        is_covered = not relayed or terminal_id in self.senders[slice_index]
-        return is_covered or self._order_terminal_round([slice_index], now)
+        uncovered = sorted(index for index in lost if terminal_id not in self.senders[index])
+        return not uncovered or self._order_terminal_round(uncovered, now)
 
-    def order_repair(self, slice_index: int, segments: tuple[int, ...], now: float) -> bool:
-        """Order segments modulo the repair prime. Return False if that is impossible."""
+    def order_repair(self, slice_index: int, segments: tuple[int, ...], now: float) -> None:
+        """Order segments modulo the repair prime."""
         attempt, code = self._attempt, self._attempt.spec.code
         contributors = {
-            shard: [m for m in holders if m in attempt.finished[shard] and attempt.is_available(m)]
-            for shard, holders in self._holders.items()
+            shard: [n for n in holders if n in attempt.finished[shard] and attempt.is_available(n)]
+            for shard, holders in attempt.holders.items()
         }
         least_copies = min(map(len, contributors.values()))
-        for stripe_count in range(min(code.stripe_count, least_copies), least_copies + 1):
-            if stripe_count and self._order_round(
-                create_round(
-                    attempt.plan.step_id,
-                    self.group,
-                    "repair",
-                    contributors,
-                    code.repair_prime,
-                    stripe_count,
-                    segments=segments,
-                ),
-                [slice_index],
-                now,
-            ):
-                return True
-        return False
+        for stripe_count in range(max(1, min(code.stripe_count, least_copies)), least_copies + 1):
+            coded = create_round(
+                attempt.plan,
+                attempt.group,
+                "repair",
+                {shard: names[: stripe_count + 1] for shard, names in contributors.items()},
+                code.repair_prime,
+                stripe_count,
+                segments=segments,
+            )
+            if self._order_round(coded, [slice_index], now):
+                self.repairs[slice_index] = coded.header
+                return
+        self._fail_repair(slice_index)
 
-    def can_finish_repair(self, slice_index: int, now: float) -> bool:
-        return self._can_finish(slice_index, {}, now, is_repair=True)
+    def _fail_repair(self, slice_index: int) -> None:
+        self._attempt.report.failed_repairs.append(slice_index)
+        self._attempt.is_report_due = True
 
-    @property
-    def _is_static(self) -> bool:
-        return self._attempt.spec.config.coding.schedule == "static"
-
-    def _get_destination(self, header: Round, slice_index: int) -> str:
+    def _get_route(self, header: Round, slice_index: int) -> str:
         return LEADER if header.kind in ("terminal", "repair") else self.routes[slice_index]
 
-    def _get_finish_time(self, coded: CodedRound) -> float:
-        """Return when the median contributor of a round finished its latest shard."""
-        return median(self._attempt.finished_at.get(m, 0.0) for m in coded.members.values())
+    def _suffice(self, senders: Mapping[bytes, Collection[str]]) -> bool:
+        return find_sufficient_rounds(self.list_headers(), senders, {}) is not None
+
+    def _is_relay_suspect(self, first: Round, slice_index: int, late: set[str]) -> bool:
+        if self.routes[slice_index] == LEADER or not late:
+            return False
+        # Connected workers that another destination has heard from are not the cause.
+        connected = list(filter(self._attempt.is_available, late))
+        heard_count = sum(self._has_reached_other_route(name, slice_index) for name in connected)
+        return (
+            heard_count > max(self._attempt.spec.config.coding.max_stragglers, 1)
+            or len(connected) > len(first.workers) / 2
+            or (bool(connected) and not self.senders[slice_index][first.round_id])
+        )
 
     def _has_reached_other_route(self, name: str, slice_index: int) -> bool:
         first_id = next(iter(self.rounds))
@@ -251,118 +235,104 @@ class GroupRounds:
             for index, rounds in self.senders.items()
         )
 
-    def _find_late_senders(self, coded: CodedRound, slice_index: int, now: float) -> set[str]:
-        attempt, round_id = self._attempt, coded.header.round_id
+    def _find_late_senders(self, round_id: bytes, slice_index: int, now: float) -> set[str]:
         if (senders := self.senders[slice_index].get(round_id)) is None:
             return set()
+        attempt, coded, timeout = self._attempt, self.rounds[round_id], self._timeout
         ordered_at = self._ordered_at[round_id, slice_index]
-        timeout = attempt.timings.part.get_timeout(2)
         if (median_seconds := self._median_seconds.get((round_id, slice_index))) is not None:
             timeout = max(timeout, CONGESTION_FACTOR * median_seconds)
-        elif coded.header.kind != "patch":
-            # A destination that still receives the parts of other groups is only congested.
-            destination = self._get_destination(coded.header, slice_index)
-            busy_seconds = max(attempt.arrival_at.get(destination, 0.0) - ordered_at, 0.0)
+        elif coded.header.kind != "patch" and not self._have_most_slices_arrived(coded.header):
             timeout *= SHARED_DELAY_FACTOR
-            timeout += min(busy_seconds, SHARED_DELAY_FACTOR * timeout)
         late = set()
-        for name, member in coded.members.items():
+        for name, combination in coded.combinations.items():
             if name in senders:
                 continue
-            shards = coded.combinations[name].shards
-            if not attempt.is_available(member):
+            if not attempt.is_available(name):
                 late.add(name)
-            elif not all(member in attempt.finished[shard] for shard in shards):
-                if attempt.is_overdue(member, now, ordered_at + timeout):
+            elif not all(name in attempt.finished[shard] for shard in combination.shards):
+                queue = self._scheduler.queues[name]
+                if now - ordered_at > timeout and (queue.is_stalled or not queue.tasks):
                     late.add(name)
-            elif now - max(ordered_at, attempt.finished_at.get(member, 0.0)) > timeout:
+            elif now - max(ordered_at, attempt.finished_at.get(name, 0.0)) > timeout:
                 late.add(name)
         return late
 
-    def _can_finish(
-        self,
-        slice_index: int,
-        failed_counts: Mapping[bytes, int],
-        now: float,
-        is_repair: bool = False,
-    ) -> bool:
-        """Return whether the slice becomes decodable if every part that is not late arrives."""
-        expected = {
-            round_id: self.rounds[round_id].members.keys()
-            - self._find_late_senders(self.rounds[round_id], slice_index, now)
-            for round_id in self.senders[slice_index]
-        }
-        headers = self.list_headers(is_repair)
-        return find_sufficient_rounds(headers, expected, failed_counts) is not None
-
-    def _order_first_round(
-        self, contributors: Mapping[int, Sequence[Member]], parity_count: int, now: float
-    ) -> None:
-        code = self._attempt.spec.code
-        coded = create_round(
-            self._attempt.plan.step_id,
-            self.group,
-            "first",
-            contributors,
-            code.prime,
-            code.stripe_count,
-            parity_count=parity_count,
+    def _have_most_slices_arrived(self, header: Round) -> bool:
+        """A delay of the other slices is then not shared, unless a worker still sends them."""
+        is_last_arrival_old = (
+            self._attempt.environment.get_time() - self.progress_at > self._timeout / PART_FACTOR
         )
-        self._send_orders(coded, list(self.routes), now)
+        is_majority = 2 * len(self.pending) <= len(self.routes)
+        return header.kind == "first" and is_majority and is_last_arrival_old
+
+    def _can_finish(self, slice_index: int, now: float) -> bool:
+        """Return whether the slice becomes decodable if every part that is not late arrives."""
+        return self._suffice(
+            {
+                round_id: self.rounds[round_id].combinations.keys()
+                - self._find_late_senders(round_id, slice_index, now)
+                for round_id in self.senders[slice_index]
+            }
+        )
 
     def _order_patch(
         self, first: CodedRound, late: set[str], slices: Sequence[int], now: float
     ) -> bool:
         """Have the other holders of one late worker's shards send that worker's message."""
-        attempt = self._attempt
+        attempt, queues = self._attempt, self._scheduler.queues
         targets = sorted(late - {header.patched_worker for header in self.list_headers()})
-        if self._is_static or self._terminal or not targets:
+        if attempt.spec.config.coding.schedule == "static" or self._terminal or not targets:
             return False
         target = min(targets, key=lambda name: len(first.combinations[name].shards))
         combination = first.combinations[target]
         ranked = {
             shard: sorted(
                 (
-                    holder
-                    for holder in self._holders[shard]
-                    if holder.name not in late
-                    and attempt.is_available(holder)
-                    and holder in attempt.ready_at
+                    name
+                    for name in attempt.holders[shard]
+                    if name not in late and attempt.is_available(name) and name in attempt.ready_at
                 ),
-                key=lambda m: (m not in attempt.finished[shard], m.slow_until > now),
+                key=lambda n: (
+                    n not in attempt.finished[shard],
+                    queues[n].is_slow,
+                    attempt.ordered_bytes[n],
+                ),
             )
             for shard in combination.shards
         }
-        for stripe_count in range(2, min(MAX_PATCH_STRIPES, *map(len, ranked.values())) + 1):
-            coded = create_round(
-                attempt.plan.step_id,
-                self.group,
-                "patch",
-                {shard: holders[:stripe_count] for shard, holders in ranked.items()},
-                first.header.prime,
-                stripe_count,
-                patched=(target, combination),
-            )
-            if self._order_round(coded, slices, now):
-                return True
+        # Holders without a message of their own can afford a patch under the tightest budget.
+        unspent = {
+            shard: [name for name in names if not attempt.ordered_bytes[name]]
+            for shard, names in ranked.items()
+        }
+        for holders, least_count in ((ranked, 2), (unspent, 1)):
+            max_count = min(MAX_PATCH_STRIPES, *map(len, holders.values()))
+            for stripe_count in range(least_count, max_count + 1):
+                coded = create_round(
+                    attempt.plan,
+                    attempt.group,
+                    "patch",
+                    {shard: names[:stripe_count] for shard, names in holders.items()},
+                    first.header.prime,
+                    stripe_count,
+                    patched=(target, combination),
+                )
+                if self._order_round(coded, slices, now):
+                    return True
         return False
 
     def _order_terminal_round(self, slices: Sequence[int], now: float) -> bool:
         """Order the static code over all holders, straight to the leader."""
-        code = self._attempt.spec.code
+        attempt, code = self._attempt, self._attempt.spec.code
         if self._terminal is None:
-            stripe_count = min(code.terminal_stripe_count, len(self._placement.holders[0]))
+            stripe_count = min(code.terminal_stripe_count, len(attempt.order.holders[0]))
             self._terminal = create_round(
-                self._attempt.plan.step_id,
-                self.group,
-                "terminal",
-                self._holders,
-                code.prime,
-                stripe_count,
+                attempt.plan, attempt.group, "terminal", attempt.holders, code.prime, stripe_count
             )
         header = self._terminal.header
         slices = [index for index in slices if header.round_id not in self.senders[index]]
-        available_count = sum(map(self._attempt.is_available, self._terminal.members.values()))
+        available_count = sum(map(attempt.is_available, header.workers))
         is_useful = bool(slices) and available_count >= header.dimension
         return is_useful and self._order_round(self._terminal, slices, now)
 
@@ -370,50 +340,58 @@ class GroupRounds:
         """Order a round if every contributor can afford it and the terminal message."""
         attempt = self._attempt
         size = self._get_round_size(coded, slices)
-        reserve = self._terminal_bytes - (size if coded is self._terminal else 0)
-        spent = max(attempt.ordered_bytes[name] for name in coded.members)
-        if spent + size + reserve > attempt.message_budget:
+        reserved_size = size if coded is self._terminal else 0
+        if min(map(attempt.get_spare_bytes, coded.combinations)) < size - reserved_size:
             return False
-        self._terminal_bytes = reserve  # Of the slices that have no terminal order yet.
+        attempt.reserved_bytes -= reserved_size
         is_resend = coded.header.round_id in self.rounds
-        attempt.event_counts["resend" if is_resend else coded.header.kind] += 1
+        attempt.count_event("resend" if is_resend else coded.header.kind)
         self._send_orders(coded, slices, now)
         return True
 
     def _send_orders(self, coded: CodedRound, slices: Collection[int], now: float) -> None:
         attempt, header = self._attempt, coded.header
-        routes = {index: self._get_destination(header, index) for index in slices}
+        routes = {index: self._get_route(header, index) for index in slices}
+        if header.round_id not in self.rounds:
+            attempt.report.rounds.append(coded)
+            attempt.is_report_due = True
         self.rounds[header.round_id], self.progress_at = coded, now
+        size = 0
         for index in slices:
             self.senders[index][header.round_id] = set()
             self._ordered_at[header.round_id, index] = now
             self._median_seconds.pop((header.round_id, index), None)
             self._part_sizes[header.round_id, index] = self._get_round_size(coded, [index])
-        for relay in sorted(set(routes.values()) - {LEADER}):
-            attempt.environment.send(relay, header)
-        size = self._get_round_size(coded, slices)
+            size += self._part_sizes[header.round_id, index]
         for name, combination in coded.combinations.items():
             attempt.ordered_bytes[name] += size
-            if attempt.is_available(coded.members[name]):
+            if attempt.is_available(name):
+                self._scheduler.order_shards(attempt, name, combination.shards, now)
                 order = Encode(
                     header.step_id,
                     header.round_id,
                     header.prime,
                     combination.shards,
-                    combination.coefficients.tobytes(),
+                    combination.coefficients,
                     routes,
                     header.segments,
-                    attempt.checked_version,
                 )
                 attempt.environment.send(name, order)
+        for relay in sorted(set(routes.values()) - {LEADER}):
+            attempt.environment.send(relay, header)
 
     def _get_round_size(self, coded: CodedRound, slices: Iterable[int]) -> int:
         attempt = self._attempt
-        return self._get_order_size(
-            get_part_size(attempt.spec, attempt.layout, coded.header, attempt.slices[index])
+        return _add_framing(
+            get_part_size(attempt.spec, attempt.layout, coded.header, self._slices[index])
             for index in slices
         )
 
-    @staticmethod
-    def _get_order_size(part_sizes: Iterable[int]) -> int:
-        return sum(int(size * TLS_EXPANSION) + PART_FRAMING_BYTES for size in part_sizes)
+    def _get_message_size(self, stripe_count: int) -> int:
+        layout, prime = self._attempt.layout, self._attempt.spec.code.prime
+        lengths = map(layout.get_length, self._slices)
+        return _add_framing(get_message_size(length, stripe_count, prime) for length in lengths)
+
+
+def _add_framing(part_sizes: Iterable[int]) -> int:
+    return sum(int(size * TLS_EXPANSION) + PART_FRAMING_BYTES for size in part_sizes)

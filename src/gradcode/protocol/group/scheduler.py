@@ -1,188 +1,422 @@
-"""The adaptive schedule: which holder computes which shard, until each has enough copies."""
+"""Which member of a group computes which shard next, over all steps that are in flight.
 
-from math import inf
+A worker has at most QUEUE_DEPTH tasks of a kind, and gets another when it reports one, so faster
+workers compute more without any estimate of their speed. Critical tasks are the copies that a cut
+needs. Audits are all other copies.
+"""
 
-from gradcode.protocol.leader.attempt import Attempt
-from gradcode.protocol.leader.fleet import Member
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from statistics import median
+
+from gradcode.protocol.group.attempt import GroupAttempt
 from gradcode.protocol.messages import Assign
+from gradcode.protocol.timing import compute_timeout
+from gradcode.verification.summary import get_summary_type
 
-# A copy moves only if it then finishes earlier by this fraction of a shard's duration.
-MIN_GAIN = 0.25
-# In shard durations. A worker that becomes idle or overdue causes a rebalance at once.
-REBALANCE_INTERVAL = 0.7
+QUEUE_DEPTH = 2
+# In median shard durations. Past the first, idle workers race for a task and no cut waits for it.
+# Past the second, it is dealt again. Past the third, the group stops counting on the worker.
+OVERDUE_FACTOR, STALLED_FACTOR, LOST_FACTOR = 1.4, 3, 6
+MIN_LOST_SECONDS = 0.5
+# A group's median may differ from the fleet's by this factor, so a coalition cannot move it far.
+MAX_MEDIAN_RATIO = 2
+# Until the sum is checked, a worker keeps its gradients. It gets no audit beyond these limits.
+MAX_RETAINED_BYTES, MIN_RETAINED_COUNT = 512 << 20, 3
+REPORT_BYTES = 280  # Of a shard's Progress and Attestation, without the summary.
+SAMPLE_COUNT = 5
+# The weight of the newest task in a worker's share of overdue ones.
+OVERDUE_SHARE_RATE = 0.1
 
 
-class ShardScheduler:
-    """Deals copies by measured speed, then moves those that are projected to finish last."""
+@dataclass(eq=False)
+class WorkerQueue:
+    name: str
+    tasks: list["Task"] = field(default_factory=list)  # In the order in which they run.
+    busy_since: float = 0.0
+    samples: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLE_COUNT))
+    is_overdue: bool = False  # With its running task.
+    is_slow: bool = False  # With its running task or the one before.
+    is_stalled: bool = False  # Until its next report.
+    silent_since: float | None = None  # Unlike busy_since, a cancellation does not reset it.
+    overdue_share: float = 0.0
 
-    def __init__(self, attempt: Attempt, group: int) -> None:
-        placement = attempt.placements[group]
-        self._attempt = attempt
-        self._holders = dict(
-            zip(attempt.spec.get_group_shards(group), placement.holders, strict=True)
-        )
-        self.copy_count = min(attempt.spec.code.copy_count, len(placement.holders[0]))
-        self.copies: dict[int, list[Member]] = {shard: [] for shard in self._holders}
-        self._unfinished = set(self._holders)
-        self._queues: dict[Member, list[int]] = {member: [] for member in placement.members}
-        self._assigned_at = dict.fromkeys(placement.members, attempt.started_at)
-        self._overdue: set[Member] = set()
-        self._stragglers: set[Member] = set()  # Overdue at any time in this attempt.
-        self._is_stale = False
-        self._next_rebalance_at = 0.0
-        self.is_feasible = True
+    def add_sample(self, seconds: float) -> None:
+        self.samples.append(seconds)
+        self.overdue_share += OVERDUE_SHARE_RATE * (self.is_overdue - self.overdue_share)
+
+
+@dataclass(eq=False)
+class Task:
+    step: "StepTasks"
+    queue: WorkerQueue
+    shard: int
+    is_critical: bool
+    is_ordered: bool = False  # A coded message needs it, so it is never moved or cancelled.
 
     @property
-    def is_complete(self) -> bool:
-        return not self._unfinished
+    def priority(self) -> tuple[bool, int]:
+        return not self.is_critical, self.step.attempt.plan.version
 
-    def start(self) -> None:
-        # A worker that has not acknowledged the previous plan gets work once it acknowledges.
-        seconds = {
-            member: member.shard_seconds
-            * (1 if member.unacknowledged_since in (None, self._attempt.started_at) else 1000)
-            for member in self._queues
-        }
-        finish_times = dict(seconds)
-        chosen: dict[int, list[Member]] = {shard: [] for shard in self._holders}
-        for _ in range(self.copy_count):
-            for shard, holders in self._holders.items():
-                candidates = [holder for holder in holders if holder not in chosen[shard]]
-                member = min(candidates, key=finish_times.__getitem__)
-                chosen[shard].append(member)
-                self._queues[member].append(shard)
-                finish_times[member] += seconds[member]
-        for member, queue in self._queues.items():
-            if queue:
-                self._send_queue(member)
 
-    def handle_progress(self, member: Member, shard: int) -> None:
-        if member not in self._holders[shard] or member in self.copies[shard]:
-            return
-        self.copies[shard].append(member)
+class StepTasks:
+    def __init__(self, attempt: GroupAttempt) -> None:
+        self.attempt = attempt
+        self.by_shard: dict[int, dict[str, Task]] = {shard: {} for shard in attempt.signer_counts}
+        self.dealt: set[tuple[str, int]] = set()  # Not yet reported, even if cancelled.
+        self.finished_counts: Counter[str] = Counter()
+        self.critical_names: set[str] = set()
+        self.delayed_shards: set[int] = set()  # A critical copy was overdue or lost.
+        self.copy_count = min(attempt.spec.contributor_count, len(attempt.order.holders[0]))
+        # With this many copies of each shard, every member computes one.
+        self.span = max(self.copy_count, len(attempt.members) // len(attempt.holders))
+        # Ranks rotate, so that no worker is always the spare.
+        ranked: dict[str, list[tuple[int, int]]] = {name: [] for name in attempt.members}
+        for shard, holders in attempt.holders.items():
+            for rank, name in enumerate(holders):
+                rotated = (rank + attempt.plan.version) % self.span if rank < self.span else rank
+                ranked[name].append((rotated, shard))
+        self.held = {name: [shard for _, shard in sorted(ranked[name])] for name in ranked}
+        self.names = sorted(ranked, key=lambda name: min(ranked[name], default=(1 << 20, 0)))
+        vector_bytes = 2 * attempt.layout.padded_length
+        self.retention_limit = max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // vector_bytes)
+        summary_bytes = get_summary_type(attempt.layout.segment_count).itemsize
+        self.report_bytes = REPORT_BYTES + summary_bytes
+
+    def list_copies(self, shard: int) -> list[str]:
+        """Return the holders that have computed shard, earliest first."""
+        holders = self.attempt.holders[shard]
+        return [name for name in self.attempt.finished[shard] if name in holders]
+
+    def may_take(self, name: str, shard: int) -> bool:
+        return name not in self.by_shard[shard] and name not in self.attempt.finished[shard]
+
+
+class TaskScheduler:
+    def __init__(self) -> None:
+        self.steps: dict[GroupAttempt, StepTasks] = {}
+        self.queues: dict[str, WorkerQueue] = {}
+        self.shard_seconds = 0.0
+        self._changed: dict[tuple[GroupAttempt, str], None] = {}
+        self._is_stale = False
+
+    def add_attempt(self, attempt: GroupAttempt) -> None:
+        self.steps[attempt] = StepTasks(attempt)
+        names = {name for step in self.steps for name in step.members}
+        self.queues = {name: self.queues.get(name) or WorkerQueue(name) for name in sorted(names)}
+        fleet_seconds = attempt.latencies.shard
+        seconds = self.measure_shard_seconds() or fleet_seconds
+        self.shard_seconds = min(seconds, MAX_MEDIAN_RATIO * fleet_seconds)
         self._is_stale = True
-        if shard in self._queues[member]:
-            self._queues[member].remove(shard)
-        if not self._queues[member]:
-            self._next_rebalance_at = 0.0
-        if len(self.copies[shard]) == self.copy_count:
-            self._unfinished.discard(shard)
-            for holder in self._holders[shard]:
-                if shard in self._queues[holder]:
-                    self._queues[holder].remove(shard)
-                    self._send_queue(holder)
-                    self._record_abandoned_copy(holder)
 
-    def list_overdue_workers(self, now: float) -> list[Member]:
-        return [
-            member
-            for member, queue in self._queues.items()
-            if queue and self._attempt.is_overdue(member, now, self._assigned_at[member])
-        ]
+    def remove_attempt(self, attempt: GroupAttempt, now: float) -> None:
+        for tasks in self.steps.pop(attempt).by_shard.values():
+            for task in list(tasks.values()):
+                self._cancel_task(task, now)
+        self._is_stale = True
 
-    def discard_lost_copies(self) -> None:
-        """Forget the copies of workers that can no longer send a message."""
-        lost = [member for member in self._queues if not self._attempt.is_available(member)]
-        for member in lost:
-            self._next_rebalance_at = 0.0
-            del self._queues[member]
-            self._is_stale = True
-            for shard, holders in self._holders.items():
-                self._holders[shard] = tuple(h for h in holders if h is not member)
-                self.is_feasible &= len(self._holders[shard]) >= self.copy_count
-                if member in self.copies[shard]:
-                    self.copies[shard].remove(member)
-                    if len(self.copies[shard]) < self.copy_count:
-                        self._unfinished.add(shard)
+    def measure_shard_seconds(self) -> float | None:
+        samples = [queue.samples[-1] for queue in self.queues.values() if queue.samples]
+        return median(samples) if 2 * len(samples) > len(self.queues) else None
 
-    def rebalance(self, now: float) -> None:
-        overdue = set(self.list_overdue_workers(now))
-        is_due = self._is_stale and now >= self._next_rebalance_at
-        if not (is_due or overdue != self._overdue) or not self.is_feasible:
+    def order_shards(
+        self, attempt: GroupAttempt, name: str, shards: Iterable[int], now: float
+    ) -> None:
+        """Record the shards that a worker must compute for a coded message."""
+        step = self.steps[attempt]
+        for shard in shards:
+            if step.may_take(name, shard):
+                self._add_task(step, self.queues[name], shard, True, now)
+            if task := step.by_shard[shard].get(name):
+                task.is_critical = task.is_ordered = True
+
+    def end_critical_phase(self, attempt: GroupAttempt, now: float, ends_orders: bool) -> None:
+        """Turn the critical tasks of attempt into audits, and cancel those that are not needed."""
+        step = self.steps[attempt]
+        for shard, tasks in step.by_shard.items():
+            for task in tasks.values():
+                if task.is_critical and (ends_orders or not task.is_ordered):
+                    task.is_critical = task.is_ordered = False
+                    self._changed[attempt, task.queue.name] = None
+            self._cancel_surplus(step, shard, now)
+        self._is_stale = True
+
+    def update_signer_counts(self, attempt: GroupAttempt, now: float) -> None:
+        step = self.steps[attempt]
+        for shard in attempt.signer_counts:
+            step.by_shard.setdefault(shard, {})
+            self._cancel_surplus(step, shard, now)
+        self._is_stale = True
+
+    def remove_worker(self, attempt: GroupAttempt, name: str, now: float) -> None:
+        step = self.steps[attempt]
+        for task in [task for task in self.queues[name].tasks if task.step is step]:
+            self._cancel_task(task, now)
+        step.delayed_shards.update(step.held[name])
+        self._is_stale = True
+
+    def handle_progress(
+        self, attempt: GroupAttempt, name: str, shard: int, is_computed: bool, now: float
+    ) -> None:
+        """Only the first report of a dealt task has any effect."""
+        step, queue = self.steps[attempt], self.queues[name]
+        if (name, shard) not in step.dealt:
             return
-        self._next_rebalance_at = now + REBALANCE_INTERVAL * self._attempt.timings.shard.median
-        self._is_stale, self._overdue = False, overdue
-        self._stragglers |= overdue
-        for member in overdue:
-            self._attempt.fleet.mark_slow(member, now)
-        changed: dict[Member, None] = {}
-        unmovable: set[int] = set()
-        while self._move_critical_copy(now, changed, unmovable):
-            pass
-        for member in changed:
-            self._send_queue(member)
+        step.dealt.remove((name, shard))
+        attempt.finished[shard][name] = now
+        step.finished_counts[name] += 1
+        task = step.by_shard[shard].get(name)
+        if task is None:  # It crossed its cancellation.
+            self._cancel_surplus(step, shard, now)
+            return
+        if task.is_critical:
+            attempt.finished_at[name] = now
+        if is_computed:
+            queue.add_sample(now - max(queue.busy_since, attempt.ready_at.get(name, 0.0)))
+        was_slow = queue.is_slow
+        queue.is_slow, queue.is_overdue, queue.is_stalled = queue.is_overdue, False, False
+        self._remove_task(task)
+        queue.busy_since = now
+        queue.silent_since = now if queue.tasks else None
+        self._cancel_surplus(step, shard, now)
+        self._is_stale |= was_slow
+        # A worker cannot postpone a critical task by reporting one new audit after another.
+        if task.is_critical or not any(other.is_critical for other in queue.tasks):
+            self._deal_tasks([queue], now)
 
-    def _get_shard_seconds(self, member: Member) -> float:
-        """A straggler that has finished one shard is expected to stay slow for this step."""
-        latest_seconds = member.latest_shard_seconds if member in self._stragglers else 0.0
-        return max(member.shard_seconds, latest_seconds)
+    def get_age(self, name: str, now: float) -> float:
+        """Return for how long the worker could have been computing its running task."""
+        queue = self.queues[name]
+        if not queue.tasks:
+            return 0.0
+        start = min(task.step.attempt.get_start_time(name) for task in queue.tasks)
+        return now - max(queue.busy_since, start)
 
-    def _project(self, now: float) -> tuple[dict[int, list[float]], dict[Member, float]]:
-        """Return the finish times of each shard's queued copies, and of one more per worker."""
-        copy_times: dict[int, list[float]] = {shard: [] for shard in self._unfinished}
-        next_times = {}
-        for member, queue in self._queues.items():
-            seconds = self._get_shard_seconds(member)
-            if member in self._overdue:
-                time = inf
-            elif queue:
-                busy_since = self._attempt.get_busy_since(member, self._assigned_at[member])
-                time = max(busy_since, member.last_progress_at, now - 0.9 * seconds)
-            else:
-                time = now if member in self._attempt.ready_at else inf
-            for shard in queue:
-                time += seconds
-                copy_times[shard].append(time)
-            next_times[member] = time + seconds
-        return copy_times, next_times
+    def is_lost(self, attempt: GroupAttempt, name: str, now: float) -> bool:
+        since = self.queues[name].silent_since
+        timeout = max(MIN_LOST_SECONDS, LOST_FACTOR * self.shard_seconds)
+        return since is not None and now - max(since, attempt.get_start_time(name)) > timeout
 
-    def _move_critical_copy(
-        self, now: float, changed: dict[Member, None], unmovable: set[int]
-    ) -> bool:
-        """Improve the shard that finishes last. Return whether another move may help."""
-        copy_times, next_times = self._project(now)
-        deadline, shard = -inf, -1
-        for candidate, times in copy_times.items():
-            missing_count = self.copy_count - len(self.copies[candidate])
-            time = sorted(times)[missing_count - 1] if len(times) >= missing_count else inf
-            if time > deadline and candidate not in unmovable:
-                deadline, shard = time, candidate
-        if shard < 0:
+    def check_timeouts(self, now: float) -> None:
+        overdue_seconds = compute_timeout(self.shard_seconds, OVERDUE_FACTOR)
+        stalled_seconds = compute_timeout(self.shard_seconds, STALLED_FACTOR)
+        for queue in self.queues.values():
+            if queue.is_overdue and queue.is_stalled:
+                continue
+            age = self.get_age(queue.name, now)
+            if age > overdue_seconds and not queue.is_overdue:
+                queue.is_overdue = queue.is_slow = self._is_stale = True
+            if age > stalled_seconds and not queue.is_stalled:
+                queue.is_stalled = self._is_stale = True
+
+    def may_exhaust_memory(self, attempt: GroupAttempt) -> bool:
+        return len(attempt.signer_counts) >= self.steps[attempt].retention_limit
+
+    def request_deal(self) -> None:
+        self._is_stale = True
+
+    def send_assignments(self, now: float) -> None:
+        """Deal what has become possible, and send each queue that has changed."""
+        if self._is_stale and self.steps:
+            self._is_stale = False
+            names = dict.fromkeys([*next(reversed(self.steps.values())).names, *self.queues])
+            self._deal_tasks(sorted(map(self.queues.__getitem__, names), key=_is_slow), now)
+        for attempt, name in self._changed:
+            if attempt in self.steps and attempt.is_available(name):
+                step = self.steps[attempt]
+                tasks = [task for task in self.queues[name].tasks if task.step is step]
+                tasks.sort(key=lambda task: not task.is_critical)
+                shards = tuple(task.shard for task in tasks)
+                critical_count = sum(task.is_critical for task in tasks)
+                attempt.environment.send(name, Assign(attempt.plan.step_id, shards, critical_count))
+        self._changed = {}
+
+    def select_cut(self, attempt: GroupAttempt, now: float) -> dict[int, list[str]] | None:
+        """Return the contributors of each shard, once waiting for more copies would not pay."""
+        step, stripe_count = self.steps[attempt], attempt.spec.code.stripe_count
+        cut = {}
+        for shard in attempt.holders:
+            copies = cut[shard] = step.list_copies(shard)
+            if len(copies) < step.copy_count and (
+                len(copies) < stripe_count or self._awaits_copy(step, shard, now)
+            ):
+                return None
+        count = min(step.copy_count, *map(len, cut.values()))
+        if count < step.copy_count:
+            responsive = (n for n in attempt.ready_at if not self.queues[n].is_overdue)
+            if sum(map(attempt.is_available, responsive)) < attempt.spec.min_group_size:
+                return None
+        return {shard: copies[:count] for shard, copies in cut.items()}
+
+    def count_obtainable(self, attempt: GroupAttempt, now: float) -> Iterator[tuple[int, int]]:
+        """Yield each shard that lacks signers, with the number that the group can still get."""
+        step, usable = self.steps[attempt], None
+        for shard, count in attempt.signer_counts.items():
+            if len(finished := attempt.finished[shard]) < count:
+                if usable is None:
+                    usable = {n for n in attempt.members if not self.is_lost(attempt, n, now)}
+                    affordable = {n for n in usable if self._may_audit(step, n)}
+                running = usable & step.by_shard[shard].keys()
+                yield shard, len(finished.keys() | running | affordable)
+
+    def _awaits_copy(self, step: StepTasks, shard: int, now: float) -> bool:
+        tasks = step.by_shard[shard].values()
+        attempt = step.attempt
+        others = (name for name in attempt.holders[shard] if name not in attempt.finished[shard])
+        if (
+            shard not in step.delayed_shards
+            and not any(task.queue.is_overdue for task in tasks)
+            and not all(self.queues[name].is_overdue for name in others)
+        ):
+            return True
+        step.delayed_shards.add(shard)
+        return any(
+            task.is_critical
+            and task is task.queue.tasks[0]
+            and not task.queue.is_overdue
+            and self.get_age(task.queue.name, now) > self.shard_seconds / 2
+            for task in tasks
+        )
+
+    def _deal_tasks(self, queues: list[WorkerQueue], now: float) -> None:
+        """Deal rank by rank, so that no worker has two tasks while another has none."""
+        for step in self.steps.values():
+            for depth in range(0 if step.attempt.is_cut else QUEUE_DEPTH):
+                for queue in queues:
+                    if sum(task.is_critical for task in queue.tasks) == depth:
+                        self._deal_critical_task(step, queue, depth == 0, now)
+        for depth in range(QUEUE_DEPTH):
+            for queue in queues:
+                if len(queue.tasks) == depth and not (depth and queue.is_slow):
+                    any(self._deal_audit(step, queue, now) for step in self.steps.values())
+
+    def _deal_critical_task(
+        self, step: StepTasks, queue: WorkerQueue, is_free: bool, now: float
+    ) -> None:
+        attempt, name = step.attempt, queue.name
+        if name not in attempt.members or not attempt.is_available(name):
+            return
+        if queue.is_slow and not is_free:
+            return
+        spare = movable = None
+        for shard in step.held[name]:
+            tasks, copy_count = step.by_shard[shard], len(step.list_copies(shard))
+            own_task = tasks.get(name)
+            if name in attempt.finished[shard] or (own_task and own_task.is_critical):
+                continue
+            counted = [t for t in tasks.values() if t.is_critical and not t.queue.is_slow]
+            if copy_count + len(counted) < step.copy_count:
+                if own_task:
+                    own_task.is_critical, self._changed[attempt, name] = True, None
+                else:
+                    self._add_task(step, queue, shard, True, now)
+                return
+            if own_task or not is_free:
+                continue
+            if copy_count + len(tasks) < min(attempt.signer_counts[shard], step.span):
+                spare = shard if spare is None else spare
+            if copy_count + len(counted) == step.copy_count and not queue.is_slow:
+                movable = movable or next(filter(_is_behind_critical_task, counted), None)
+        if movable:
+            self._move_task(movable, queue, now)
+        elif spare is not None and name not in step.critical_names:
+            self._add_task(step, queue, spare, True, now)
+
+    def _may_audit(self, step: StepTasks, name: str) -> bool:
+        attempt = step.attempt
+        if name in attempt.dropped or name in attempt.unresponsive or name not in attempt.members:
             return False
-        queued = [holder for holder in self._holders[shard] if shard in self._queues[holder]]
-        idle = [h for h in self._holders[shard] if h not in queued and h not in self.copies[shard]]
-        target = min(idle, key=next_times.__getitem__, default=None)
-        if target is None or not next_times[target] + MIN_GAIN * target.shard_seconds < deadline:
-            unmovable.add(shard)
-            self._is_stale |= deadline == inf  # A holder that becomes ready later can take it.
-            return deadline == inf
-        if len(queued) + len(self.copies[shard]) >= self.copy_count:
-            # The slowest copy is cancelled unless it is already running.
-            source = max(
-                queued,
-                key=lambda h: (
-                    next_times[h]
-                    - (len(self._queues[h]) - self._queues[h].index(shard))
-                    * self._get_shard_seconds(h)
-                ),
-            )
-            if self._queues[source][0] != shard:
-                self._queues[source].remove(shard)
-                changed[source] = None
-        if not self._queues[target]:
-            self._assigned_at[target] = now
-        self._queues[target].append(shard)
-        changed[target] = None
-        self._attempt.event_counts["moved_copies"] += 1
+        unattested_count = QUEUE_DEPTH + (0 if attempt.is_released else step.finished_counts[name])
+        return attempt.get_spare_bytes(name, unattested_count * step.report_bytes) >= 0
+
+    def _deal_audit(self, step: StepTasks, queue: WorkerQueue, now: float) -> bool:
+        attempt, name, is_idle = step.attempt, queue.name, not queue.tasks
+        retained_count = step.finished_counts[name] + len(queue.tasks)
+        is_full = retained_count >= step.retention_limit and not attempt.is_released
+        is_full = is_full and self.may_exhaust_memory(attempt)
+        least_count = attempt.spec.config.coding.max_liars + 1
+        best: tuple[int, int] = (0, -1)
+        raced, movable = None, None
+        for shard, count in attempt.signer_counts.items():
+            finished_count = len(attempt.finished[shard])
+            if is_full:  # The check of the sum, which frees the memory, needs this many.
+                count = min(count, least_count) if shard in attempt.own_shards else 0
+            if finished_count >= count or not step.may_take(name, shard):
+                continue
+            counted = [task for task in step.by_shard[shard].values() if not task.queue.is_stalled]
+            missing_count = count - finished_count - len(counted)
+            if missing_count > best[0]:
+                best = (missing_count, shard)
+            elif is_idle and not queue.is_slow:
+                if missing_count + sum(task.queue.is_overdue for task in counted) > 0:
+                    raced = shard if raced is None else raced
+                elif missing_count == 0:
+                    movable = movable or next(filter(_is_waiting_audit, counted), None)
+        if not (best[0] or raced is not None or movable) or not self._may_audit(step, name):
+            return False
+        if best[0]:
+            self._add_task(step, queue, best[1], False, now)
+        elif raced is not None:
+            attempt.count_event("raced_copies")
+            self._add_task(step, queue, raced, False, now)
+        elif movable:
+            self._move_task(movable, queue, now)
         return True
 
-    def _record_abandoned_copy(self, member: Member) -> None:
-        """Learn the speed of a worker that is so slow that it never finishes a shard."""
-        if member in self._overdue and member in self._attempt.ready_at:
-            now = self._attempt.environment.get_time()
-            started_at = max(self._attempt.ready_at[member], member.last_progress_at)
-            member.add_shard_sample(now - started_at)
+    def _add_task(
+        self, step: StepTasks, queue: WorkerQueue, shard: int, is_critical: bool, now: float
+    ) -> None:
+        task = step.by_shard[shard][queue.name] = Task(step, queue, shard, is_critical)
+        if not queue.tasks:
+            queue.busy_since = now
+        if queue.silent_since is None:
+            queue.silent_since = now
+        # The running task is not interrupted.
+        queue.tasks[1:] = sorted([*queue.tasks[1:], task], key=lambda other: other.priority)
+        step.dealt.add((queue.name, shard))
+        if is_critical:
+            step.critical_names.add(queue.name)
+        self._changed[step.attempt, queue.name] = None
 
-    def _send_queue(self, member: Member) -> None:
-        message = Assign(self._attempt.plan.step_id, tuple(self._queues[member]))
-        self._attempt.environment.send(member.name, message)
+    def _move_task(self, task: Task, queue: WorkerQueue, now: float) -> None:
+        task.step.attempt.count_event("moved_copies")
+        self._cancel_task(task, now)
+        self._add_task(task.step, queue, task.shard, task.is_critical, now)
+
+    def _remove_task(self, task: Task) -> None:
+        task.queue.tasks.remove(task)
+        del task.step.by_shard[task.shard][task.queue.name]
+
+    def _cancel_task(self, task: Task, now: float) -> None:
+        queue = task.queue
+        if task is queue.tasks[0]:
+            if queue.is_overdue:  # The speed of a worker that never finishes a shard.
+                queue.add_sample(self.get_age(queue.name, now))
+                queue.is_stalled = True
+            queue.busy_since, queue.is_overdue = now, False
+        self._remove_task(task)
+        if not queue.tasks and not queue.is_stalled:
+            queue.silent_since = None
+        self._changed[task.step.attempt, queue.name] = None
+        self._is_stale = True
+
+    def _cancel_surplus(self, step: StepTasks, shard: int, now: float) -> None:
+        attempt = step.attempt
+        if len(attempt.finished[shard]) >= attempt.signer_counts[shard]:
+            for task in list(step.by_shard[shard].values()):
+                is_needed = task.is_critical and len(step.list_copies(shard)) < step.copy_count
+                if not (task.is_ordered or is_needed):
+                    self._cancel_task(task, now)
+
+
+def _is_slow(queue: WorkerQueue) -> bool:
+    return queue.is_slow
+
+
+def _is_behind_critical_task(task: Task) -> bool:
+    return task is not next(other for other in task.queue.tasks if other.is_critical)
+
+
+def _is_waiting_audit(task: Task) -> bool:
+    return not task.is_critical and task is not task.queue.tasks[0]

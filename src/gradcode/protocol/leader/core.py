@@ -4,25 +4,28 @@ from dataclasses import dataclass
 
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Identity
+from gradcode.protocol.dispatch_messages import DispatcherReport
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.leader.control import ControlWriter
+from gradcode.protocol.leader.disputes import Dispute
 from gradcode.protocol.leader.events import EventLog
 from gradcode.protocol.leader.fleet import Fleet, Member, list_addresses
 from gradcode.protocol.leader.pipeline import Pipeline
-from gradcode.protocol.leader.step import OpenAudit
+from gradcode.protocol.leader.timings import Timings
 from gradcode.protocol.messages import (
     Dismissal,
     JobOffer,
+    Part,
     Probe,
-    Progress,
     Ready,
     Receipt,
     RelayAddress,
     RelayDirectory,
-    RelayStepMessage,
-    WorkerStepMessage,
+    SliceSum,
+    StepMessage,
+    TracedSum,
+    TraceReply,
 )
-from gradcode.protocol.timing import Timings
 from gradcode.schema.status import NodeStatus
 from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
@@ -31,7 +34,6 @@ from gradcode.training.shard import JobResources
 # How long the first step waits for another worker while fewer than expected have joined.
 NEW_JOB_QUIET_SECONDS = 10.0
 TAKEOVER_QUIET_SECONDS = 0.3
-MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.05
 MIN_VERSIONS_FOR_PROJECTION = 5
 MAX_DETAIL_LENGTH = 2000
 MAX_SHARD_SECONDS = 86_400.0
@@ -42,7 +44,7 @@ class JobStart:
     job: JobResources
     saved: Checkpoint
     probe_scales: FloatArray
-    open_audits: list[OpenAudit]
+    disputes: list[Dispute]  # That earlier leaders left open.
     is_takeover: bool  # The workers already run this job.
 
 
@@ -60,9 +62,8 @@ class LeaderCore:
         self._control = control
         self._events = events
         self._offer = JobOffer(term, start.job.spec, start.probe_scales.tobytes())
-        self.fleet = Fleet(
-            Timings(control.latest.job.expected_worker_count, start.job.layout.parameter_count)
-        )
+        timings = Timings(start.job.spec.group_count, start.job.layout.parameter_count)
+        self.fleet = Fleet(timings, self._add_event)
         self.pipeline = Pipeline(
             environment,
             start.job,
@@ -71,7 +72,7 @@ class LeaderCore:
             self.fleet,
             events,
             start.saved,
-            start.open_audits,
+            start.disputes,
         )
         self._quiet_seconds = TAKEOVER_QUIET_SECONDS if start.is_takeover else NEW_JOB_QUIET_SECONDS
         self._last_join_at = environment.get_time()
@@ -84,13 +85,14 @@ class LeaderCore:
     @property
     def tick_seconds(self) -> float:
         """How often handle_tick should run."""
-        return min(max(self.fleet.timings.shard.median / 10, MIN_TICK_SECONDS), MAX_TICK_SECONDS)
+        return self.fleet.timings.latencies.tick_seconds
 
     def handle_join(self, identity: Identity, address: RelayAddress | None = None) -> None:
         """Admit a worker, or a relay with its address."""
         if exclusion := self._control.latest.exclusions.get(identity.name):
             self._environment.send(identity.name, Dismissal(f"excluded: it {exclusion.reason}"))
             return
+        self.pipeline.remove_member(identity.name)
         member = self.fleet.add_member(identity, address)
         self._incompatibilities.pop(identity.name, None)
         now = self._environment.get_time()
@@ -98,37 +100,57 @@ class LeaderCore:
             self._joined_names.add(member.name)
             self._last_join_at = now
         self._environment.send(member.name, self._offer)
-        if address is None:
-            member.directory = list_addresses(self.fleet.select_relays(identity.site, now))
+        if address is None:  # It downloads the job's inputs before it has a group.
+            member.directory = list_addresses(
+                self.pipeline.planner.select_relays(identity.site, now)
+            )
             self._environment.send(member.name, RelayDirectory(member.directory))
 
+    def handle_dispatcher_join(self, name: str, site: str) -> None:
+        self.pipeline.dispatchers.add_dispatcher(name, site)
+        self._environment.send(name, self._offer)
+        self.pipeline.advance()
+
+    def handle_dispatcher_message(self, name: str, message: DispatcherReport) -> None:
+        if name in self.pipeline.dispatchers.remote:
+            self.pipeline.dispatchers.handle_message(name, message)
+            if self.pipeline.dispatchers.reports:
+                self.pipeline.advance()
+
     def handle_leave(self, name: str) -> None:
-        self.fleet.remove_member(name)
+        if self.fleet.get_member(name):
+            self._add_event("gone", f"{name} has disconnected")
+        self.pipeline.remove_member(name)
+        self.pipeline.dispatchers.remove_dispatcher(name)
+        self.pipeline.advance()
 
     def handle_message(
-        self,
-        name: str,
-        message: Probe | WorkerStepMessage | RelayStepMessage,
-        payload: Buffer,
-        wire_size: int,
+        self, name: str, message: Probe | StepMessage, payload: Buffer, wire_size: int
     ) -> None:
-        member = self.fleet.get_member(name)
+        member, pipeline = self.fleet.get_member(name), self.pipeline
         if member is None:
             return
         if isinstance(message, Probe):
             self._handle_probe(member, message)
-        elif member.is_compatible:
-            step = self.pipeline.steps_by_id.get(message.step_id)
-            if step is None:
-                return
-            if isinstance(message, Ready):
-                member.has_synced = True
-                newest = (self.pipeline.steps or [step])[-1]
-                is_current = newest is step or member in newest.attempt.ready_at
-                member.unacknowledged_since = None if is_current else newest.attempt.started_at
-            step.handle_message(member, message, payload, wire_size)
-            if not isinstance(message, Ready | Progress | Receipt):  # These complete no phase.
-                self.pipeline.advance()
+        elif not member.is_compatible:
+            return
+        elif isinstance(message, SliceSum | TraceReply | TracedSum):
+            if member.address and (step := pipeline.steps_by_id.get(message.step_id)):
+                relays, now = step.collection.relays, self._environment.get_time()
+                if isinstance(message, SliceSum):
+                    relays.handle_sum(member, message, payload, now)
+                else:
+                    relays.handle_trace_message(member, message, payload, now)
+        elif isinstance(message, Receipt) != (member.address is not None):
+            return
+        elif isinstance(message, Part):
+            pipeline.inbox.handle_part(member.identity, message, payload)
+        else:
+            if isinstance(message, Ready) and message.step_id in pipeline.steps_by_id:
+                self._record_ready(member, message.step_id)
+            pipeline.dispatchers.local.handle_message(name, message, payload, wire_size)
+        if pipeline.dispatchers.reports:
+            pipeline.advance()
 
     def handle_tick(self) -> None:
         now, pipeline = self._environment.get_time(), self.pipeline
@@ -164,27 +186,29 @@ class LeaderCore:
             joined_count = len(self.fleet.list_compatible_workers())
             expected_count = pipeline.record.expected_worker_count
             return f"waiting for workers: {joined_count} of {expected_count} have joined", True
-        reasons = [step.claim.verifier.describe_wait() for step in pipeline.steps if step.claim]
-        reason = pipeline.wait_reason or next(filter(None, reasons), None)
+        reason = pipeline.wait_reason
         if reason:
             return f"version {version} is waiting: {reason}", True
-        if pipeline.steps and pipeline.steps[0].claim:
+        if pipeline.steps and pipeline.steps[0].phase != "collecting":
             return f"verifying version {version}", False
         return f"computing version {version}", False
 
     def list_nodes(self) -> list[NodeStatus]:
         now, control, fleet = self._environment.get_time(), self._control.latest, self.fleet
-        nodes = [
-            NodeStatus(
-                member.name,
-                "relay" if member.address else "worker",
-                member.identity.site,
-                fleet.get_state(member, now),
-                control.groups.get(member.group_key),
-                shard_seconds=None if member.address else member.shard_seconds,
+        nodes = []
+        for member in (*fleet.workers.values(), *fleet.relays.values()):
+            state, detail = fleet.get_state(member, now)
+            nodes.append(
+                NodeStatus(
+                    member.name,
+                    "relay" if member.address else "worker",
+                    member.identity.site,
+                    state,
+                    control.groups.get(member.group_key),
+                    detail,
+                    member.shard_seconds,
+                )
             )
-            for member in (*fleet.workers.values(), *fleet.relays.values())
-        ]
         for name, identity in fleet.departed.items():
             node = NodeStatus(
                 name,
@@ -200,6 +224,20 @@ class LeaderCore:
             nodes.append(node)
         return nodes
 
+    def _add_event(self, kind: str, message: str) -> None:
+        self._events.add_event(kind, self.pipeline.saved.state.version + 1, message)
+
+    def _record_ready(self, member: Member, step_id: bytes) -> None:
+        """The members of a group are recorded together, when their dispatcher reports them."""
+        steps = self.pipeline.steps
+        attempt = self.pipeline.steps_by_id[step_id].attempt
+        if member.unacknowledged_since is not None and not any(
+            group.by_name.get(member.name) is member for group in attempt.groups
+        ):
+            self.fleet.record_acknowledgement(member)
+            if attempt is not steps[-1].attempt:
+                self.fleet.await_acknowledgement(member, steps[-1].attempt.started_at)
+
     def _handle_probe(self, member: Member, probe: Probe) -> None:
         record = self.pipeline.record
         if member.is_compatible or probe.job_id != record.spec.job_id:
@@ -214,12 +252,12 @@ class LeaderCore:
             self._environment.send(member.name, Dismissal(f"incompatible: {cause}"))
             self.fleet.remove_member(member.name)
             return
-        member.is_compatible = True
+        self.fleet.admit_worker(member)
         if not self.pipeline.is_started and member.name not in self._probed_names:
             self._probed_names.add(member.name)
             self._last_join_at = self._environment.get_time()
             if 0 < probe.seconds < MAX_SHARD_SECONDS:
-                self.fleet.timings.shard.add_sample(probe.seconds)
+                self.fleet.timings.probe.add_sample(probe.seconds)
         self.pipeline.send_live_plans(member)
 
     def _check_deadline(self) -> None:

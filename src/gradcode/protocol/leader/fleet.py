@@ -1,151 +1,165 @@
 """The leader's view of the connected workers and relays."""
 
-from collections import Counter, deque
-from collections.abc import Iterable
-from statistics import median
+from collections import Counter
+from collections.abc import Callable, Iterable
 
 from gradcode.pki.credentials import Identity
+from gradcode.protocol.dispatch_messages import GroupMeasurement
+from gradcode.protocol.leader.timings import Timings
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, RelayAddress
-from gradcode.protocol.timing import TIMER_SLACK_SECONDS, Timings
+from gradcode.protocol.timing import compute_timeout
 from gradcode.schema.status import NodeState
 
-OVERDUE_FACTOR = 1.4
+PROBATION_POINTS, MAX_POINTS = 2, 20
+POINTS_FORGIVEN_PER_VERSION = 0.05
+# A worker is shown as slow from the first share of overdue tasks, until it falls to the second.
+SLOW_SHARE, RECOVERED_SHARE = 0.65, 0.3
 MAX_PROBATION_SECONDS = 600.0
-MAX_HOSTED_RELAY_COUNT = 16  # For each site. An update has at least as many chunks.
 
 
 class Member:
     """One session of a node. A reconnection creates a new Member."""
 
-    def __init__(self, identity: Identity, timings: Timings, address: RelayAddress | None) -> None:
+    def __init__(self, identity: Identity, address: RelayAddress | None) -> None:
         self.identity = identity
         self.name = identity.name
+        self.group_key = f"{identity.host}/{identity.name}"
         self.address = address
         self.is_connected = True
         self.is_compatible = address is not None  # Relays take no probe.
         self.has_synced = False
-        self.last_progress_at = 0.0
         self.unacknowledged_since: float | None = None
-        self.slow_until = 0.0
-        self.missed_request_at = 0.0
-        self.last_message_at = 0.0  # Of a step; heartbeats do not count.
+        self.shard_seconds: float | None = None  # By its dispatcher's clock.
+        self.is_slow = False
         self.directory: tuple[RelayAddress, ...] = ()
-        self._timings = timings
-        self._samples: deque[float] = deque(maxlen=5)
-        self._own_seconds: float | None = None
-
-    @property
-    def group_key(self) -> str:
-        return f"{self.identity.host}/{self.name}"
-
-    @property
-    def is_responsive(self) -> bool:
-        """Whether the worker has shown any activity since it last missed a deadline."""
-        return self.last_message_at >= self.missed_request_at
-
-    def add_shard_sample(self, seconds: float) -> None:
-        self._samples.append(seconds)
-        self._own_seconds = median(self._samples)
-
-    @property
-    def shard_seconds(self) -> float:
-        """The expected duration of a shard, clamped because workers report it themselves."""
-        typical = self._timings.shard.median
-        return min(max(self._own_seconds or typical, typical / 3), typical * 4)
-
-    @property
-    def latest_shard_seconds(self) -> float:
-        return self._samples[-1] if self._samples else 0.0
-
-    @property
-    def shard_timeout(self) -> float:
-        expected = max(self.shard_seconds, self._timings.shard.upper_quartile)
-        return OVERDUE_FACTOR * expected + TIMER_SLACK_SECONDS
-
-    def is_overdue(self, now: float, busy_since: float) -> bool:
-        """Return whether a worker that has had work since busy_since has stopped finishing any."""
-        return now - max(self.last_progress_at, busy_since) > self.shard_timeout
 
 
 class Fleet:
-    def __init__(self, timings: Timings) -> None:
+    def __init__(self, timings: Timings, add_event: Callable[[str, str], None]) -> None:
         self.timings = timings
+        self._add_event = add_event
         self.workers: dict[str, Member] = {}
         self.relays: dict[str, Member] = {}
         self.departed: dict[str, Identity] = {}
+        self.revision = 0  # Changes with anything but time that a placement depends on.
         # Kept by name, so that reconnecting does not end a probation.
-        self._strikes: dict[str, float] = {}
-        self._probation_until: dict[str, float] = {}
+        self._points: dict[str, float] = {}
+        self._probations: dict[str, tuple[float, str]] = {}  # The end and the reason.
+        self._unacknowledged: dict[Member, None] = {}
 
     def add_member(self, identity: Identity, address: RelayAddress | None) -> Member:
         self.remove_member(identity.name)
         self.departed.pop(identity.name, None)
-        member = Member(identity, self.timings, address)
+        member = Member(identity, address)
         (self.relays if address else self.workers)[identity.name] = member
+        self.revision += 1
         return member
 
     def get_member(self, name: str) -> Member | None:
         return self.workers.get(name) or self.relays.get(name)
 
-    def remove_member(self, name: str) -> None:
+    def remove_member(self, name: str) -> Member | None:
         member = self.workers.pop(name, None) or self.relays.pop(name, None)
         if member:
             member.is_connected = False
             self.departed[name] = member.identity
+            self._unacknowledged.pop(member, None)
+            self.revision += 1
+        return member
 
-    def mark_slow(self, member: Member, now: float) -> None:
-        member.slow_until = now + 2 * self.timings.step.median
-        member.missed_request_at = now
+    def admit_worker(self, member: Member) -> None:
+        member.is_compatible = True
+        self.revision += 1
 
-    def add_strike(self, name: str, now: float, weight: float = 1) -> None:
-        """Record that a step waited for the node. Repeated strikes double its probation."""
+    def record_acknowledgement(self, member: Member) -> None:
+        self.revision += not member.has_synced
+        member.has_synced, member.unacknowledged_since = True, None
+        self._unacknowledged.pop(member, None)
+
+    def await_acknowledgement(self, member: Member, since: float) -> None:
+        if member.is_connected and member.unacknowledged_since is None:
+            member.unacknowledged_since = since
+            self._unacknowledged[member] = None
+
+    def add_measurement(
+        self, measurement: GroupMeasurement, members: Iterable[Member], planned_at: float
+    ) -> None:
+        for kind, seconds in measurement.seconds.items():
+            self.timings.add_sample(kind, seconds)
+        for member, worker in zip(members, measurement.workers, strict=True):
+            if worker.is_ready:
+                self.record_acknowledgement(member)
+            else:
+                self.await_acknowledgement(member, planned_at)
+            was_slow, member.shard_seconds = member.is_slow, worker.shard_seconds
+            member.is_slow = worker.overdue_share > (RECOVERED_SHARE if was_slow else SLOW_SHARE)
+            if member.is_slow and not was_slow:
+                self._add_event("slow", f"{member.name} is slow: {self._describe_speed(member)}")
+
+    def add_penalty(self, name: str, now: float, weight: float, reason: str) -> None:
+        """Record that a step waited for the node. Each further point doubles its probation."""
         if self.is_on_probation(name, now):
             return
-        strike_count = self._strikes[name] = min(self._strikes.get(name, 0) + weight, 20)
-        if strike_count >= 2:
-            duration = self.timings.step.median * 2**strike_count
-            self._probation_until[name] = now + min(duration, MAX_PROBATION_SECONDS)
+        points = self._points[name] = min(self._points.get(name, 0) + weight, MAX_POINTS)
+        if points >= PROBATION_POINTS:
+            seconds = min(self.timings.latencies.step * 2**points, MAX_PROBATION_SECONDS)
+            self._probations[name] = (now + seconds, reason)
+            self._add_event("probation", f"{name} is on probation for {seconds:.1f} s: {reason}")
 
-    def decay_strikes(self, now: float) -> None:
-        """Call once per version: 20 versions of good service cancel one strike."""
-        self._strikes = {
-            name: count if self.is_on_probation(name, now) else count - 0.05
-            for name, count in self._strikes.items()
-            if count > 0
+    def forgive_penalties(self, now: float) -> None:
+        """Call once per version."""
+        self._probations = {n: entry for n, entry in self._probations.items() if entry[0] > now}
+        self._points = {
+            name: points - POINTS_FORGIVEN_PER_VERSION * (name not in self._probations)
+            for name, points in self._points.items()
+            if points > 0
         }
 
     def is_on_probation(self, name: str, now: float) -> bool:
-        return self._probation_until.get(name, 0.0) > now
+        return name in self._probations and self._probations[name][0] > now
 
     def is_silent(self, member: Member, now: float) -> bool:
         """Return whether a worker has ignored plans for several steps."""
-        timeout = 2 * self.timings.step.median + self.timings.ready.get_timeout(4)
-        since = member.unacknowledged_since
-        return since is not None and now - since > timeout
+        since, latencies = member.unacknowledged_since, self.timings.latencies
+        return since is not None and (
+            now - since > 3 * latencies.step + compute_timeout(latencies.ready, 4)
+        )
 
-    def is_reliable(self, member: Member, now: float) -> bool:
-        return not self.is_on_probation(member.name, now) and not self.is_silent(member, now)
+    def find_unreliable_names(self, now: float) -> frozenset[str]:
+        return frozenset(
+            [name for name in self._probations if self.is_on_probation(name, now)]
+            + [member.name for member in self._unacknowledged if self.is_silent(member, now)]
+        )
 
     def list_compatible_workers(self) -> list[Member]:
         return [member for member in self.workers.values() if member.is_compatible]
 
-    def select_relays(self, site: str, now: float) -> list[Member]:
+    def select_relays(self, site: str | None, max_hosted_count: int, now: float) -> list[Member]:
         """Return the dependable relays of site, else those of any site. Prefer dedicated ones."""
         relays = [
             self.relays[name] for name in sorted(self.relays) if not self.is_on_probation(name, now)
         ]
         relays = [relay for relay in relays if relay.identity.site == site] or relays
         dedicated = [relay for relay in relays if not relay.name.endswith(HOSTED_RELAY_SUFFIX)]
-        return dedicated or relays[:MAX_HOSTED_RELAY_COUNT]
+        return dedicated or relays[:max_hosted_count]
 
-    def get_state(self, member: Member, now: float) -> NodeState:
+    def get_state(self, member: Member, now: float) -> tuple[NodeState, str]:
+        """Return the node's state, and the reason if it is not the normal one."""
         if not member.is_compatible:
-            return "joining"
+            return "joining", ""
         if member.address is None and not member.has_synced:
-            return "syncing"
-        if not self.is_reliable(member, now):
-            return "probation"
-        return "slow" if member.slow_until > now else "active"
+            return "syncing", ""
+        if self.is_on_probation(member.name, now):
+            return "probation", self._probations[member.name][1]
+        if self.is_silent(member, now):
+            return "probation", "it has acknowledged no plan for several steps"
+        return ("slow", self._describe_speed(member)) if member.is_slow else ("active", "")
+
+    def _describe_speed(self, member: Member) -> str:
+        typical_seconds = self.timings.latencies.shard
+        return (
+            f"{member.shard_seconds:.3f} s a shard or more; the median is {typical_seconds:.3f} s"
+        )
 
 
 def find_majority_site(members: Iterable[Member]) -> str:

@@ -1,53 +1,56 @@
 """The leader's sequence of steps: plans each on its parent's candidate, and saves in order."""
 
 from collections import defaultdict, deque
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 from math import inf
 
 from msgspec.structs import replace
 
-from gradcode.common.hashing import Buffer, compute_digest, compute_identifier
+from gradcode.common.hashing import Buffer
+from gradcode.protocol.dispatch_messages import Departure, GroupReport
 from gradcode.protocol.environment import LeaderEnvironment
-from gradcode.protocol.leader.attempt import Attempt, GroupPlacement
+from gradcode.protocol.inbox import PartInbox
+from gradcode.protocol.leader.adjudicator import Adjudicator
+from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.control import ControlWriter
+from gradcode.protocol.leader.dispatchers import Dispatchers
+from gradcode.protocol.leader.disputes import Dispute
 from gradcode.protocol.leader.events import EventLog
 from gradcode.protocol.leader.fleet import Fleet, Member
+from gradcode.protocol.leader.launcher import Launcher, Parent
 from gradcode.protocol.leader.planner import Planner
-from gradcode.protocol.leader.recompute import Conviction
 from gradcode.protocol.leader.saving import (
     EncodedVersion,
     VersionHistory,
     encode_version,
     measure_step,
 )
-from gradcode.protocol.leader.step import OpenAudit, Step
-from gradcode.protocol.messages import Dismissal, Plan, UpdateManifest
-from gradcode.schema.records import Exclusion, JobRecord, JobState, VersionRecord
-from gradcode.schema.task import FloatArray
+from gradcode.protocol.leader.stalls import describe_outage, judge_blockage, measure_stuck_seconds
+from gradcode.protocol.leader.step import Step
+from gradcode.protocol.leader.verifier import Verifier
+from gradcode.protocol.messages import PartDigest, Release, Round, UpdateManifest
+from gradcode.schema.records import JobRecord, JobState, VersionRecord
 from gradcode.training.chain import Checkpoint
-from gradcode.training.numerics import NonFiniteGradient, TrainingState
+from gradcode.training.numerics import NonFiniteGradient
 from gradcode.training.shard import JobResources, ShardFailure
 
 # One step computes while its parent is audited and its grandparent is saved.
 MAX_UNSAVED_STEPS = 3
-# Saved steps that still accept, and adjudicate, the dissent of a replaced auditor or voucher.
-RETIRED_STEP_COUNT = 2
-MIN_STALL_SECONDS = 1.0
-# A phase is stuck after this multiple of the longest time that honest workers should need.
-STUCK_FACTOR = 2
+MAX_UNSAVED_CANDIDATES = 2
+# Saved or refused attempts whose late attestations are still adjudicated.
+RETIRED_ATTEMPT_COUNT = 4
+MAX_RETIRED_WEIGHT_BYTES = 128 << 20  # A larger parent is restored from the log for a dispute.
 MAX_BACKOFF_FACTOR = 64
 
 
 @dataclass(frozen=True)
-class Parent:
-    """What a step is planned on."""
-
-    state: TrainingState
-    weights_id: str
-    scales: FloatArray
-    update: UpdateManifest | None = None
-    chunks: tuple[Buffer, ...] = ()
+class RetiredAttempt:
+    attempt: Attempt
+    verifier: Verifier
+    is_parent_verified: bool
+    saved_revision: int | None  # Of its last check, if it was saved.
 
 
 class Pipeline:
@@ -60,7 +63,7 @@ class Pipeline:
         fleet: Fleet,
         events: EventLog,
         saved: Checkpoint,
-        open_audits: list[OpenAudit],
+        disputes: Iterable[Dispute],
     ) -> None:
         self._environment = environment
         self._job = job
@@ -69,18 +72,23 @@ class Pipeline:
         self._fleet = fleet
         self._events = events
         self.saved = saved
-        self.open_audits = {a.version: a for a in open_audits if a.job_id == job.spec.job_id}
         self.steps: list[Step] = []
         self.steps_by_id: dict[bytes, Step] = {}
         self.recent_records: deque[VersionRecord] = deque(maxlen=50)
-        self.wait_reason: str | None = None
         self.is_started = self.is_ended = False
-        self._planner = Planner(job.spec, fleet, control, self._retry_planning)
-        self._retired: deque[Step] = deque()
+        self.dispatchers = Dispatchers(environment, job.spec)
+        self.inbox = PartInbox(environment, job.spec, job.layout, self._accept_part)
+        self._adjudicator = Adjudicator(
+            environment, job, control, events, disputes, self.remove_member, self.advance
+        )
+        self.planner = Planner(job.spec, fleet, control, self.advance)
+        self._launcher = Launcher(
+            environment, job, term, fleet, self.dispatchers, self._adjudicator, self.advance
+        )
+        self._retired: dict[bytes, RetiredAttempt] = {}
         self._histories: defaultdict[int, VersionHistory] = defaultdict(VersionHistory)
-        self._enlarged_scales: dict[str, FloatArray] = {}  # By parent weights_id.
-        self._refinement_counts: dict[str, int] = {}  # By parent weights_id.
-        self._is_saving = self._is_committing = self._is_planning_blocked = False
+        self._wait_reason: str | None = None
+        self._is_saving = self._is_committing = self._is_advancing = self._is_stale = False
         self._ending: tuple[JobState, str, int | None] | None = None
 
     @property
@@ -92,6 +100,11 @@ class Pipeline:
     def is_ending(self) -> bool:
         return self._ending is not None
 
+    @property
+    def wait_reason(self) -> str | None:
+        outage = self._adjudicator.outage
+        return describe_outage(outage) if outage else self._wait_reason
+
     def end_job(self, state: JobState, message: str, invalid_version: int | None = None) -> None:
         """Stop stepping, and record why once a commit in progress has finished."""
         known_version = (self._ending and self._ending[2]) or inf
@@ -100,336 +113,330 @@ class Pipeline:
             self._discard_steps(1 if self._is_committing else 0)
             self.advance()
 
+    def remove_member(self, name: str) -> None:
+        member = self._fleet.remove_member(name)
+        if member and member.address is None:
+            names = (other for step in self.steps for other in step.attempt.dispatcher_names)
+            for dispatcher in dict.fromkeys(names):
+                self.dispatchers.send_order(dispatcher, Departure(name))
+
+    def send_live_plans(self, member: Member) -> None:
+        if self.steps:
+            self._launcher.send_standby_plan(member, self.steps[-1].attempt.plan)
+
     def handle_tick(self, now: float) -> None:
         self._fleet.timings.refresh()
-        self._is_planning_blocked = False
+        self.dispatchers.handle_tick(self._fleet.timings.latencies.step, now)
+        self._adjudicator.handle_tick(now)
+        self._handle_reports()
+        self._wait_reason = None
         for step in list(self.steps):
-            if step.is_discarded:  # With an ancestor that this tick has refused.
-                break
-            step.hedge(now)
-            if not step.collection.is_complete and not step.has_objections:
-                self._retry_if_blocked(step, now)
-            if not step.is_discarded and step.awaits_workers:
-                self._retry_if_stuck(step, now)
+            if step in self.steps and step.phase != "verified":
+                step.collection.relays.hedge(now)
+                self._handle_stall(step, now)
         self.advance()
 
     def advance(self) -> None:
+        """Take every action that has become possible. Calls from within it are deferred."""
+        self._is_stale = True
+        if self._is_advancing:
+            return
+        self._is_advancing = True
+        try:
+            while self._is_stale or self.dispatchers.reports:
+                self._is_stale = False
+                self._handle_reports()
+                self._advance_steps()
+        finally:
+            self._is_advancing = False
+
+    def _advance_steps(self) -> None:
+        self._adjudicator.resume_inherited(self.saved.state.version)
+        for retired in list(self._retired.values()):
+            self._advance_retired(retired)
+        if self.dispatchers.lost_names:
+            self._retry_without_dispatchers()
         if self._ending is not None:
             self._record_ending(*self._ending)
             return
-        for step in (*self._retired, *self.steps):
-            if not step.is_discarded:
-                step.advance()
-        if self.is_started and not self._is_planning_blocked and (parent := self._find_parent()):
+        for index, step in enumerate(self.steps):
+            is_parent_verified = index == 0 or self.steps[index - 1].phase == "verified"
+            step.advance(is_parent_verified, index < MAX_UNSAVED_CANDIDATES)
+            if not self._review_step(index, step):
+                self._is_stale = True
+                return
+        if self.is_started and (parent := self._find_parent()):
             self._plan_step(parent)
-        if self._is_saving or not all(step.is_settled for step in self._retired):
+        if self._is_saving or not self._adjudicator.are_exclusions_saved:
             return
         if self.saved.state.version >= self.record.target_version:
-            self.end_job("finished", "")
+            if not self._adjudicator.has_open_evidence(self.saved.state.version):
+                self.end_job("finished", "")
         elif self.steps and self._may_save(self.steps[0]):
             self._save_step(self.steps[0])
 
-    def send_live_plans(self, member: Member) -> None:
-        for step in self.steps:
-            live_steps = self.steps[-1].attempt.plan.live_steps
-            self._send_plan(member, replace(step.attempt.plan, live_steps=live_steps))
+    # Inputs.
 
-    # The interface that steps call.
+    def _handle_reports(self) -> None:
+        now = self._environment.get_time()
+        while self.dispatchers.reports:
+            report = self.dispatchers.reports.popleft()
+            if step := self.steps_by_id.get(report.step_id):
+                step.handle_report(report, now)
+                self._handle_report(step.attempt, step.verifier, report, now)
+                for coded in report.rounds:
+                    self.inbox.handle_round(coded.header)
+            elif retired := self._retired.get(report.step_id):
+                self._handle_report(retired.attempt, retired.verifier, report, now)
 
-    def has_saved_parent(self, step: Step) -> bool:
-        return step.version <= self.saved.state.version + 1
+    def _handle_report(
+        self, attempt: Attempt, verifier: Verifier, report: GroupReport, now: float
+    ) -> None:
+        verifier.handle_report(report)
+        attempt.event_counts.update(report.event_counts)
+        if not (verifier.outage and report.blockage):
+            for penalty in report.penalties:
+                self._fleet.add_penalty(penalty.name, now, penalty.weight, penalty.reason)
+        if report.measurement:
+            members = attempt.groups[report.group].members
+            self._fleet.add_measurement(report.measurement, members, attempt.started_at)
 
-    def handle_rejection(self, step: Step) -> None:
-        if step in self.steps and not (self._is_committing and step is self.steps[0]):
-            self._discard_steps(self.steps.index(step) + (0 if step.is_forgotten else 1))
-        else:
-            self._halt_on_late_dissent(step)
-
-    def handle_conviction(self, step: Step, conviction: Conviction) -> None:
-        name, exclusions = conviction.signer.name, self.control.latest.exclusions
-        if name in exclusions:
-            return
-        evidence = conviction.encode_evidence(step.attempt)
-        exclusion = Exclusion(
-            name, self._job.spec.job_id, step.version, conviction.reason, compute_digest(evidence)
-        )
-
-        def announce_exclusion() -> None:
-            self._events.add_event("exclusion", step.version, f"{name} {conviction.reason}")
-            self._environment.send(name, Dismissal(f"excluded: it {conviction.reason}"))
-            self.advance()
-
-        self.control.update(announce_exclusion, evidence, exclusions=exclusions | {name: exclusion})
-        self._fleet.remove_member(name)
-
-    def handle_shard_failure(self, step: Step, shard: int, failure: ShardFailure) -> None:
-        is_saved = step not in self.steps or (self._is_committing and step is self.steps[0])
-        if is_saved and failure.kind != "error":
-            self._halt_on_late_dissent(step)
-        elif failure.kind == "overflow":
-            attempt = step.attempt
-            try:
-                scales = self._job.numerics.enlarge_scales(
-                    attempt.scales, failure.overflow_segments
-                )
-            except NonFiniteGradient as error:
-                self.end_job("failed", f"shard {shard} of version {step.version}: {error}")
-                return
-            self._enlarged_scales[attempt.plan.parent_id] = scales
-            self._refuse_step(step, f"shard {shard} needs larger scales")
-        else:
-            self.end_job("failed", f"shard {shard} of version {step.version}: {failure.detail}")
+    def _accept_part(self, header: Round, part: PartDigest, payload: Buffer) -> None:
+        if step := self.steps_by_id.get(header.step_id):
+            step.collection.handle_part(header, part, payload)
+        for name, receipt in self.inbox.take_receipts():
+            self.dispatchers.send_order(name, receipt)
 
     # Planning.
 
-    def _retry_planning(self) -> None:
-        self._is_planning_blocked = False
-        self.advance()
-
     def _find_parent(self) -> Parent | None:
         """Return the parent of the next step, or None if that step cannot start yet."""
-        numerics, saved = self._job.numerics, self.saved
-        version = saved.state.version + len(self.steps) + 1
-        if len(self.steps) >= MAX_UNSAVED_STEPS or version > self.record.target_version:
+        numerics, saved, steps = self._job.numerics, self.saved, self.steps
+        version = saved.state.version + len(steps) + 1
+        if len(steps) >= MAX_UNSAVED_STEPS or version > self.record.target_version:
             return None
-        if not self.steps:
+        if not steps:
             scales = numerics.get_scales(saved.state, saved.previous_ratios)
             return Parent(saved.state, saved.weights_id, scales)
-        claim, previous_ratios = self.steps[-1].claim, saved.ratios
-        if claim is None or claim.candidate is None:
+        candidate, previous_ratios = steps[-1].candidate, saved.ratios
+        if candidate is None:
             return None
-        if len(self.steps) > 1:
-            previous_claim = self.steps[-2].claim
-            if previous_claim is None or previous_claim.ratios is None:
+        if len(steps) > 1:  # Only verified values enter the scales.
+            if steps[-2].phase != "verified" or steps[-2].match is None:
                 return None
-            previous_ratios = previous_claim.ratios
-        candidate = claim.candidate
+            previous_ratios = steps[-2].match.ratios
         scales = numerics.get_scales(candidate.state, previous_ratios)
         update = UpdateManifest(candidate.parent_id, candidate.chunk_digests)
-        return Parent(
-            candidate.state, candidate.weights_id, scales, update, tuple(candidate.chunks)
-        )
+        self._environment.publish_update(candidate.weights_id, update, list(candidate.chunks))
+        return Parent(candidate.state, candidate.weights_id, scales, update)
 
     def _plan_step(self, parent: Parent) -> None:
-        environment, now = self._environment, self._environment.get_time()
-        if parent.update:
-            environment.publish_update(parent.weights_id, parent.update, list(parent.chunks))
-        placements = self._planner.place_groups(now)
-        if isinstance(placements, str):
-            self.wait_reason, self._is_planning_blocked = placements, True
+        placement = self.planner.place_groups(self._environment.get_time())
+        if isinstance(placement, str):
+            self._wait_reason = placement
             return
-        self.wait_reason = None
-        version = parent.state.version + 1
-        scales = self._enlarged_scales.get(parent.weights_id, parent.scales)
-        history = self._histories[version]
-        history.attempt_count += 1
-        slice_count = self._planner.choose_slice_count(placements, self._job.layout.padded_length)
-        context = (version, parent.weights_id, parent.update, scales.tobytes(), slice_count)
-        step_id = compute_identifier(
-            self._job.spec.job_id, self._term, history.attempt_count, context
-        )
-        for step in self.steps:
-            step.is_forgotten |= step.is_verified
-        open_steps = (step for step in self.steps if not step.is_forgotten)
-        plan = Plan(step_id, *context, (*(s.attempt.plan.step_id for s in open_steps), step_id))
-        checked = [s.version for s in self.steps if s.claim and s.claim.ratios is not None]
-        attempt = Attempt(
-            environment,
-            self._job,
-            self._fleet,
-            plan,
-            parent.state,
-            scales,
-            placements,
-            now,
-            max(checked, default=self.saved.state.version),
-        )
-        step = self.steps_by_id[step_id] = Step(attempt, self)
+        scales = self._histories[parent.state.version + 1].scales.get(parent.weights_id)
+        if scales is not None:
+            parent = Parent(parent.state, parent.weights_id, scales, parent.update)
+        slice_count = self.planner.choose_slice_count(placement, self._job.layout.padded_length)
+        live_steps = [s.attempt.plan.step_id for s in self.steps if s.phase != "verified"]
+        step = self._launcher.create_step(parent, placement, slice_count, live_steps)
+        plan = step.attempt.plan
         self.steps.append(step)
-        self._push_update(parent, placements)
-        self._planner.send_directories(environment, placements)
-        for member in self._fleet.list_compatible_workers():
-            self._send_plan(member, plan, now)
-        step.collection.start(now)
-
-    def _push_update(self, parent: Parent, placements: list[GroupPlacement]) -> None:
-        if parent.update is None:
-            return
-        relay_sets = dict.fromkeys(p.relays for p in placements if p.relays)
-        for index, chunk in enumerate(parent.chunks):
-            names = [relays[index % len(relays)].name for relays in relay_sets]
-            self._environment.publish_chunk(parent.update.parent_id, index, chunk, names)
-
-    def _send_plan(self, member: Member, plan: Plan, now: float | None = None) -> None:
-        if member.unacknowledged_since is None:
-            member.unacknowledged_since = now or self._environment.get_time()
-        self._environment.send(member.name, plan)
+        self.steps_by_id[plan.step_id] = step
+        self.inbox.open_step(plan.step_id, slice_count, plan.live_steps)
+        self._launcher.start_step(step, placement)
 
     # Refusals.
 
-    def _get_stall_timeout(self) -> float:
-        timings = self._fleet.timings
-        return max(MIN_STALL_SECONDS, 3 * timings.step.median, timings.shard.get_timeout(8))
+    def _retry_without_dispatchers(self) -> None:
+        lost_names, self.dispatchers.lost_names = self.dispatchers.lost_names, set()
+        for step in self.steps:
+            names = lost_names.intersection(step.attempt.dispatcher_names)
+            if names and step.phase != "verified":
+                self._refuse_step(step, f"the dispatcher {min(names)} does not answer")
+                return
 
-    def _retry_if_blocked(self, step: Step, now: float) -> None:
-        """Start a new attempt when this one cannot finish and another placement could."""
-        attempt, collection = step.attempt, step.collection
-        if collection.is_over_budget:
+    def _review_step(self, index: int, step: Step) -> bool:
+        """Act on what step has found. Return False if that changed the pipeline."""
+        if step.phase == "correcting" and index + 1 < len(self.steps):
+            self._discard_steps(index + 1)
+        elif step.phase == "verified" and (step.verifier.failure or not step.is_verified):
+            if index == 0 and self._is_committing:
+                return True  # Its retirement halts the job.
+            self._refuse_step(step, "a late conflict has proved its sum wrong")
+        elif step.verifier.failure and index == 0:
+            self._handle_failure(step, *step.verifier.failure)
+        elif step.is_over_budget and not step.collection.is_complete:
             self._refuse_step(step, "a resend would exceed the bit budget")
-            return
-        history, timeout = self._histories[step.version], self._get_stall_timeout()
-        blocked = [
-            rounds
-            for rounds in collection.list_unfinished_groups()
-            if (rounds.is_blocked and not rounds.may_recover(now))
-            or (rounds.scheduler and now - rounds.progress_at > timeout)
-        ]
-        late = {rounds: rounds.list_late_workers(now) for rounds in blocked}
-        blocked = [rounds for rounds in blocked if rounds.is_blocked or late[rounds]]
-        self.wait_reason = None
-        if not blocked:
-            return
-        for rounds in blocked:
-            for member in late[rounds]:
-                self._fleet.add_strike(member.name, now, 2)
-        rounds = blocked[0]
-        members = attempt.placements[rounds.group].members
-        missing = [m.name for m in members if m in late[rounds] or not attempt.is_available(m)]
-        self.wait_reason = (
-            f"group {rounds.group} has too few replies: {len(missing)} of its {len(members)} "
-            f"workers are late or gone ({', '.join(missing)})"
+        else:
+            return not (step.phase == "verified" and self._refine_scales(step))
+        return False
+
+    def _refine_scales(self, step: Step) -> bool:
+        """Refuse a verified step whose error bound is useless."""
+        if step.has_final_scales:
+            return False
+        assert step.candidate and step.match
+        history, parent_id = self._histories[step.version], step.attempt.plan.parent_id
+        scales = self._job.numerics.refine_scales(
+            step.attempt.scales,
+            step.candidate.total_energies,
+            step.match.ratios,
+            history.refinement_counts[parent_id],
         )
-        placements = self._planner.place_groups(now)
-        if isinstance(placements, str):
-            self.wait_reason = placements
-        elif any(
-            placements[rounds.group].members != attempt.placements[rounds.group].members
-            for rounds in blocked
-        ):
-            self._refuse_step(step, self.wait_reason)
-        elif (
-            any(rounds.is_blocked for rounds in blocked)
-            and now - attempt.started_at > timeout * history.backoff_factor
-        ):
-            self._retry_with_backoff(step, self.wait_reason)
+        step.has_final_scales = scales is None
+        if scales is not None:
+            history.scales[parent_id] = scales
+            history.refinement_counts[parent_id] += 1
+            self._refuse_step(step, "its error bound needs finer scales")
+        return scales is not None
 
-    def _retry_if_stuck(self, step: Step, now: float) -> None:
-        """Refill a group that lacks vouchers, and retry a phase that no hedge has finished."""
-        attempt, timeout = step.attempt, self._get_stall_timeout()
-        idle_seconds = now - max([attempt.started_at, *step.milestones.values()])
-        if step.claim and step.claim.verifier.describe_wait():
-            for member in step.claim.verifier.list_late_vouchers():
-                if idle_seconds > timeout:
-                    self._fleet.add_strike(member.name, now, 2)
-            self._planner.place_groups(now)
-        timings = self._fleet.timings
-        timeout += timings.shard.get_timeout(attempt.max_backlog) + timings.part.get_timeout(8)
-        if any(placement.relays for placement in attempt.placements):
-            timeout += timings.relay.get_timeout(3)
-        timeout *= STUCK_FACTOR * self._histories[step.version].backoff_factor
-        if idle_seconds > timeout and not isinstance(self._planner.place_groups(now), str):
-            self._retry_with_backoff(step, f"no phase has finished for {idle_seconds:.0f} s")
+    def _handle_failure(self, step: Step, shard: int, failure: ShardFailure) -> None:
+        detail = failure.detail
+        if failure.kind == "overflow":
+            attempt, segments = step.attempt, failure.overflow_segments
+            try:
+                scales = self._job.numerics.enlarge_scales(attempt.scales, segments)
+                self._histories[step.version].scales[attempt.plan.parent_id] = scales
+                self._refuse_step(step, f"shard {shard} needs larger scales")
+                return
+            except NonFiniteGradient as error:
+                detail = str(error)
+        self.end_job("failed", f"shard {shard} of version {step.version}: {detail}")
 
-    def _retry_with_backoff(self, step: Step, reason: str) -> None:
+    def _handle_stall(self, step: Step, now: float) -> None:
+        history, stall = self._histories[step.version], None
+        if step.blockages and not step.verifier.has_error_reports:
+            placement = self.planner.place_groups(now)
+            stall = judge_blockage(step, placement, history.backoff_factor, now)
+        if stall:
+            self._wait_reason = stall.reason
+        if stall and stall.is_refusal:
+            self._refuse_step(step, stall.reason, stall.needs_backoff)
+        elif step.verifier.is_settled and (
+            seconds := measure_stuck_seconds(step, history.backoff_factor, now)
+        ):
+            if step.check and step.collection.is_complete:
+                step.verifier.trust_shards(sorted(step.check.unverified))
+            elif not step.collection.is_complete and not isinstance(
+                self.planner.place_groups(now), str
+            ):
+                self._refuse_step(step, f"no phase has finished for {seconds:.0f} s", True)
+
+    def _refuse_step(self, step: Step, reason: str, needs_backoff: bool = False) -> None:
         history = self._histories[step.version]
-        history.backoff_factor = min(2 * history.backoff_factor, MAX_BACKOFF_FACTOR)
-        self._refuse_step(step, reason)
-
-    def _refuse_step(self, step: Step, reason: str) -> None:
+        history.backoff_factor = min(history.backoff_factor << needs_backoff, MAX_BACKOFF_FACTOR)
+        history.refused_count += 1
         self._events.add_event("refusal", step.version, f"version {step.version}: {reason}")
-        self._histories[step.version].refused_count += 1
         self._discard_steps(self.steps.index(step))
 
     def _discard_steps(self, start: int) -> None:
-        for step in self.steps[start:]:
+        for index, step in reversed(list(enumerate(self.steps))[start:]):
+            is_parent_verified = index == 0 or self.steps[index - 1].has_final_scales
+            if is_parent_verified:
+                step.open_disputes()
+            if self._ending:  # Otherwise the next plan ends it, and workers keep their gradients.
+                step.attempt.send_to_all_groups(Release(step.attempt.plan.step_id, is_final=True))
+            step.cancel()
             self._histories[step.version].add_attempt(step)
-            self._release_step(step)
-        del self.steps[start:]
+            self._retire_step(step, is_parent_verified, None)
 
-    def _release_step(self, step: Step) -> None:
-        step.is_discarded = True
-        del self.steps_by_id[step.attempt.plan.step_id]
-
-    def _halt_on_late_dissent(self, step: Step) -> None:
-        message = (
-            f"dissent that arrived after the save proves version {step.version} wrong; "
-            f"only earlier versions may be used"
+    def _retire_step(self, step: Step, is_parent_verified: bool, revision: int | None) -> None:
+        step_id = step.attempt.plan.step_id
+        self.steps.remove(step)
+        del self.steps_by_id[step_id]
+        is_small = 4 * self._job.layout.parameter_count <= MAX_RETIRED_WEIGHT_BYTES
+        step.verifier.recomputer.retire(keeps_weights=is_small or revision is None)
+        self._retired[step_id] = RetiredAttempt(
+            step.attempt, step.verifier, is_parent_verified, revision
         )
-        self.end_job("failed", message, step.version)
+        for key in list(self._retired)[:-RETIRED_ATTEMPT_COUNT]:
+            if self._retired[key].verifier.is_settled:
+                del self._retired[key]
+
+    def _advance_retired(self, retired: RetiredAttempt) -> None:
+        verifier, version = retired.verifier, retired.attempt.plan.version
+        if retired.is_parent_verified:
+            verifier.open_disputes()
+        if retired.saved_revision is None:
+            return
+        is_contradicted = next(reversed(verifier.checks.values())).revision > retired.saved_revision
+        if is_contradicted or (verifier.failure and verifier.failure[1].kind != "error"):
+            # More workers have colluded than the count allows for.
+            message = (
+                f"a conflict that arrived after the save proves version {version} wrong; "
+                f"only earlier versions may be used"
+            )
+            self.end_job("failed", message, version)
 
     # Saving.
 
     def _may_save(self, step: Step) -> bool:
-        are_exclusions_saved = self.control.saved.exclusions is self.control.latest.exclusions
-        return step.is_verified and are_exclusions_saved
+        return (
+            step.has_final_scales
+            and step.is_verified
+            and step.verifier.is_settled
+            and self._adjudicator.are_exclusions_saved
+        )
 
     def _save_step(self, step: Step) -> None:
-        claim = step.claim
-        assert claim and claim.candidate and claim.ratios is not None
-        candidate, ratios = claim.candidate, claim.ratios
-        parent_id = step.attempt.plan.parent_id
-        count = self._refinement_counts.get(parent_id, 0)
-        energies = candidate.total_energies
-        refined = self._job.numerics.refine_scales(step.attempt.scales, energies, ratios, count)
-        if refined is not None:
-            self._enlarged_scales[parent_id] = refined
-            self._refinement_counts[parent_id] = count + 1
-            self._refuse_step(step, "its error bound needs finer scales")
-            self.advance()
-            return
-        checkpoint = Checkpoint(candidate.state, candidate.weights_id, ratios, self.saved.ratios)
+        candidate, match = step.candidate, step.match
+        assert candidate and match
+        checkpoint = Checkpoint(
+            candidate.state, candidate.weights_id, match.ratios, self.saved.ratios
+        )
         self._is_saving = True
 
         def commit_version(encoded: EncodedVersion) -> None:
-            # Dissent may have arrived while the payload was encoded.
-            is_clear = all(retired.is_settled for retired in self._retired)
-            if (
-                step.is_discarded
-                or step.claim is not claim
-                or not (is_clear and self._may_save(step))
-            ):
+            # A conflict may have arrived while the payload was encoded.
+            if step not in self.steps or not self._may_save(step):
                 self._is_saving = False
                 self.advance()
                 return
             self._is_committing = True
+            history = self._histories[step.version]
+            for retired in self._retired.values():
+                history.event_counts += retired.attempt.event_counts
+                retired.attempt.event_counts.clear()
             record = VersionRecord(
                 step.version,
                 self._term,
                 encoded.model_digest,
                 candidate.weights_id,
                 encoded.error_bound,
-                measure_step(step, self._histories[step.version]),
+                measure_step(step, history),
             )
             finish = partial(self._finish_save, record, checkpoint)
             self._environment.save_version(record, encoded.payload, checkpoint, finish)
 
-        encode = partial(encode_version, step.attempt, candidate, ratios)
+        encode = partial(encode_version, step.attempt, candidate, match.ratios)
         self._environment.submit("check", encode, commit_version)
 
     def _finish_save(self, record: VersionRecord, checkpoint: Checkpoint) -> None:
         self._is_saving = self._is_committing = False
         self.saved = checkpoint
         self.recent_records.append(record)
-        step = self.steps.pop(0)
-        if step.rejected_count and step.attempt.event_counts["convictions"]:
-            message = f"version {step.version} was saved after a forged sum had been refused"
-            self._events.add_event("refusal", step.version, message)
-        elif step.rejected_count and step.attempt.event_counts["repair"]:
+        step, now = self.steps[0], self._environment.get_time()
+        assert step.match is not None
+        if step.rejected_count and step.verifier.liar_names:
+            message = f"version {step.version} was saved after a forged sum had been corrected"
+            self._events.add_event("correction", step.version, message)
+        elif step.rejected_count and "repair" in record.metrics.event_counts:
             message = f"version {step.version}: a sum that wrapped around was repaired exactly"
             self._events.add_event("repair", step.version, message)
-        self._fleet.timings.step.add_sample(step.milestones["upload"] - step.attempt.started_at)
-        self._fleet.decay_strikes(self._environment.get_time())
+        self._fleet.timings.add_sample("step", step.milestones["upload"] - step.attempt.started_at)
+        self._fleet.forgive_penalties(now)
         del self._histories[record.version]
-        self.open_audits.pop(record.version, None)
-        self._enlarged_scales.pop(step.attempt.plan.parent_id, None)
-        self._refinement_counts.pop(step.attempt.plan.parent_id, None)
-        self._retired.append(step)
-        while len(self._retired) > RETIRED_STEP_COUNT and self._retired[0].is_settled:
-            self._release_step(self._retired.popleft())
+        self._retire_step(step, True, step.match.revision)
         self.advance()
 
     def _record_ending(self, state: JobState, message: str, invalid_version: int | None) -> None:
         if self._is_committing or self.is_ended:
+            return
+        # Evidence is judged first, unless that needs a store that does not answer.
+        has_evidence = self._adjudicator.has_open_evidence(self.saved.state.version)
+        if has_evidence and not self._adjudicator.outage:
             return
         self.is_ended = True
         record = replace(self.record, state=state, message=message, invalid_version=invalid_version)

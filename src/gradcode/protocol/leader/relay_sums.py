@@ -1,102 +1,109 @@
-"""The leader's reading of a relay's signed sum, and its own decoding of the same parts."""
+"""The leader's reading of a relay's signed sum, and of its trace."""
 
-from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
-import msgspec
 import numpy as np
 
 from gradcode.common.hashing import Buffer, compute_short_digest
-from gradcode.compression.packing import unpack_integers
+from gradcode.compression.layout import Layout
+from gradcode.compression.packing import locate_segments, unpack_integers
 from gradcode.pki.credentials import Identity, verify_signature
-from gradcode.protocol.decoder import (
-    Inputs,
-    IntegerArray,
-    SignedPart,
-    compute_input_digest,
-    decode_group_sum,
-)
+from gradcode.protocol.decoder import IntegerArray
+from gradcode.protocol.leader.disputes import FaultProof
 from gradcode.protocol.leader.fleet import Member
-from gradcode.protocol.leader.recompute import Conviction
-from gradcode.protocol.messages import Round, SliceSum, encode_sum_statement
+from gradcode.protocol.messages import SliceSum, Trace, TraceReply
+from gradcode.protocol.statements import encode_sum_statement, encode_trace_statement
+from gradcode.training.optimizer import Term
+from gradcode.verification.summary import Claims
 
 
-@dataclass(frozen=True)
-class SignedSum:
-    signer: Identity
-    header: SliceSum
-    statement: bytes
-    values: IntegerArray
+@dataclass(eq=False)
+class PartialSum:
+    """The claimed sum of one slice over some groups."""
+
+    slice_index: int
+    groups: tuple[int, ...]
+    values: Term
+    source: "RelayTask | Literal['decoded', 'repaired', 'recomputed']"
+
+    def unpack_values(self, length: int) -> IntegerArray:
+        values = self.values
+        return values if isinstance(values, np.ndarray) else unpack_integers(values, length)
 
 
-@dataclass
+@dataclass(eq=False)
+class OpenTrace:
+    request: Trace
+    claims: Claims
+    rejected: PartialSum
+    sent_at: float
+    reply: TraceReply | None = None
+    payloads: dict[int, Buffer] = field(default_factory=dict)  # By group.
+
+
+@dataclass(eq=False)
 class RelayTask:
     """One slice of several groups, which one relay decodes and sums."""
 
     relay: Member
     slice_index: int
     groups: list[int] = field(default_factory=list)
-    state: Literal["collecting", "reading", "closed", "tracing", "retracing"] = "collecting"
-    insufficient_groups: set[int] = field(default_factory=set)
-    waiting_since: float | None = None  # Set while only the relay's own work is outstanding.
-    signed_sum: SignedSum | None = None
-    traced_parts: dict[tuple[bytes, str], tuple[SignedPart, Buffer]] = field(default_factory=dict)
+    is_replacement: bool = False
+    state: Literal["collecting", "reading", "delivered", "tracing", "abandoned"] = "collecting"
+    delivered_at: float | None = None
+    sum_statement: tuple[bytes, bytes] = (b"", b"")  # With its signature.
+    trace: OpenTrace | None = None
 
 
 @dataclass(frozen=True)
 class TraceResult:
-    sums: dict[int, tuple[IntegerArray, bool] | None]  # By group, as decode_group_sum returns.
-    conviction: Conviction | None
+    wrong_sums: dict[int, IntegerArray]  # By group.
+    remainder: IntegerArray  # The sum of the other groups.
+    proof: FaultProof | None
 
 
-def read_signed_sum(
-    signer: Identity, header: SliceSum, payload: Buffer, length: int
-) -> SignedSum | None:
+def read_sum_statement(
+    signer: Identity, header: SliceSum, payload: Buffer, layout: Layout, segments: range
+) -> bytes | None:
+    """Return the signed statement, or None unless the sum is signed and well-formed."""
     statement = encode_sum_statement(header, compute_short_digest(payload))
     if not verify_signature(signer.public_key, header.signature, statement):
         return None
     try:
-        return SignedSum(signer, header, statement, unpack_integers(payload, length))
+        locate_segments(payload, layout, segments)
     except ValueError:
         return None
+    return statement
 
 
-def decode_traced_parts(
-    signed_sum: SignedSum,
-    parts: list[tuple[SignedPart, Buffer]],
-    headers: Mapping[bytes, Round],
-    max_liars: int,
+def read_trace(
+    task: RelayTask, trace: OpenTrace, payloads: Mapping[int, Buffer], segments: range, length: int
 ) -> TraceResult | None:
-    """Repeat the relay's work. Return None unless parts are the sufficient inputs it signed."""
-    if compute_input_digest(part for part, _ in parts) != signed_sum.header.input_digest:
+    """Subtract the groups that the relay calls wrong. Return None if its reply is malformed."""
+    reply, signer = trace.reply, task.relay.identity
+    assert reply is not None
+    statement = encode_trace_statement(trace.request, reply.groups)
+    if not verify_signature(signer.public_key, reply.signature, statement) or any(
+        compute_short_digest(payloads[traced.group]) != traced.digest for traced in reply.groups
+    ):
         return None
-    sums = {}
-    for group in signed_sum.header.groups:
-        group_parts = [entry for entry in parts if headers[entry[0].header.round_id].group == group]
-        senders: defaultdict[bytes, set[str]] = defaultdict(set)
-        for part, _ in group_parts:
-            senders[part.header.round_id].add(part.signer.name)
-        rounds = sorted((headers[key] for key in senders), key=lambda h: h.kind != "first")
-        if not rounds or rounds[0].kind != "first":
-            return None
-        senders[rounds[0].round_id].update(patch.patched_worker for patch in rounds[1:])
-        if any(len(senders[header.round_id]) < header.dimension for header in rounds):
-            return None
-        inputs = Inputs(tuple(rounds), tuple(group_parts))
-        sums[group] = decode_group_sum(inputs, len(signed_sum.values), max_liars)
-    decoded = [entry[0] for entry in sums.values() if entry is not None]
-    if len(decoded) == len(sums) and np.array_equal(sum(decoded), signed_sum.values):
-        return TraceResult(sums, None)
-    conviction = Conviction(
-        signed_sum.signer,
-        f"signed a sum of slice {signed_sum.header.slice_index} that its signed inputs contradict",
-        signed_sum.statement,
-        signed_sum.header.signature,
-        {
-            "sum": msgspec.structs.asdict(signed_sum.header),
-            "inputs": [(p.signer.name, p.header.round_id, p.digest.hex()) for p, _ in parts],
-        },
+    try:
+        wrong_sums = {group: unpack_integers(data, length) for group, data in payloads.items()}
+    except ValueError:
+        return None
+    remainder = trace.rejected.unpack_values(length).copy()
+    for values in wrong_sums.values():
+        remainder -= values
+    other_groups = [group for group in trace.rejected.groups if group not in wrong_sums]
+    if not trace.claims.find_wrong_segments(remainder, other_groups, segments):
+        return TraceResult(wrong_sums, remainder, None)
+    # Fingerprints are linear, so this follows from the relay's two statements alone.
+    proof = FaultProof(
+        signer,
+        f"signed a sum of slice {task.slice_index} that its signed trace contradicts",
+        *task.sum_statement,
+        {"trace_statement": statement, "trace_signature": reply.signature, "trace": trace.request},
     )
-    return TraceResult(sums, conviction)
+    return TraceResult(wrong_sums, remainder, proof)

@@ -1,8 +1,7 @@
-"""Turns a verified step into a checkpoint, a payload and a record."""
+"""Turns a verified step into a payload and a record."""
 
 from collections import Counter
 from dataclasses import dataclass, field
-from statistics import fmean, median
 
 import numpy as np
 
@@ -12,23 +11,26 @@ from gradcode.schema.records import StepMetrics
 from gradcode.schema.task import FloatArray
 from gradcode.training.step_builder import Candidate
 
+PHASES = ("compute", "upload", "optimizer", "correction", "fingerprints", "audit")
+
 
 @dataclass
 class VersionHistory:
-    """What earlier attempts at one version have cost."""
+    """What earlier attempts at one version have cost and learned."""
 
-    attempt_count: int = 0
     refused_count: int = 0
     backoff_factor: int = 1  # Of the timeouts after which the same workers get a new attempt.
     max_used_bytes: int = 0
     event_counts: Counter[str] = field(default_factory=Counter)
+    # By parent weights_id: the scales after an overflow or a refinement, and the refinements.
+    scales: dict[str, FloatArray] = field(default_factory=dict)
+    refinement_counts: Counter[str] = field(default_factory=Counter)
 
     def add_attempt(self, step: Step) -> None:
-        attempt = step.attempt
-        self.max_used_bytes = max([self.max_used_bytes, *attempt.used_bytes.values()])
-        self.event_counts += attempt.event_counts
-        if attempt.event_counts["convictions"]:  # A repaired wraparound is not a refusal.
-            self.refused_count += step.rejected_count
+        self.max_used_bytes = max([self.max_used_bytes, *(t[2] for t in step.traffic.values())])
+        self.event_counts += step.attempt.event_counts
+        self.event_counts["recomputed_shards"] += len(step.verifier.recomputer.computed_shards)
+        step.attempt.event_counts.clear()
 
 
 @dataclass(frozen=True)
@@ -49,29 +51,26 @@ def encode_version(attempt: Attempt, candidate: Candidate, ratios: FloatArray) -
 
 def measure_step(step: Step, history: VersionHistory) -> StepMetrics:
     attempt, environment = step.attempt, step.attempt.environment
+    assert step.match is not None
     history.add_attempt(step)
+    history.event_counts["trusted_shards"] = len(step.verifier.recomputer.computed_shards)
+    history.event_counts["corrections"] += step.rejected_count
     bits_per_byte = 8 / attempt.spec.inputs.parameter_count
-    senders = {
-        name
-        for rounds in step.collection.groups
-        for by_round in rounds.senders.values()
-        for names in by_round.values()
-        for name in names
-    }
+    sender_count, sender_bytes = (sum(t[i] for t in step.traffic.values()) for i in (0, 1))
     phase_seconds, phase_start = {}, attempt.started_at
-    for phase, end in {**step.milestones, "audit": environment.get_time()}.items():
-        phase_seconds[phase] = max(end - phase_start, 0.0)
-        phase_start = max(end, phase_start)
+    for phase in filter(step.milestones.__contains__, PHASES):
+        phase_seconds[phase] = max(step.milestones[phase] - phase_start, 0.0)
+        phase_start += phase_seconds[phase]
     ingress_bytes, egress_bytes = environment.take_traffic()
     return StepMetrics(
         saved_at=environment.get_unix_time(),
-        loss=sum(map(median, step.losses.values())),
+        loss=step.match.claims.loss,
         refused_count=history.refused_count,
-        worker_count=sum(len(placement.members) for placement in attempt.placements),
-        bits_mean=bits_per_byte * fmean([attempt.used_bytes[name] for name in senders] or [0]),
+        worker_count=sum(len(group.members) for group in attempt.groups),
+        bits_mean=bits_per_byte * sender_bytes / max(sender_count, 1),
         bits_max=bits_per_byte * history.max_used_bytes,
         ingress_bytes=ingress_bytes,
         egress_bytes=egress_bytes,
         phase_seconds=phase_seconds,
-        event_counts=dict(history.event_counts),
+        event_counts=dict(+history.event_counts),
     )

@@ -1,248 +1,179 @@
-"""Requests the fingerprints of one Check from holders and auditors, and replaces late ones."""
+"""The attestations of one attempt, and the recomputations that complete or contradict them."""
 
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import Any
 
-from gradcode.common.hashing import Buffer, compute_short_digest
-from gradcode.pki.credentials import verify_signature
+from gradcode.protocol.dispatch_messages import AuditOrder, GroupReport, KeyOrder
+from gradcode.protocol.leader.adjudicator import Adjudicator
 from gradcode.protocol.leader.attempt import Attempt
-from gradcode.protocol.leader.control import ControlWriter
-from gradcode.protocol.leader.fleet import Member
-from gradcode.protocol.messages import FingerprintRequest, Vouch, encode_vouch_statement
-from gradcode.verification.auditors import AuditorDeck, Candidate
-from gradcode.verification.check import SUMMARY_BYTES_PER_SEGMENT, Check, SignedVouch
-
-# A worker that is slow now and then must not end up on probation; one that always withholds must.
-LATE_REPLY_STRIKE = 0.34
-AUDIT_TIMEOUT_STEPS = 0.3
-MIN_POOL_TIMEOUT_SECONDS = 1.0
-
-
-@dataclass
-class Request:
-    member: Member
-    shards: tuple[int, ...]
-    sent_at: float
-    is_audit: bool
-    is_cached: bool
-    is_expired: bool = False
+from gradcode.protocol.leader.audits import AuditDeal
+from gradcode.protocol.leader.disputes import (
+    Dispute,
+    FaultProof,
+    GroupEvidence,
+    Verdict,
+    prove_false_attestations,
+)
+from gradcode.protocol.leader.recomputer import Recomputer
+from gradcode.protocol.messages import ErrorReport
+from gradcode.training.shard import ShardFailure
+from gradcode.verification.check import KEY_SIZE, Check
 
 
 class Verifier:
-    def __init__(self, attempt: Attempt, control: ControlWriter, check: Check) -> None:
-        self._attempt = attempt
-        self._control = control
-        self.check = check
-        self.is_auditing = False
-        self._audit_at = 0.0
-        self.unauditable: set[int] = set()  # No worker is eligible; the coordinator audits.
-        self._requests: dict[tuple[str, tuple[int, ...]], Request] = {}
-        self._asked: defaultdict[int, set[Member]] = defaultdict(set)
-        # Requests that are answered or still within their deadline.
-        self._voucher_counts: Counter[int] = Counter()
-        self._auditor_counts: Counter[int] = Counter()
-        self._late_names: set[str] = set()
-        self._short_of_vouchers: set[int] = set()
-        self._short_of_auditors: set[int] = set()
-        self._voucher_sites: defaultdict[int, set[str]] = defaultdict(set)
+    """It outlives its step's place in the pipeline, since a late attestation may be evidence."""
+
+    def __init__(
+        self, attempt: Attempt, deal: AuditDeal, recomputer: Recomputer, adjudicator: Adjudicator
+    ) -> None:
+        self._attempt, self._adjudicator = attempt, adjudicator
+        self.deal, self.recomputer = deal, recomputer
+        self.checks: dict[bytes, Check] = {}
+        self.liar_names: set[str] = set()
+        self.failure: tuple[int, ShardFailure] | None = None  # By the coordinator's computation.
+        self.outage: str | None = None  # Why a worker could not read its batch.
+        self.is_closed = False  # No more is recomputed than disputes need.
+        self._open_count = 0  # Disputes that must end before the save.
+        self._open_report_count = 0
+        self._settling: set[tuple[bytes, int]] = set()  # By key and shard.
+        self._disputed: dict[tuple[bytes, int], int] = {}  # With the number of attestations stored.
+        self._error_reports: list[tuple[int, str, ErrorReport]] = []
 
     @property
     def is_settled(self) -> bool:
-        """Whether no dispute is open and an audit that has started has finished."""
-        is_audit_open = self.is_auditing and self.check.unaudited - self.check.unvouched
-        return not self.check.disputed and not is_audit_open
+        return not self._open_count and not any(check.conflicts for check in self.checks.values())
 
-    def start_vouching(self, now: float, is_cached: bool) -> None:
+    @property
+    def has_error_reports(self) -> bool:
+        """Whether workers may have stopped because a shard really fails."""
+        return bool(self._error_reports or self._open_report_count or self.failure)
+
+    def draw_key(self) -> Check:
+        """Call only when the claimed sum is fixed."""
         attempt = self._attempt
-        orders: defaultdict[Member, list[int]] = defaultdict(list)
-        for shard in range(attempt.spec.shard_count):
-            for member in filter(attempt.is_available, attempt.finished[shard]):
-                orders[member].append(shard)
-        self._send_requests(orders, now, is_audit=False, is_cached=is_cached)
-        self._short_of_vouchers = set(self.check.unvouched)
-        self._request_vouchers(now)
+        members = [group.by_name.keys() for group in attempt.groups]
+        check = Check(attempt.spec, attempt.environment.random.randbytes(KEY_SIZE), members)
+        self.checks[check.key] = check
+        attempt.send_to_all_groups(KeyOrder(attempt.plan.step_id, check.key))
+        self._settle_trusted_shards(sorted(self.deal.trusted))
+        return check
 
-    def start_audit(self, now: float) -> None:
-        self.is_auditing, self._audit_at = True, now
-        for vouch in self.check.vouches:
-            for shard in vouch.shards:
-                self._voucher_sites[shard].add(vouch.signer.site)
-        self._short_of_auditors = self.check.unaudited - self.check.unvouched
-        self._request_auditors(now)
+    def handle_report(self, report: GroupReport) -> None:
+        for key in dict.fromkeys(attestation.key for attestation in report.attestations):
+            for summary in report.summaries:
+                self.checks[key].add_summary(summary)
+        for attestation in report.attestations:
+            self.checks[attestation.key].add_attestation(attestation)
+        for shard, missing_count in () if self.is_closed else report.shortfalls.items():
+            self._send_counts(shard, self.deal.handle_shortfall(report.group, shard, missing_count))
+            self._settle_trusted_shards([shard] if shard in self.deal.trusted else [])
+        for name, error_report in report.error_reports:
+            if error_report.kind == "unavailable":
+                self.outage = error_report.detail
+            else:
+                self._error_reports.append((report.group, name, error_report))
 
-    def handle_vouch(self, member: Member, message: Vouch, payload: Buffer, now: float) -> None:
-        request = self._requests.get((member.name, message.shards))
-        size = SUMMARY_BYTES_PER_SEGMENT * self._attempt.layout.segment_count
-        if request is None or len(payload) != size * len(message.shards):
-            return
-        summaries = [bytes(payload[start : start + size]) for start in range(0, len(payload), size)]
-        digests = tuple(map(compute_short_digest, summaries))
-        fields = (message.step_id, message.key, message.shards, digests)
-        statement = encode_vouch_statement(*fields)
-        if not verify_signature(member.identity.public_key, message.signature, statement):
-            return
-        del self._requests[member.name, message.shards]
-        if request.is_cached:
-            self._attempt.timings.vouch.add_sample(now - request.sent_at)
-        # A replaced auditor can still dissent, but can no longer approve.
-        is_assigned_auditor = request.is_audit and not request.is_expired
-        vouch = SignedVouch(member.identity, *fields, message.signature)
-        self.check.add_vouch(vouch, summaries, is_assigned_auditor)
-
-    def hedge(self, now: float) -> None:
-        for request in self._requests.values():
-            if not request.is_expired and self._is_late(request, now):
-                self._expire_request(request, now)
-        self._request_vouchers(now)
-        self._request_auditors(now)
-
-    def describe_wait(self) -> str | None:
-        if self._short_of_vouchers:
-            group = min(self._short_of_vouchers) // self._attempt.spec.shards_per_group
-            required_count = self._attempt.spec.config.coding.max_liars + 1
-            return f"group {group} has fewer than the {required_count} workers needed to vouch"
-        return None
-
-    def list_late_vouchers(self) -> list[Member]:
-        return [
-            request.member
-            for request in self._requests.values()
-            if request.is_expired and not self._short_of_vouchers.isdisjoint(request.shards)
-        ]
-
-    def _is_late(self, request: Request, now: float) -> bool:
-        attempt = self._attempt
-        if not attempt.is_available(request.member):
-            return True
-        reply_timeout = attempt.timings.vouch.get_timeout(2)
-        if request.is_cached:
-            # A replacement must compute the shards, so a wait of half a shard is cheap.
-            return now - request.sent_at > reply_timeout + attempt.timings.shard.median / 2
-        grace_seconds = reply_timeout / 2
-        if request.is_audit:  # Off the critical path, so a needless replacement costs more.
-            least_timeout = AUDIT_TIMEOUT_STEPS * attempt.timings.step.median
-            grace_seconds += max(0.0, least_timeout - request.member.shard_timeout)
-        return attempt.is_overdue(request.member, now - grace_seconds, request.sent_at)
-
-    def _expire_request(self, request: Request, now: float) -> None:
-        request.is_expired = True
-        if request.is_audit:
-            self._auditor_counts.subtract(request.shards)
-            shards = self.check.unaudited.intersection(request.shards)
-            self._short_of_auditors |= shards
-        else:
-            self._voucher_counts.subtract(request.shards)
-            shards = self.check.unvouched.intersection(request.shards)
-            self._short_of_vouchers |= shards
-        if shards:
-            attempt, member = self._attempt, request.member
-            attempt.event_counts["replaced_auditors" if request.is_audit else "late_vouchers"] += 1
-            if member.name not in self._late_names:  # One delay expires all of its requests.
-                self._late_names.add(member.name)
-                attempt.fleet.add_strike(member.name, now, LATE_REPLY_STRIKE)
-            attempt.fleet.mark_slow(member, now)
-
-    def _list_candidates(self) -> list[Member]:
-        return list(filter(self._attempt.is_available, self._attempt.ready_at))
-
-    def _request_vouchers(self, now: float) -> None:
-        attempt = self._attempt
-        required_count = attempt.spec.config.coding.max_liars + 1
-        self._short_of_vouchers = {
-            shard
-            for shard in self._short_of_vouchers & self.check.unvouched
-            if self._voucher_counts[shard] < required_count
-        }
-        if not self._short_of_vouchers:
-            return
-        members: defaultdict[int | None, list[Member]] = defaultdict(list)
-        for member in self._list_candidates():
-            members[self._control.saved.groups.get(member.group_key)].append(member)
-        orders: defaultdict[Member, list[int]] = defaultdict(list)
-        for shard in sorted(self._short_of_vouchers):
-            group, index = divmod(shard, attempt.spec.shards_per_group)
-            holders, signers = (
-                attempt.placements[group].holders[index],
-                self.check.get_signers(shard),
-            )
-            candidates = sorted(
-                (
-                    m
-                    for m in members[group]
-                    if m not in self._asked[shard] and m.name not in signers
-                ),
-                key=lambda m: (m.slow_until > now, len(orders.get(m, ())), m not in holders),
-            )
-            for member in candidates[: required_count - self._voucher_counts[shard]]:
-                orders[member].append(shard)
-        self._send_requests(orders, now, is_audit=False, is_cached=False)
-
-    def _request_auditors(self, now: float) -> None:
-        attempt = self._attempt
-        shards = sorted(self._short_of_auditors & self.check.unaudited)
-        self._short_of_auditors = set()
-        if not shards:
-            return
-        members = {
-            member.name: member
-            for member in self._list_candidates()
-            if attempt.fleet.is_reliable(member, now) and member.is_responsive
-        }
-        if self._is_pool_incomplete(members, now):
-            self._short_of_auditors = set(shards)
-            return
-        groups = self._control.saved.groups
-        deck = AuditorDeck(
-            {
-                name: Candidate(member.identity.site, groups.get(member.group_key))
-                for name, member in members.items()
-            },
-            attempt.environment.random,
-        )
-        attempt.environment.random.shuffle(shards)
-        orders: defaultdict[Member, list[int]] = defaultdict(list)
+    def trust_shards(self, shards: Iterable[int]) -> None:
+        """Stop waiting for workers to sign these."""
+        shards = list(shards)
         for shard in shards:
-            group = shard // attempt.spec.shards_per_group
-            ineligible = self.check.get_signers(shard) | {m.name for m in self._asked[shard]}
-            for _ in range(attempt.spec.config.coding.audits - self._auditor_counts[shard]):
-                name = deck.draw_auditor(group, self._voucher_sites[shard], ineligible)
-                if name is None:
-                    self.unauditable.add(shard)
-                    break
-                ineligible.add(name)
-                orders[members[name]].append(shard)
-        self._send_requests(orders, now, is_audit=True, is_cached=False)
+            self._send_counts(shard, self.deal.trust_shard(shard))
+        self._settle_trusted_shards(shards)
 
-    def _is_pool_incomplete(self, pool: Collection[str], now: float) -> bool:
-        """Return whether the draw must wait for workers that are only slightly behind.
+    def open_disputes(self) -> None:
+        """Call only when the parent is verified, so that any later leader can recompute it."""
+        for check in self.checks.values():
+            for shard in sorted(check.conflicts):
+                self._open_conflict(check, shard)
+        while self._error_reports:
+            group, name, report = self._error_reports.pop()
+            signer = self._attempt.groups[group].by_name[name].identity
+            dispute = self._create_dispute((report.shard,), error_report=(signer, report))
+            self._open_report_count += 1
+            self._submit(dispute, partial(self._overrule_report, name, report))
 
-        A coalition needs no weights to forge a sum. Without the wait, it could finish a step
-        before any honest worker is ready, and would be the only source of auditors.
-        """
-        attempt, fleet = self._attempt, self._attempt.fleet
-        tolerated_count = attempt.spec.group_count * attempt.spec.config.coding.max_stragglers
-        timeout = max(MIN_POOL_TIMEOUT_SECONDS, attempt.timings.shard.get_timeout(8))
-        if len(fleet.workers) - len(pool) <= tolerated_count or now - self._audit_at > timeout:
-            return False
-        absent_count = sum(
-            member.name not in pool
-            and attempt.is_available(member)
-            and not fleet.is_on_probation(member.name, now)
-            and now - (member.unacknowledged_since or member.missed_request_at) < timeout
-            for member in fleet.workers.values()
-        )
-        return absent_count > tolerated_count
+    def recompute_group(self, evidence: GroupEvidence, callback: Callable[[Verdict], None]) -> None:
+        shards = tuple(self._attempt.spec.get_group_shards(evidence.group))
+        key = next(reversed(self.checks), None)
+        self._submit(self._create_dispute(shards, key=key, group=evidence), callback)
 
-    def _send_requests(
-        self, orders: Mapping[Member, Iterable[int]], now: float, *, is_audit: bool, is_cached: bool
-    ) -> None:
-        step_id = self._attempt.plan.step_id
-        for member, ordered_shards in orders.items():
-            shards = tuple(ordered_shards)
-            (self._auditor_counts if is_audit else self._voucher_counts).update(shards)
-            for shard in shards:
-                self._asked[shard].add(member)
-            self._requests[member.name, shards] = Request(member, shards, now, is_audit, is_cached)
-            request = FingerprintRequest(step_id, self.check.key, shards, is_audit)
-            self._attempt.environment.send(member.name, request)
+    def exclude(self, proofs: Iterable[FaultProof]) -> None:
+        plan = self._attempt.plan
+        for proof in proofs:
+            if proof.signer.name not in self.liar_names:
+                self.liar_names.add(proof.signer.name)
+                self._attempt.event_counts["convictions"] += 1
+                self._adjudicator.exclude(proof, plan.version, plan.parent_id)
+
+    def _create_dispute(self, shards: tuple[int, ...], **evidence: Any) -> Dispute:
+        plan = self._attempt.plan
+        context = (plan.version, plan.parent_id, plan.scales, plan.slice_count)
+        return Dispute(self._attempt.spec.job_id, *context, shards, **evidence)
+
+    def _send_counts(self, shard: int, groups: Iterable[int]) -> None:
+        for group in groups:
+            counts = {shard: self.deal.signer_counts[group][shard]}
+            self._attempt.send_to_group(
+                group, AuditOrder(self._attempt.plan.step_id, group, counts)
+            )
+
+    def _settle_trusted_shards(self, shards: list[int]) -> None:
+        if (key := next(reversed(self.checks), None)) is None:
+            self.recomputer.prefetch(shards)
+            return
+        for shard in shards:
+            is_unverified = shard in self.checks[key].unverified
+            if is_unverified and (key, shard) not in self._settling:
+                self._settling.add((key, shard))
+                self._submit(self._create_dispute((shard,), key=key))
+
+    def _open_conflict(self, check: Check, shard: int) -> None:
+        attestations, cell = check.attestations[shard], (check.key, shard)
+        if (digest := check.get_recomputed_digest(shard)) is not None:
+            check.conflicts.remove(shard)
+            self.exclude(prove_false_attestations(attestations, shard, digest))
+        elif cell not in self._disputed:
+            self._disputed[cell] = len(attestations)
+            self._submit(self._create_dispute((shard,), key=check.key, attestations=attestations))
+            if not self.is_closed:
+                self._send_counts(shard, self.deal.trust_shard(shard))
+        elif self._disputed[cell] < len(attestations):  # The dispute shares this list.
+            self._disputed[cell] = len(attestations)
+            self._adjudicator.store_disputes()
+
+    def _submit(self, dispute: Dispute, callback: Callable[[Verdict], None] | None = None) -> None:
+        is_blocking = dispute.has_evidence
+        self._open_count += is_blocking
+
+        def accept_verdict(verdict: Verdict) -> None:
+            self._open_count -= is_blocking
+            self._apply_verdict(dispute, verdict)
+            if callback:
+                callback(verdict)
+
+        self._adjudicator.submit(dispute, self.recomputer, accept_verdict)
+
+    def _apply_verdict(self, dispute: Dispute, verdict: Verdict) -> None:
+        self.exclude(verdict.proofs)
+        if verdict.failure:
+            shard, failure = self.failure = verdict.failure
+            for check in self.checks.values() if failure.kind != "error" else ():
+                self.exclude(prove_false_attestations(check.attestations[shard], shard, b""))
+        if dispute.key is None:
+            return
+        check = self.checks[dispute.key]
+        if not verdict.summaries:  # The step fails, or its parent is lost.
+            check.conflicts.difference_update(dispute.shards)
+        for shard, summary in verdict.summaries.items():
+            check.settle_shard(shard, summary)
+            digest = check.get_recomputed_digest(shard) or b""
+            self.exclude(prove_false_attestations(check.attestations[shard], shard, digest))
+
+    def _overrule_report(self, name: str, report: ErrorReport, verdict: Verdict) -> None:
+        self._open_report_count -= 1
+        if report.kind == "error" and not verdict.failure:  # A local fault is not a lie.
+            now = self._attempt.environment.get_time()
+            self._attempt.fleet.add_penalty(
+                name, now, 2, "it failed on a shard that others compute"
+            )

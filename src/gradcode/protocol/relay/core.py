@@ -1,63 +1,64 @@
 """A relay's state machine: decodes its slices of each group, and sends the leader their sum."""
 
-from collections import Counter, defaultdict, deque
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
+from gradcode.coding import lift_residues
 from gradcode.common.hashing import Buffer, compute_short_digest
 from gradcode.compression.layout import Layout
 from gradcode.compression.packing import pack_integers
 from gradcode.pki.credentials import Identity
 from gradcode.protocol.decoder import (
+    DecodedSlice,
     Inputs,
     IntegerArray,
-    SignedPart,
     SliceDecoder,
-    compute_input_digest,
-    decode_group_sum,
-    get_part_size,
-    verify_part,
+    decode_inputs,
 )
 from gradcode.protocol.environment import Environment
+from gradcode.protocol.inbox import PartInbox
 from gradcode.protocol.messages import (
     LEADER,
+    Message,
     Part,
-    Receipt,
+    PartDigest,
+    RelayOrder,
     RelayPlan,
     Round,
     SliceSum,
     Trace,
-    TracedPart,
+    TracedGroup,
+    TracedSum,
+    TraceReply,
     Withdraw,
-    encode_sum_statement,
 )
+from gradcode.protocol.statements import encode_sum_statement, encode_trace_statement
 from gradcode.schema.job import JobSpec
-from gradcode.transport.frames import get_wire_size
+from gradcode.verification.fingerprint import compute_fingerprints
 
-MAX_EARLY_PARTS = 256  # For each worker; their bytes are bounded by the bit budget.
+Frame = tuple[Message, Buffer]
+
+
+@dataclass(frozen=True)
+class GroupSum:
+    """Kept until the step is verified, so that a key can locate a wrong group."""
+
+    decoded: DecodedSlice
+    parts: tuple[PartDigest, ...]
 
 
 @dataclass
 class SliceState:
-    decoders: dict[int, SliceDecoder]  # Of the groups that are still missing.
-    length: int
-    groups: list[int] = field(default_factory=list)
-    total: IntegerArray | None = None
-    parts: list[tuple[SignedPart, Buffer]] = field(default_factory=list)  # Kept for a trace.
-    has_parity_errors: bool = False
-
-
-@dataclass
-class RelayStep:
-    step_id: bytes
-    segments: list[range]
-    slices: dict[int, SliceState]
-    rounds: defaultdict[int, list[Round]] = field(default_factory=lambda: defaultdict(list))
-    rounds_by_id: dict[bytes, Round] = field(default_factory=dict)
-    received: set[tuple[bytes, int, str]] = field(default_factory=set)
-    unreported: list[tuple[bytes, int, str]] = field(default_factory=list)
+    groups: set[int] = field(default_factory=set)  # Those that the leader awaits.
+    decoders: defaultdict[int, SliceDecoder] = field(
+        default_factory=lambda: defaultdict(SliceDecoder)
+    )
+    sums: dict[int, GroupSum] = field(default_factory=dict)
 
 
 class RelayCore:
@@ -67,135 +68,105 @@ class RelayCore:
         self.environment = environment
         self.spec = spec
         self._layout = Layout(spec.inputs.regions)
-        self._steps: dict[bytes, RelayStep] = {}
-        # Parts that overtook the leader's description of their round.
-        self._early_parts: defaultdict[Identity, deque[tuple[Part, Buffer]]] = defaultdict(deque)
-        self._early_bytes: Counter[Identity] = Counter()
+        self._inbox = PartInbox(environment, spec, self._layout, self._accept_part)
+        self._steps: dict[bytes, defaultdict[int, SliceState]] = {}
+        self.request_receipts: Callable[[], None] = self.send_receipts  # A node may batch them.
 
-    def handle_message(self, message: RelayPlan | Round | Withdraw | Trace) -> None:
+    def handle_message(self, message: RelayOrder) -> None:
         if isinstance(message, RelayPlan):
             self._handle_plan(message)
-        elif (step := self._steps.get(message.step_id)) is None:
-            return
         elif isinstance(message, Round):
-            self._handle_round(step, message)
-        elif (state := step.slices.get(message.slice_index)) is None:
+            self._inbox.handle_round(message)
+        elif (slices := self._steps.get(message.step_id)) is None:
             return
         elif isinstance(message, Withdraw):
-            state.decoders.pop(message.group, None)
-            self._send_sum_if_complete(step, message.slice_index)
+            for index in message.slices:
+                slices[index].groups.discard(message.group)
+                self._send_sum_if_complete(message.step_id, index)
         else:
-            for part, payload in state.parts:
-                traced = TracedPart(step.step_id, part.signer.name, part.header)
-                self.environment.send(LEADER, traced, payload)
+            segments = self._inbox.steps[message.step_id].slices[message.slice_index]
+            trace = partial(self._trace, message, segments, dict(slices[message.slice_index].sums))
+            self.environment.submit("coding", trace, self._send_frames)
 
     def handle_part(self, sender: Identity, header: Part, payload: Buffer) -> None:
-        step = self._steps.get(header.step_id)
-        round_header = step and step.rounds_by_id.get(header.round_id)
-        if not (step and round_header):
-            self._keep_early_part(sender, header, payload)
-            return
-        index, arrival = header.slice_index, (header.round_id, header.slice_index, sender.name)
-        if (
-            index not in step.slices
-            or sender.name not in round_header.workers
-            or arrival in step.received
-            or len(payload)
-            != get_part_size(self.spec, self._layout, round_header, step.segments[index])
-            or (part := verify_part(sender, header, payload)) is None
-        ):
-            return
-        step.received.add(arrival)
-        step.unreported.append(arrival)
-        if decoder := step.slices[index].decoders.get(round_header.group):
-            decoder.add_part(part, payload)
-            self._decode_group(step, index, round_header.group)
+        self._inbox.handle_part(sender, header, payload)
 
     def send_receipts(self) -> None:
-        """Report the parts that arrived since the last call."""
-        for step in self._steps.values():
-            if step.unreported:
-                self.environment.send(LEADER, Receipt(step.step_id, tuple(step.unreported)))
-                step.unreported = []
+        for dispatcher, receipt in self._inbox.take_receipts():
+            self.environment.send(dispatcher, receipt)
 
-    def create_sum(self, header: SliceSum, total: IntegerArray) -> tuple[SliceSum, Buffer]:
+    def create_sum(self, header: SliceSum, total: IntegerArray) -> Frame:
         payload = pack_integers(total)
         statement = encode_sum_statement(header, compute_short_digest(payload))
         return replace(header, signature=self.environment.sign(statement)), payload
 
     def _handle_plan(self, plan: RelayPlan) -> None:
-        self.send_receipts()
         self._steps = {key: step for key, step in self._steps.items() if key in plan.live_steps}
-        segments = self._layout.split_slices(plan.slice_count)
-        slices = {
-            index: SliceState(
-                {group: SliceDecoder() for group in groups},
-                self._layout.get_length(segments[index]),
-            )
-            for index, groups in plan.groups_by_slice.items()
-        }
-        self._steps[plan.step_id] = RelayStep(plan.step_id, segments, slices)
+        slices = self._steps.setdefault(plan.step_id, defaultdict(SliceState))
+        self._inbox.open_step(plan.step_id, plan.slice_count, plan.live_steps)
+        for index, groups in plan.groups_by_slice.items():
+            slices[index].groups.update(groups)
+            self._send_sum_if_complete(plan.step_id, index)
 
-    def _handle_round(self, step: RelayStep, header: Round) -> None:
-        if header.round_id in step.rounds_by_id:
+    def _accept_part(self, header: Round, part: PartDigest, payload: Buffer) -> None:
+        state = self._steps[header.step_id][part.slice_index]
+        if header.group not in state.sums:
+            state.decoders[header.group].add_part(part, payload)
+            self._decode_group(header.step_id, part.slice_index, header.group)
+        self.request_receipts()
+
+    def _decode_group(self, step_id: bytes, index: int, group: int) -> None:
+        step, state = self._inbox.steps[step_id], self._steps[step_id][index]
+        if inputs := state.decoders[group].take_inputs(step.rounds_by_group[group]):
+            length = self._layout.get_length(step.slices[index])
+            decode = partial(decode_inputs, inputs, length, self.spec.config.coding.max_liars)
+            self.environment.submit("coding", decode, partial(self._add_group, index, inputs))
+
+    def _add_group(self, index: int, inputs: Inputs, decoded: DecodedSlice | None) -> None:
+        step_id, group = inputs.rounds[0].step_id, inputs.rounds[0].group
+        if step_id not in self._steps:
             return
-        step.rounds_by_id[header.round_id] = header
-        step.rounds[header.group].append(header)
-        for sender in [s for s in self._early_parts if s.name in header.workers]:
-            del self._early_bytes[sender]
-            for part, payload in self._early_parts.pop(sender):
-                self.handle_part(sender, part, payload)
-
-    def _keep_early_part(self, sender: Identity, header: Part, payload: Buffer) -> None:
-        parts = self._early_parts[sender]
-        parts.append((header, payload))
-        self._early_bytes[sender] += get_wire_size(header, len(payload))
-        while len(parts) > MAX_EARLY_PARTS or self._early_bytes[sender] > self.spec.byte_budget:
-            header, payload = parts.popleft()
-            self._early_bytes[sender] -= get_wire_size(header, len(payload))
-
-    def _decode_group(self, step: RelayStep, index: int, group: int) -> None:
-        state = step.slices[index]
-        inputs = state.decoders[group].take_inputs(step.rounds[group])
-        if inputs is None:
-            return
-        if all(decoder.is_busy for decoder in state.decoders.values()):
-            self.send_receipts()  # The leader times the relay from its last input.
-        decode = partial(decode_group_sum, inputs, state.length, self.spec.config.coding.max_liars)
-        self.environment.submit("coding", decode, partial(self._add_group, step, index, inputs))
-
-    def _add_group(
-        self, step: RelayStep, index: int, inputs: Inputs, result: tuple[IntegerArray, bool] | None
-    ) -> None:
-        state, group = step.slices[index], inputs.rounds[0].group
-        if group not in state.decoders:
-            return
-        if result is None:
+        state = self._steps[step_id][index]
+        if decoded is None:
             state.decoders[group].reject_inputs(inputs)
-            self._decode_group(step, index, group)
+            self._decode_group(step_id, index, group)
             return
         del state.decoders[group]
-        if state.total is None:
-            state.total = result[0]
-        else:
-            state.total += result[0]
-        state.groups.append(group)
-        state.parts += inputs.parts
-        state.has_parity_errors |= result[1]
-        self._send_sum_if_complete(step, index)
+        state.sums[group] = GroupSum(decoded, tuple(part for part, _ in inputs.parts))
+        self._send_sum_if_complete(step_id, index)
 
-    def _send_sum_if_complete(self, step: RelayStep, index: int) -> None:
-        state = step.slices[index]
-        if state.decoders or state.total is None:
+    def _send_sum_if_complete(self, step_id: bytes, index: int) -> None:
+        state = self._steps[step_id][index]
+        if not state.groups or not state.groups <= state.sums.keys():
             return
-        header = SliceSum(
-            step.step_id,
-            index,
-            tuple(sorted(state.groups)),
-            len(state.parts),
-            compute_input_digest(part for part, _ in state.parts),
-            state.has_parity_errors,
-            b"",
-        )
-        create, state.total = partial(self.create_sum, header, state.total), None
-        self.environment.submit("coding", create, lambda sum_: self.environment.send(LEADER, *sum_))
+        groups, state.groups = tuple(sorted(state.groups)), set()
+        sums = [state.sums[group] for group in groups]
+        suspect_parts = (p for s in sums if s.decoded.has_parity_errors for p in s.parts)
+        header = SliceSum(step_id, index, groups, tuple(suspect_parts), b"")
+        self.environment.submit("coding", partial(self._add_sums, header, sums), self._send_frames)
+
+    def _add_sums(self, header: SliceSum, sums: Sequence[GroupSum]) -> list[Frame]:
+        total = None
+        for group_sum in sums:
+            total = lift_residues(group_sum.decoded.residues, self.spec.code.prime, add_to=total)
+        assert total is not None
+        return [self.create_sum(header, total)]
+
+    def _trace(self, trace: Trace, segments: range, sums: Mapping[int, GroupSum]) -> list[Frame]:
+        groups, frames = [], list[Frame]()
+        for group, expected in trace.expected.items():
+            if group not in sums:  # This relay has restarted.
+                return []
+            values = lift_residues(sums[group].decoded.residues, self.spec.code.prime)
+            fingerprints = compute_fingerprints(trace.key, values, self._layout, segments)
+            if not np.array_equal(fingerprints, np.frombuffer(expected, np.uint64)):
+                payload = pack_integers(values)
+                groups.append(TracedGroup(group, compute_short_digest(payload), sums[group].parts))
+                frames.append((TracedSum(trace.step_id, trace.slice_index, group), payload))
+        signature = self.environment.sign(encode_trace_statement(trace, tuple(groups)))
+        reply = TraceReply(trace.step_id, trace.slice_index, tuple(groups), signature)
+        return [(reply, b""), *frames]
+
+    def _send_frames(self, frames: list[Frame]) -> None:
+        for frame in frames:
+            self.environment.send(LEADER, *frame)

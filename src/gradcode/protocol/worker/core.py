@@ -1,4 +1,4 @@
-"""A worker's state machine: computes shards, then encodes and fingerprints them on request."""
+"""A worker's state machine: computes shards, then encodes and attests them on request."""
 
 import threading
 from collections.abc import Iterator, Sequence
@@ -12,28 +12,31 @@ from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.protocol.encoding import encode_part
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
-    LEADER,
+    KEY_PREFIX_SIZE,
     Assign,
+    Attestation,
+    AttestationRequest,
     Encode,
-    FingerprintRequest,
+    ErrorReport,
     Message,
-    Objection,
     Part,
     Plan,
     Progress,
     Ready,
-    Vouch,
-    encode_objection_statement,
+    WorkerOrder,
+)
+from gradcode.protocol.statements import (
+    encode_attestation_statement,
+    encode_error_statement,
     encode_part_statement,
-    encode_vouch_statement,
 )
 from gradcode.schema.task import FloatArray
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 from gradcode.transport.frames import get_wire_size
-from gradcode.verification.check import summarize_shard
+from gradcode.verification.summary import summarize_shard
 
-# An audit of version N runs after the worker's own shards of N + 1, while it would otherwise
+# An audit of version N runs after the critical shards of N + 1, while the worker would otherwise
 # wait for the network, and before those of N + 2.
 AUDIT_PRIORITY_OFFSET = 1.5
 MAX_DETAIL_LENGTH = 2000
@@ -45,13 +48,14 @@ class WorkerStep:
     slices: list[range]
     # Shared by all attempts with the same parent and scales.
     results: dict[int, ShardResult]
+    assignment: Assign
     is_ready: bool = False
-    is_checked: bool = False
-    has_objected: bool = False
-    assigned: tuple[int, ...] = ()
+    is_released: bool = False
+    has_failed: bool = False
     orders: list[Encode] = field(default_factory=list)
-    requests: list[FingerprintRequest] = field(default_factory=list)
-    reported: set[int] = field(default_factory=set)
+    request: AttestationRequest | None = None
+    reported: set[int] = field(default_factory=set)  # The results that this attempt knows of.
+    attested: set[int] = field(default_factory=set)  # Under the key of request.
     sent_bytes: int = 0
 
     def __post_init__(self) -> None:
@@ -59,16 +63,15 @@ class WorkerStep:
 
     def list_needed_shards(self) -> Iterator[tuple[float, int]]:
         """Yield (priority, shard) for each shard to compute; the lowest priority runs first."""
-        if not self.is_ready or self.has_objected:
+        if not self.is_ready or self.has_failed:
             return
-        version = self.plan.version
-        sources = [
-            *((version, order.shards) for order in self.orders),
-            *((version + AUDIT_PRIORITY_OFFSET * r.is_audit, r.shards) for r in self.requests),
-            (version, self.assigned),
-        ]
-        for priority, shards in sources:
-            yield from ((priority, shard) for shard in shards if shard not in self.reported)
+        version, assignment = self.plan.version, self.assignment
+        for order in self.orders:
+            yield from ((version, shard) for shard in order.shards if shard not in self.reported)
+        for index, shard in enumerate(assignment.shards):
+            if shard not in self.reported and shard not in self.attested:
+                is_audit = index >= assignment.critical_count
+                yield version + AUDIT_PRIORITY_OFFSET * is_audit, shard
 
 
 @dataclass
@@ -79,7 +82,7 @@ class Computation:
 
 
 class WorkerCore:
-    """gradcode.testing overrides compute_shard, encode_slice, summarize_shards and send_frame."""
+    """gradcode.testing overrides compute_shard, encode_slice, summarize_shard and send_frame."""
 
     def __init__(self, environment: Environment, job: JobResources, name: str) -> None:
         self.environment = environment
@@ -88,6 +91,7 @@ class WorkerCore:
         self.steps: dict[bytes, WorkerStep] = {}
         self.weights: dict[str, FloatArray] = {}
         self.download_request_bytes = 0  # Charged to the next step.
+        self._newest_plan: Plan | None = None
         self._computation: Computation | None = None
 
     def list_plans_without_weights(self) -> list[Plan]:
@@ -99,20 +103,21 @@ class WorkerCore:
         self.weights[weights_id] = weights
         self._advance()
 
-    def handle_message(self, message: Plan | Assign | Encode | FingerprintRequest) -> None:
+    def handle_message(self, message: WorkerOrder) -> None:
         if isinstance(message, Plan):
             self._handle_plan(message)
         elif (step := self.steps.get(message.step_id)) is None:
             return
         elif isinstance(message, Assign):
-            step.assigned = message.shards
-        elif isinstance(message, FingerprintRequest):
-            step.requests.append(message)
-        else:
-            step.assigned = ()
+            step.assignment = message
+        elif isinstance(message, Encode):
             step.orders.append(message)
-            for earlier in self.steps.values():
-                earlier.is_checked |= earlier.plan.version <= message.checked_version
+        elif isinstance(message, AttestationRequest):
+            step.request, step.is_released, step.orders, step.attested = message, False, [], set()
+        elif message.is_final:
+            del self.steps[message.step_id]
+        else:
+            step.is_released = True
         self._advance()
 
     def close(self) -> None:
@@ -129,14 +134,13 @@ class WorkerCore:
     def encode_slice(
         self, step: WorkerStep, order: Encode, slice_index: int, shards: Sequence[QuantizedShard]
     ) -> Buffer:
-        coefficients = np.frombuffer(order.coefficients, np.uint16).reshape(len(shards), -1)
         segments = order.segments or step.slices[slice_index]
-        return encode_part(self.job.layout, shards, coefficients, order.prime, segments)
+        return encode_part(self.job.layout, shards, order.coefficients, order.prime, segments)
 
-    def summarize_shards(
-        self, step: WorkerStep, request: FingerprintRequest, shards: Sequence[QuantizedShard]
-    ) -> list[bytes]:
-        return [summarize_shard(self.job.layout, request.key, shard) for shard in shards]
+    def summarize_shard(
+        self, step: WorkerStep, key: bytes, shard: int, result: ShardResult
+    ) -> bytes:
+        return summarize_shard(self.job.layout, key, result)
 
     def send_frame(
         self, step: WorkerStep, destination: str, message: Message, payload: Buffer = b""
@@ -148,16 +152,23 @@ class WorkerCore:
             self.environment.send(destination, message, payload)
 
     def _handle_plan(self, plan: Plan) -> None:
+        # Plans come from several dispatchers, so an older one can arrive last.
+        newest = self._newest_plan
+        if newest is None or plan.issued_at >= newest.issued_at:
+            newest = self._newest_plan = plan
+        elif plan.step_id not in newest.live_steps:
+            return
         results: dict[int, ShardResult] = {}
         for step in self.steps.values():
             if (step.plan.parent_id, step.plan.scales) == (plan.parent_id, plan.scales):
                 results = step.results
-            step.assigned, step.orders = (), []  # The leader holds the sums of earlier steps.
         # After a reconnection the leader repeats its plans, whose budgets are partly spent.
         sent_bytes = self.steps[plan.step_id].sent_bytes if plan.step_id in self.steps else 0
-        self.steps = {key: step for key, step in self.steps.items() if key in plan.live_steps}
+        self.steps = {key: step for key, step in self.steps.items() if key in newest.live_steps}
         slices = self.job.layout.split_slices(plan.slice_count)
-        self.steps[plan.step_id] = WorkerStep(plan, slices, results, sent_bytes=sent_bytes)
+        self.steps[plan.step_id] = WorkerStep(
+            plan, slices, results, Assign(plan.step_id, ()), sent_bytes=sent_bytes
+        )
 
     def _advance(self) -> None:
         for step in self.steps.values():
@@ -165,11 +176,12 @@ class WorkerCore:
                 step.is_ready = True
                 request_bytes, self.download_request_bytes = self.download_request_bytes, 0
                 step.sent_bytes += request_bytes
-                self.send_frame(step, LEADER, Ready(step.plan.step_id, request_bytes))
+                self.send_frame(step, step.plan.dispatcher, Ready(step.plan.step_id, request_bytes))
             for _, shard in list(step.list_needed_shards()):
                 if shard in step.results and shard not in step.reported:
                     self._report_shard(step, shard, 0.0)
-            self._serve_requests(step)
+            self._serve_orders(step)
+            self._attest_results(step)
         # The newest weights stay, as the base of the next update.
         needed_ids = {step.plan.parent_id for step in self.steps.values()}
         for weights_id in list(self.weights)[:-1]:
@@ -177,28 +189,31 @@ class WorkerCore:
                 del self.weights[weights_id]
         self._schedule_computation()
 
-    def _serve_requests(self, step: WorkerStep) -> None:
+    def _serve_orders(self, step: WorkerStep) -> None:
         for order in [o for o in step.orders if step.reported.issuperset(o.shards)]:
             step.orders.remove(order)
             shards = [step.results[shard].quantized for shard in order.shards]
-            # Workers start at different slices, so that all relays receive at once.
-            indexes = sorted(order.routes)
-            offset = derive_seed(self.name) % len(indexes)
-            for index in indexes[offset:] + indexes[:offset]:
-                create = partial(self._create_part, step, order, index, shards)
-                send = partial(self._send_result, step, order.routes[index])
-                self.environment.submit("coding", create, send)
-        for request in [r for r in step.requests if step.reported.issuperset(r.shards)]:
-            step.requests.remove(request)
-            shards = [step.results[shard].quantized for shard in request.shards]
-            create = partial(self._create_vouch, step, request, shards)
-            self.environment.submit("coding", create, partial(self._send_result, step, LEADER))
-        if step.is_checked:
-            pending = {shard for request in step.requests for shard in request.shards}
-            pending |= {shard for order in step.orders for shard in order.shards}
-            for shard in step.results.keys() - pending:
-                del step.results[shard]
-                step.reported.discard(shard)
+            # Slices go in waves, one to each relay, so that the first sums are complete early.
+            # Workers start a wave at different slices, so that all relays receive at once.
+            indexes, width = sorted(order.routes), len(set(order.routes.values()))
+            offset = derive_seed(self.name) % width
+            for start in range(0, len(indexes), width):
+                wave = indexes[start : start + width]
+                for index in wave[offset:] + wave[:offset]:
+                    create = partial(self._create_part, step, order, index, shards)
+                    send = partial(self._send_result, step, order.routes[index])
+                    self.environment.submit("coding", create, send)
+
+    def _attest_results(self, step: WorkerStep) -> None:
+        if step.request and (shards := sorted(step.reported - step.attested)):
+            step.attested.update(shards)
+            results = {shard: step.results[shard] for shard in shards}
+            create = partial(self._create_attestation, step, step.request, results)
+            send = partial(self._send_result, step, step.plan.dispatcher)
+            self.environment.submit("check", create, send)
+        if step.is_released and not step.orders:
+            step.results.clear()
+            step.reported.clear()
 
     def _create_part(
         self, step: WorkerStep, order: Encode, index: int, shards: Sequence[QuantizedShard]
@@ -207,13 +222,16 @@ class WorkerCore:
         statement = encode_part_statement(order.round_id, index, compute_short_digest(payload))
         return Part(order.step_id, order.round_id, index, self.environment.sign(statement)), payload
 
-    def _create_vouch(
-        self, step: WorkerStep, request: FingerprintRequest, shards: Sequence[QuantizedShard]
+    def _create_attestation(
+        self, step: WorkerStep, request: AttestationRequest, results: dict[int, ShardResult]
     ) -> tuple[Message, Buffer]:
-        summaries = self.summarize_shards(step, request, shards)
-        fields = (request.step_id, request.key, request.shards)
-        statement = encode_vouch_statement(*fields, tuple(map(compute_short_digest, summaries)))
-        return Vouch(*fields, self.environment.sign(statement)), b"".join(summaries)
+        step_id, key = request.step_id, request.key
+        summaries = {n: self.summarize_shard(step, key, n, result) for n, result in results.items()}
+        fields = (tuple(summaries), tuple(map(compute_short_digest, summaries.values())))
+        signature = self.environment.sign(encode_attestation_statement(step_id, key, *fields))
+        own_shards = self.job.spec.get_group_shards(request.group)
+        payload = b"".join(summary for shard, summary in summaries.items() if shard in own_shards)
+        return Attestation(step_id, key[:KEY_PREFIX_SIZE], *fields, signature), payload
 
     def _send_result(
         self, step: WorkerStep, destination: str, frame: tuple[Message, Buffer]
@@ -222,8 +240,7 @@ class WorkerCore:
 
     def _report_shard(self, step: WorkerStep, shard: int, seconds: float) -> None:
         step.reported.add(shard)
-        progress = Progress(step.plan.step_id, shard, seconds, step.results[shard].loss)
-        self.send_frame(step, LEADER, progress)
+        self.send_frame(step, step.plan.dispatcher, Progress(step.plan.step_id, shard, seconds))
 
     def _schedule_computation(self) -> None:
         needed = [
@@ -237,12 +254,7 @@ class WorkerCore:
             return
         if not needed:
             return
-        priority, step, shard = min(needed, key=lambda entry: entry[0])
-        # An audit that started during a download would delay the shards that wait for it.
-        if any(
-            s.assigned and not s.is_ready and s.plan.version < priority for s in self.steps.values()
-        ):
-            return
+        _, step, shard = min(needed, key=lambda entry: entry[0])
         computation = self._computation = Computation(step.results, shard, threading.Event())
         weights, started_at = self.weights[step.plan.parent_id], self.environment.get_time()
 
@@ -255,19 +267,20 @@ class WorkerCore:
 
         def finish(result: ShardResult | ShardFailure | None) -> None:
             self._computation = None
-            if isinstance(result, ShardFailure):
-                self._send_objection(step, shard, result)
-            elif result is not None:
+            is_live = self.steps.get(step.plan.step_id) is step
+            if isinstance(result, ShardResult):
                 step.results[shard] = result
-                self._report_shard(step, shard, self.environment.get_time() - started_at)
+                if is_live:
+                    self._report_shard(step, shard, self.environment.get_time() - started_at)
+            elif result is not None and is_live:
+                self._report_failure(step, shard, result)
             self._advance()
 
         self.environment.submit("gradient", compute, finish)
 
-    def _send_objection(self, step: WorkerStep, shard: int, failure: ShardFailure) -> None:
-        step.has_objected = True
+    def _report_failure(self, step: WorkerStep, shard: int, failure: ShardFailure) -> None:
+        step.has_failed = True
         fields = (step.plan.step_id, shard, failure.kind)
-        signature = self.environment.sign(encode_objection_statement(*fields))
-        self.send_frame(
-            step, LEADER, Objection(*fields, failure.detail[-MAX_DETAIL_LENGTH:], signature)
-        )
+        signature = self.environment.sign(encode_error_statement(*fields))
+        report = ErrorReport(*fields, failure.detail[-MAX_DETAIL_LENGTH:], signature)
+        self.send_frame(step, step.plan.dispatcher, report)

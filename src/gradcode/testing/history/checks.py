@@ -256,15 +256,15 @@ def check_budgets(history: History, options: CheckOptions, report: Report) -> No
 
 
 def check_statements(history: History, options: CheckOptions, report: Report) -> None:
-    """P5 and P9: workers sent the vouches and audits of every shard of each saved version.
+    """P5 and P9: workers signed every shard of each saved version, or the leader recomputed it.
 
     A version is skipped if a worker was killed during it, or if a file was truncated before it.
     """
     for job_id, job in history.jobs.items() if options.has_all_workers else ():
         versions, coding = history.list_versions(job_id), job.spec.config.coding
-        # By version and shard: a bit set of the workers that signed it, and that audited it.
+        # By version and shard: a bit set of the workers that signed it, and of those in its group.
         signers = {version: [0] * job.spec.shard_count for version in versions}
-        auditors = {version: [0] * job.spec.shard_count for version in versions}
+        members = {version: [0] * job.spec.shard_count for version in versions}
         unknown: set[int] = set()
         worker_bits: dict[str, int] = {}
         for file in history.list_files("worker"):
@@ -285,22 +285,22 @@ def check_statements(history: History, options: CheckOptions, report: Report) ->
                 for row in step.rows if version in versions else ():
                     for shard in (*row.vouched_shards, *row.audited_shards):
                         signers[version][shard] |= bit
-                    for shard in row.audited_shards:
-                        auditors[version][shard] |= bit
+                    for shard in row.vouched_shards:
+                        members[version][shard] |= bit
         for version in sorted(versions.keys() - unknown) if worker_bits else ():
             for promise, minimums in (
-                ("P5", (coding.max_liars + 1, 0)),
-                ("P9", (coding.max_liars + 1 + coding.audits, coding.audits)),
+                ("P5", (coding.max_liars + 1, coding.max_liars + 1)),
+                ("P9", (coding.signer_count, coding.max_liars + 1)),
             ):
-                counts = zip(signers[version], auditors[version], strict=True)
+                counts = zip(signers[version], members[version], strict=True)
                 lacking = [
                     shard
-                    for shard, (signed, audited) in enumerate(counts)
-                    if signed.bit_count() < minimums[0] or audited.bit_count() < minimums[1]
+                    for shard, (signed, local) in enumerate(counts)
+                    if signed.bit_count() < minimums[0] or local.bit_count() < minimums[1]
                 ]
                 report.add_result(
                     promise,
                     len(lacking) <= versions[version].recomputed_count,
                     f"version {version} of {job_id} was saved although {len(lacking)} shards, such "
-                    f"as {lacking[:3]}, lack {minimums[0]} signers with {minimums[1]} auditors",
+                    f"as {lacking[:3]}, lack {minimums[0]} signers with {minimums[1]} of its group",
                 )

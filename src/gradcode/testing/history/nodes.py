@@ -10,7 +10,7 @@ from gradcode.nodes import factory
 from gradcode.nodes.links import Link
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol import messages
-from gradcode.protocol.messages import FingerprintRequest, JobOffer, Message, Plan, Vouch
+from gradcode.protocol.messages import Attestation, JobOffer, Message, Plan
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.testing.faults import FaultFile, RelayFault
 from gradcode.testing.faulty_worker import FaultyWorkerCore, ForgedShard
@@ -25,6 +25,7 @@ from gradcode.testing.history.rows import (
     Truncated,
 )
 from gradcode.testing.victims import VictimDraw
+from gradcode.training.shard import ShardResult
 from gradcode.transport.connection import Connection, get_wire_size
 
 DEFAULT_MAX_BYTES = 120 << 10  # 480 workers stay within 64 MiB.
@@ -40,8 +41,8 @@ class RecordedStep:
         self.unwritten: StepTraffic | None = StepTraffic()
         self.total_sent_bytes = 0
         self.is_live = True
-        self.audits: set[tuple[bytes, tuple[int, ...]]] = set()  # Requested keys and shards.
-        self.forgeries: set[tuple[bytes, tuple[int, ...]]] = set()
+        self.group: int | None = None  # The worker's own.
+        self.forged_shards: set[int] = set()
 
     def get_traffic(self) -> StepTraffic:
         self.unwritten = self.unwritten or StepTraffic()
@@ -55,21 +56,23 @@ class FrameRecorder:
         self._writer = writer
         self._max_bytes = max_bytes
         self._steps: OrderedDict[bytes, RecordedStep] = OrderedDict()
-        self._job_id = ""
+        self._job_id, self._shards_per_group = "", 1
         self._plan_count = self._peak_bytes = 0
         self._is_truncated = self._is_lying = False
 
     def record_received(self, message: Message, wire_size: int) -> None:
         if isinstance(message, JobOffer):
             self._drop_steps((), [])
-            self._job_id = message.spec.job_id if message.spec else self._job_id
+            if message.spec:
+                self._job_id = message.spec.job_id
+                self._shards_per_group = message.spec.shards_per_group
         elif isinstance(message, Plan):
             self._add_plan(message)
         if step := self._find_step(message):
             step.get_traffic().received_frames += 1
             step.get_traffic().received_bytes += wire_size
-            if isinstance(message, FingerprintRequest) and message.is_audit:
-                step.audits.add((message.key, message.shards))
+            if isinstance(message, messages.AttestationRequest):
+                step.group = message.group
 
     def record_sent(self, message: Message, payload: Buffer) -> None:
         if (step := self._find_step(message)) is None:
@@ -78,18 +81,17 @@ class FrameRecorder:
         traffic.sent_frames += 1
         traffic.sent_bytes += wire_size
         step.total_sent_bytes += wire_size
-        if isinstance(message, Vouch):
-            request = (message.key, message.shards)
-            shards = traffic.audited_shards if request in step.audits else traffic.vouched_shards
-            shards += message.shards
-            traffic.is_forged |= request in step.forgeries
+        if isinstance(message, Attestation):
+            for shard in message.shards:
+                is_own = shard // self._shards_per_group == step.group
+                (traffic.vouched_shards if is_own else traffic.audited_shards).append(shard)
+            traffic.is_forged |= not step.forged_shards.isdisjoint(message.shards)
         if not step.is_live:
             self._write_rows(self._take_rows(step))
 
-    def record_summaries(self, request: FingerprintRequest, shards: Sequence[object]) -> None:
-        step = self._steps.get(request.step_id)
-        if step and any(isinstance(shard, ForgedShard) for shard in shards):
-            step.forgeries.add((request.key, request.shards))
+    def record_summary(self, step_id: bytes, shard: int, result: ShardResult) -> None:
+        if (step := self._steps.get(step_id)) and isinstance(result.quantized, ForgedShard):
+            step.forged_shards.add(shard)
 
     def record_lie(self) -> None:
         if not self._is_lying:
@@ -160,6 +162,9 @@ def _wrap_worker(recorder: FrameRecorder) -> None:
         if find_lie(core, step):
             recorder.record_lie()
 
+    def observe_summary(_: WorkerCore, step: Any, __: bytes, shard: int, result: Any) -> None:
+        recorder.record_summary(step.plan.step_id, shard, result)
+
     def observe_send(_: Connection, message: Message, payload: Buffer = b"") -> None:
         recorder.record_sent(message, payload)
 
@@ -169,7 +174,7 @@ def _wrap_worker(recorder: FrameRecorder) -> None:
     wrap_function(Connection, "send", observe_send)
     wrap_function(Link, "handle_frame", observe_frame)
     wrap_function(FaultyWorkerCore, "find_lie", observe_lie)
-    wrap_function(WorkerCore, "summarize_shards", lambda *a: recorder.record_summaries(*a[2:]))
+    wrap_function(WorkerCore, "summarize_shard", observe_summary)
 
 
 def _is_lying_relay(name: str, faults: FaultFile, fleet_names: Sequence[str]) -> bool:

@@ -1,0 +1,76 @@
+"""What a group's dispatcher knows about one attempt at a version."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from gradcode.compression.layout import Layout
+from gradcode.protocol.dispatch_messages import GroupOrder, GroupReport, Penalty
+from gradcode.protocol.environment import Environment
+from gradcode.protocol.messages import Plan
+from gradcode.protocol.timing import Latencies, compute_timeout
+from gradcode.schema.job import CONTROL_BITS, JobSpec
+
+# A worker's clock starts at the latest at this multiple of the time that half its group needed.
+READY_FACTOR = 1.5
+FLEET_READY_FACTOR = 4
+
+
+@dataclass(eq=False)
+class GroupAttempt:
+    environment: Environment
+    spec: JobSpec
+    layout: Layout
+    plan: Plan
+    order: GroupOrder
+    latencies: Latencies
+    started_at: float
+    ready_at: dict[str, float] = field(default_factory=dict)
+    # When each worker computed each shard. A worker that cannot attest its copy is removed.
+    finished: defaultdict[int, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
+    finished_at: dict[str, float] = field(default_factory=dict)  # Of its latest critical shard.
+    dropped: set[str] = field(default_factory=set)  # Workers that left, failed or overspent.
+    unresponsive: set[str] = field(default_factory=set)  # Workers whose attestation is late.
+    control_bytes: Counter[str] = field(default_factory=Counter)
+    ordered_bytes: Counter[str] = field(default_factory=Counter)  # Of parts.
+    received_bytes: Counter[str] = field(default_factory=Counter)  # Of parts.
+    reserved_bytes: int = 0  # For the messages that may still be ordered from any worker.
+    is_cut: bool = False
+    is_released: bool = False
+    is_report_due: bool = False
+
+    def __post_init__(self) -> None:
+        self.group = self.order.group
+        self.members = {identity.name: identity for identity in self.order.members}
+        self.own_shards = self.spec.get_group_shards(self.group)
+        self.holders = dict(zip(self.own_shards, self.order.holders, strict=True))
+        self.signer_counts = dict.fromkeys(self.own_shards, 0) | self.order.signer_counts
+        self.report = GroupReport(self.plan.step_id, self.group)
+        self._control_allowance = CONTROL_BITS * self.spec.budgeted_parameter_count / 16
+        self._ready_deadline = self.started_at + compute_timeout(
+            self.latencies.ready, FLEET_READY_FACTOR
+        )
+
+    def record_ready(self, name: str, now: float) -> None:
+        self.ready_at[name] = now
+        if len(self.ready_at) == len(self.members) // 2 + 1:
+            deadline = self.started_at + READY_FACTOR * (now - self.started_at)
+            self._ready_deadline = min(self._ready_deadline, deadline)
+
+    def get_start_time(self, name: str) -> float:
+        """Return when the worker could start to compute, as far as it cannot delay that itself."""
+        return min(self.ready_at.get(name, self._ready_deadline), self._ready_deadline)
+
+    def is_available(self, name: str) -> bool:
+        return name not in self.dropped
+
+    def get_spare_bytes(self, name: str, control_bytes: float = 0) -> float:
+        """Return what is left of the worker's budget after control_bytes more and the reserve."""
+        control_bytes = max(self.control_bytes[name] + control_bytes, self._control_allowance)
+        spent_bytes = self.ordered_bytes[name] + control_bytes
+        return self.spec.byte_budget - self.reserved_bytes - spent_bytes
+
+    def count_event(self, kind: str, count: int = 1) -> None:
+        self.report.event_counts[kind] = self.report.event_counts.get(kind, 0) + count
+
+    def add_penalty(self, name: str, weight: float, reason: str) -> None:
+        self.report.penalties.append(Penalty(name, weight, reason))
