@@ -14,12 +14,8 @@ from simulation.mutation import mutate_frame
 from simulation.processes import use_hash_signatures
 from simulation.schedule import Fault, Schedule
 
-from gradcode.protocol.messages import (
-    CoordinatorInput,
-    Part,
-    Probe,
-    StepMessage,
-)
+from gradcode.protocol.channels import CoordinatorInput
+from gradcode.protocol.messages import Part, Probe, StepMessage
 from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.testing.faults import RelayFault
 from gradcode.transport.frames import get_wire_size

@@ -28,6 +28,13 @@ SINGLE_THREAD_BLAS = dict.fromkeys(
 )
 
 
+def exit_with_parent(parent_pid: int) -> None:
+    """Have the kernel kill this process when its parent ends, unless that has happened."""
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent_pid:
+        os._exit(1)
+
+
 class ForkServer:
     """The launcher's end. Every node inherits inherited_descriptors. Thread-safe."""
 

@@ -4,13 +4,16 @@ import asyncio
 import logging
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.channels import CoordinatorOutput, DispatcherOutput
 from gradcode.protocol.messages import (
-    CoordinatorOutput,
+    DISPATCHER_INFIX,
+    LEADER,
+    DispatcherDirectory,
     Heartbeat,
     Hello,
     JobOffer,
@@ -43,7 +46,8 @@ async def check_reachability(credentials: Credentials, relay: RelayAddress) -> N
 class Link:
     """With hello, the link sends it first and exchanges heartbeats.
 
-    With public_key, the server is authenticated by that key and not by its name.
+    With public_key, the server is authenticated by that key and not by its name. A dispatcher is
+    reached through its coordinator's port, and has its credentials.
     """
 
     def __init__(
@@ -105,15 +109,17 @@ class Link:
         retry_seconds, last_error = MIN_RETRY_SECONDS, ""
         while True:
             started_at = time.monotonic()
+            server_name, _, child_index = self.name.partition(DISPATCHER_INFIX)
             try:
                 connection = await connect(
                     credentials,
                     *self.address,
-                    self.public_key or self.name,
+                    self.public_key or server_name,
                     message_type,
                     self,
                     limits,
                     CONNECT_TIMEOUT_SECONDS,
+                    int(child_index) if child_index else None,
                 )
                 await self._send_heartbeats(connection)
                 error = connection.close_reason
@@ -154,7 +160,9 @@ class CoordinatorLinks:
         handle_frame: FrameHandler,
         pass_types: tuple[type[Message], ...],
     ) -> None:
+        self._credentials, self._hello = credentials, hello
         self._handle_frame = handle_frame
+        self._dispatchers: dict[str, Link] = {}
         self._pass_types = pass_types
         self.leader: Link | None = None
         self._term = 0
@@ -169,15 +177,37 @@ class CoordinatorLinks:
                 hello,
             )
             for address in credentials.cluster.coordinators
-            if address.name != credentials.identity.name
+            if address.name != credentials.identity.name or hello.dispatcher_index is not None
         }
 
     def send_to_leader(self, message: Message, payload: Buffer = b"") -> None:
         if self.leader is not None:
             self.leader.send(message, payload)
 
+    def send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
+        """Send to the leader or to a dispatcher."""
+        if link := self.leader if name == LEADER else self._dispatchers.get(name):
+            link.send(message, payload)
+
+    def connect_dispatchers(self, names: Sequence[str]) -> None:
+        """Keep links to exactly these dispatchers. A link that is down tries again at once."""
+        for name, link in list(self._dispatchers.items()):
+            if name not in names or link.is_down:
+                self._dispatchers.pop(name).close()
+        for name in set(names) - self._dispatchers.keys():
+            address = self._credentials.cluster.get_coordinator(name.partition(DISPATCHER_INFIX)[0])
+            self._dispatchers[name] = Link(
+                self._credentials,
+                name,
+                (address.host, address.node_port),
+                DispatcherOutput,
+                COORDINATOR_LIMITS,
+                self._handle_frame,
+                self._hello,
+            )
+
     def close(self) -> None:
-        for link in self.links.values():
+        for link in (*self.links.values(), *self._dispatchers.values()):
             link.close()
 
     def _filter_frame(self, name: str, message: Message, payload: Buffer) -> None:
@@ -186,5 +216,10 @@ class CoordinatorLinks:
             message.term >= self._term or self.leader is None or not self.leader.is_connected
         ):
             self.leader, self._term = link, message.term
-        if link is self.leader or isinstance(message, self._pass_types):
+        if link is self.leader and isinstance(message, DispatcherDirectory):
+            self.connect_dispatchers(message.names)
+        elif link is self.leader and isinstance(message, JobOffer) and message.spec is None:
+            self.connect_dispatchers(())
+            self._handle_frame(name, message, payload)
+        elif link is self.leader or isinstance(message, self._pass_types):
             self._handle_frame(name, message, payload)

@@ -23,6 +23,7 @@ Result = TypeVar("Result")
 M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8
 # A kernel thread that returns to Python must not wait 5 ms for the interpreter lock.
 SWITCH_INTERVAL_SECONDS = 0.0005
+MAX_TICK_DELAY_SECONDS = 0.005
 
 
 class Node(Protocol):
@@ -48,6 +49,14 @@ def run_node(node: Node) -> None:
             await task
 
     uvloop.run(run_until_signal())
+
+
+async def wait_for_tick(seconds: float) -> None:
+    due_at = time.monotonic() + seconds
+    await asyncio.sleep(seconds)
+    if time.monotonic() - due_at > MAX_TICK_DELAY_SECONDS:
+        # This process was stalled. Replies that wait in its sockets are not late.
+        await asyncio.sleep(MAX_TICK_DELAY_SECONDS)
 
 
 class NodeEnvironment:

@@ -13,7 +13,7 @@ from gradcode.training.chain import Checkpoint
 Result = TypeVar("Result")
 # Each executor has its own threads, so a long gradient never delays an encoding. The kernels
 # of "gradient" use all cores; those of "audit" use one, and several run at once.
-Executor = Literal["gradient", "audit", "coding", "optimizer", "check"]
+Executor = Literal["gradient", "audit", "coding", "optimizer", "check", "batch"]
 
 
 class Environment(Protocol):

@@ -9,6 +9,7 @@ from gradcode.schema.job import JobSpec
 PROTOCOL_VERSION = 2
 LEADER = ""  # As a destination: the leader, which is also a relay and a dispatcher.
 HOSTED_RELAY_SUFFIX = "/relay"  # After a worker's name, it names the relay on that machine.
+DISPATCHER_INFIX = "/dispatcher-"  # Between the name of a coordinator and the index.
 KEY_PREFIX_SIZE = 8
 
 
@@ -24,6 +25,7 @@ class Hello(Message, frozen=True):
     host: str = ""  # Relays only: where workers connect. Empty selects the source address.
     port: int = 0  # With a worker's credentials, a port makes the session that of its relay.
     release: str = ""  # Relays only: the digest of the source code. A worker's is in its Probe.
+    dispatcher_index: int | None = None  # With a coordinator's, it is that of this child process.
 
 
 class Heartbeat(Message, frozen=True):
@@ -335,29 +337,3 @@ RelayOrder = RelayPlan | Round | Withdraw | Trace
 # What reaches the leader itself.
 SumMessage = Part | SliceSum | TraceReply | TracedSum
 StepMessage = DispatcherInput | SumMessage
-CoordinatorInput = (
-    Hello
-    | Heartbeat
-    | Probe
-    | FollowerReport
-    | StatusRequest
-    | BlobRequest
-    | Subscription
-    | SyncRequest
-    | StepMessage
-)
-CoordinatorOutput = (
-    Heartbeat
-    | Dismissal
-    | JobOffer
-    | RelayDirectory
-    | DispatcherDirectory
-    | StatusReply
-    | Blob
-    | UpdateChunk
-    | SyncReply
-    | Denylist
-    | WorkerOrder
-    | RelayOrder
-)
-RelayInput = Part | BlobRequest | Subscription

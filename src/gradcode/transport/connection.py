@@ -7,6 +7,7 @@ Large payloads bypass the loop, on the connection's streams.
 
 import asyncio
 import logging
+import socket
 import ssl
 from collections import deque
 from dataclasses import dataclass
@@ -34,6 +35,7 @@ from gradcode.transport.frames import (
     get_wire_size,
 )
 from gradcode.transport.handshake import (
+    BACKLOG,
     Listener,
     connect_socket,
     connect_stream,
@@ -47,6 +49,7 @@ __all__ = [
     "FrameLimits",
     "Handler",
     "Listener",
+    "accept_from",
     "connect",
     "get_wire_size",
     "listen",
@@ -347,6 +350,18 @@ async def listen(
     limits: FrameLimits,
 ) -> Listener:
     """Accept every identity of the cluster. handler.handle_open must check the peer's role."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    source = socket.create_server((host, port), family=family, backlog=BACKLOG)
+    return accept_from(credentials, source, message_type, handler, limits)
+
+
+def accept_from(
+    credentials: Credentials,
+    source: socket.socket,
+    message_type: Any,
+    handler: Handler,
+    limits: FrameLimits,
+) -> Listener:
     decoder = msgspec.msgpack.Decoder(message_type)
 
     def handle_peer(
@@ -355,7 +370,7 @@ async def listen(
         accept_stream = listener.accept_stream
         Connection(tls_socket, peer, remote_host, decoder, handler, limits, accept_stream)._open()
 
-    return Listener(credentials.create_server_context(), host, port, handle_peer)
+    return Listener(credentials.create_server_context(), source, handle_peer)
 
 
 async def connect(
@@ -367,6 +382,7 @@ async def connect(
     handler: Handler,
     limits: FrameLimits,
     timeout: float,
+    child_index: int | None = None,
 ) -> Connection:
     """Connect to the server with this name or public key, or raise OSError.
 
@@ -376,7 +392,7 @@ async def connect(
     context = get_pinning_context(credentials) if is_pinned else credentials.client_context
     decoder = msgspec.msgpack.Decoder(message_type)
     async with asyncio.timeout(timeout):
-        tcp_socket = await connect_socket(host, port)
-        open_stream_socket = partial(connect_stream, tcp_socket.getpeername()[0], port)
+        tcp_socket = await connect_socket(host, port, child_index)
+        open_stream_socket = partial(connect_stream, tcp_socket.getpeername()[0], port, child_index)
         tls_socket, peer = await perform_handshake(tcp_socket, context, server)
     return Connection(tls_socket, peer, host, decoder, handler, limits, open_stream_socket)._open()

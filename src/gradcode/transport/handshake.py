@@ -22,6 +22,8 @@ ACCEPT_RETRY_DELAY = 0.5
 TOKEN_SIZE = 16
 # Precedes the token of a payload stream. A TLS handshake starts with the byte 22.
 STREAM_MARKER = b"S"
+# Precedes the index of the child process to which a listener passes the connection.
+FORWARD_MARKER = b"F"
 _SOCKET_OPTIONS = [
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     # An idle connection to a machine that has vanished closes after 30 s.
@@ -103,8 +105,11 @@ async def perform_handshake(
     return tls_socket, peer
 
 
-async def connect_socket(host: str, port: int) -> socket.socket:
-    """Return a TCP socket connected to the first address of host that accepts."""
+async def connect_socket(host: str, port: int, child_index: int | None = None) -> socket.socket:
+    """Return a TCP socket connected to the first address of host that accepts.
+
+    With child_index, it leads to that child process of the listener.
+    """
     addresses = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
     error_number = errno.EHOSTUNREACH
     for family, _, _, _, address in addresses:
@@ -116,15 +121,19 @@ async def connect_socket(host: str, port: int) -> socket.socket:
                 await _wait_for_socket(tcp_socket.fileno(), is_write=True)
                 error_number = tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             if not error_number:
+                if child_index is not None:
+                    tcp_socket.sendall(FORWARD_MARKER + bytes([child_index]))
                 cleanup.pop_all()
                 return tcp_socket
     raise OSError(error_number, f"cannot connect to {host}:{port}: {os.strerror(error_number)}")
 
 
-async def connect_stream(host: str, port: int, token: bytes) -> socket.socket:
+async def connect_stream(
+    host: str, port: int, child_index: int | None, token: bytes
+) -> socket.socket:
     """Return a TCP socket that the listener passes to accept_stream(token)."""
     with contextlib.ExitStack() as cleanup:
-        tcp_socket = cleanup.enter_context(await connect_socket(host, port))
+        tcp_socket = cleanup.enter_context(await connect_socket(host, port, child_index))
         tcp_socket.sendall(STREAM_MARKER + token)
         cleanup.pop_all()
     return tcp_socket
@@ -136,15 +145,15 @@ class Listener:
     def __init__(
         self,
         context: ssl.SSLContext,
-        host: str,
-        port: int,
+        source: socket.socket,
         handle_peer: Callable[["Listener", ssl.SSLSocket, Identity, str], object],
     ) -> None:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
+        """source is a listening TCP socket, or the other end of a parent's child_channels entry."""
+        self._socket = source
         self._socket.setblocking(False)
         self.sockets = (self._socket,)
-        self.port: int = self._socket.getsockname()[1]
+        self.port: int = 0 if source.family == socket.AF_UNIX else source.getsockname()[1]
+        self.child_channels: dict[int, socket.socket] = {}  # Unix sockets, by child index.
         self._context = context
         self._handle_peer = handle_peer
         self._loop = asyncio.get_running_loop()
@@ -197,7 +206,7 @@ class Listener:
     def _accept_clients(self) -> None:
         for _ in range(64):
             try:
-                tcp_socket, address = self._socket.accept()
+                tcp_socket, address = self._accept_socket()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:  # Usually the limit on open files.
@@ -213,13 +222,29 @@ class Listener:
             self._handshakes[task] = None
             task.add_done_callback(lambda task: self._handshakes.pop(task, None))
 
+    def _accept_socket(self) -> tuple[socket.socket, tuple[str, ...]]:
+        if self._socket.family != socket.AF_UNIX:
+            return self._socket.accept()
+        remote_host, descriptors, _, _ = socket.recv_fds(self._socket, 256, 1)
+        if not descriptors:
+            raise ConnectionError("the parent process has passed no socket")
+        return socket.socket(fileno=descriptors[0]), (remote_host.decode(),)
+
+    async def _forward_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
+        _, child_index = await _receive_bytes(tcp_socket, 2)
+        if channel := self.child_channels.get(child_index):
+            socket.send_fds(channel, [remote_host.encode()], [tcp_socket.fileno()])
+
     async def _authenticate_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
         try:
             with tcp_socket:
                 _configure_socket(tcp_socket)
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT):
-                    if await _receive_bytes(tcp_socket, 1, socket.MSG_PEEK) == STREAM_MARKER:
+                    marker = await _receive_bytes(tcp_socket, 1, socket.MSG_PEEK)
+                    if marker == STREAM_MARKER:
                         return await self._hand_over_stream(tcp_socket)
+                    if marker == FORWARD_MARKER:
+                        return await self._forward_socket(tcp_socket, remote_host)
                     await self.serve_tls_client(tcp_socket, remote_host)
         except OSError as error:
             logger.debug("handshake with %s failed: %r", remote_host, error)

@@ -16,13 +16,16 @@ from gradcode.nodes.coordinator.recorder import TimelineRecorder
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.nodes.probe import check_coordinator, check_probe, check_release
+from gradcode.nodes.runtime import wait_for_tick
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.channels import CoordinatorInput
+from gradcode.protocol.dispatch_messages import DispatcherReport
 from gradcode.protocol.leader.adjudicator import decode_disputes
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
 from gradcode.protocol.messages import (
+    DISPATCHER_INFIX,
     HOSTED_RELAY_SUFFIX,
-    CoordinatorInput,
     Dismissal,
     FollowerReport,
     JobOffer,
@@ -39,7 +42,6 @@ from gradcode.schema.status import ClusterStatus, NodeStatus
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 
 CoreMessage = Probe | StepMessage
-MAX_TICK_DELAY_SECONDS = 0.005
 # How long a leader that cannot load the job serves status, stop and submit before it resigns.
 LOAD_FAILURE_TERM_SECONDS = 5.0
 STOP_MESSAGE = "an operator stopped the job"
@@ -208,9 +210,12 @@ class Leader:
 
     def handle_join(self, session: Session) -> None:
         job = self.control.latest.job
-        if session.connection.peer.role == "coordinator":
+        peer, is_dispatcher = session.connection.peer, DISPATCHER_INFIX in session.name
+        if peer.role == "coordinator" and not is_dispatcher:
             return
-        if self._core and session.address and (difference := check_release(session.release)):
+        if self._core and is_dispatcher:
+            self._core.handle_dispatcher_join(peer.name, peer.site)
+        elif self._core and session.address and (difference := check_release(session.release)):
             message = f"{session.name}: {difference}"
             self.events.add_event("incompatible", self._get_saved_version(), message)
             if not session.name.endswith(HOSTED_RELAY_SUFFIX):  # Its worker fails the probe.
@@ -228,7 +233,9 @@ class Leader:
         self, session: Session, message: CoordinatorInput, payload: Buffer, wire_size: int
     ) -> None:
         if session.connection.peer.role == "coordinator":
-            if isinstance(message, FollowerReport):
+            if isinstance(message, DispatcherReport) and self._core:
+                self._core.handle_dispatcher_message(session.name, message)
+            elif isinstance(message, FollowerReport):
                 self._meter.add_bytes(message.received_bytes, message.sent_bytes)
                 self._validation = message if message.validation else self._validation
                 self._store_verdict(message)
@@ -359,11 +366,7 @@ class Leader:
 
     async def _run_ticks(self, core: LeaderCore) -> None:
         while not (core.pipeline.is_ended and self.control.saved is self.control.latest):
-            due_at = time.monotonic() + core.tick_seconds
-            await asyncio.sleep(core.tick_seconds)
-            if time.monotonic() - due_at > MAX_TICK_DELAY_SECONDS:
-                # This process was stalled. Replies that wait in its sockets are not late.
-                await asyncio.sleep(MAX_TICK_DELAY_SECONDS)
+            await wait_for_tick(core.tick_seconds)
             core.handle_tick()
         self._final_status, self._core = self._get_own_status(), None
         self._environment.set_job(None)

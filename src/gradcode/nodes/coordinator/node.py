@@ -13,6 +13,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.history.reader import decode_entry, read_ledger
 from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.coordinator.api import serve_api
+from gradcode.nodes.coordinator.dispatcher_pool import DispatcherPool
 from gradcode.nodes.coordinator.environment import TrafficMeter
 from gradcode.nodes.coordinator.leader import Leader
 from gradcode.nodes.coordinator.retention import Retention
@@ -20,9 +21,9 @@ from gradcode.nodes.coordinator.sessions import LIMITS_BY_ROLE, Sessions
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
-    CoordinatorInput,
     FollowerReport,
     Hello,
     Message,
@@ -179,6 +180,8 @@ class Coordinator:
                 tasks.create_task(self._send_reports())
                 tasks.create_task(self.retention.run())
                 tasks.create_task(self._campaign())
+                dispatchers = DispatcherPool(credentials, listener, self._thread_count)
+                tasks.create_task(dispatchers.run(lambda: self.control))
         finally:
             self._peers.close()
             await self.replica.stop()

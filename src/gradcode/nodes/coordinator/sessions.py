@@ -15,12 +15,13 @@ from gradcode.errors import GradcodeError
 from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
 from gradcode.nodes.links import COORDINATOR_LIMITS, HEARTBEAT_SECONDS, check_reachability
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import (
+    DISPATCHER_INFIX,
     HOSTED_RELAY_SUFFIX,
     PROTOCOL_VERSION,
     Blob,
     BlobRequest,
-    CoordinatorInput,
     Denylist,
     Dismissal,
     Heartbeat,
@@ -192,6 +193,9 @@ class Sessions:
                 peer, name=peer.name + HOSTED_RELAY_SUFFIX, role="relay"
             )
             connection.limits = LIMITS_BY_ROLE["relay"]
+        elif peer.role == "coordinator" and hello.dispatcher_index is not None:
+            name = f"{peer.name}{DISPATCHER_INFIX}{hello.dispatcher_index}"
+            peer = connection.peer = replace(peer, name=name)
         if previous := self._connections.get(peer.name):
             previous.close()
         self._remove_session(peer.name)

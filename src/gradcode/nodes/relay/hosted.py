@@ -1,15 +1,13 @@
 """The relay that runs beside a worker, in a child process and with the worker's credentials."""
 
-import ctypes
 import logging
 import multiprocessing
 import os
-import signal
 from typing import Any
 
 from gradcode.errors import GradcodeError
 from gradcode.monitoring.logs import configure_logging
-from gradcode.nodes.fork_server import PR_SET_PDEATHSIG
+from gradcode.nodes.fork_server import exit_with_parent
 from gradcode.nodes.relay.node import Relay
 from gradcode.nodes.runtime import run_node
 from gradcode.pki.credentials import Credentials
@@ -27,10 +25,9 @@ def start_hosted_relay(credentials: Credentials, options: dict[str, Any]) -> Non
 
 
 def _run_relay(credentials: Credentials, options: dict[str, Any], worker_pid: int) -> None:
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    exit_with_parent(worker_pid)
     configure_logging(credentials.identity.name + HOSTED_RELAY_SUFFIX)
     try:
-        if os.getppid() == worker_pid:
-            run_node(Relay(credentials, **options))
+        run_node(Relay(credentials, **options))
     except (GradcodeError, OSError) as error:
         logger.error("the worker's relay has stopped: %s", error)

@@ -14,6 +14,7 @@ from gradcode.nodes.links import CoordinatorLinks
 from gradcode.nodes.probe import RELEASE_DIGEST
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.channels import RelayInput
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
@@ -24,7 +25,6 @@ from gradcode.protocol.messages import (
     Hello,
     JobOffer,
     Message,
-    RelayInput,
     RelayOrder,
     Subscription,
     UpdateChunk,
@@ -134,7 +134,7 @@ class Relay:
             self._core.handle_part(connection.peer, message, payload)
 
     def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
-        self._coordinators.send_to_leader(message, payload)
+        self._coordinators.send_frame(name, message, payload)
 
     def _send_chunk(self, name: str, header: UpdateChunk, chunk: Buffer) -> None:
         if connection := self._workers.get(name):

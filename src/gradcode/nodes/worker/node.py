@@ -21,7 +21,6 @@ from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
-    LEADER,
     PROTOCOL_VERSION,
     Blob,
     Dismissal,
@@ -68,7 +67,7 @@ class Worker:
     async def run(self) -> None:
         set_thread_count(self._thread_count)
         self._environment = NodeEnvironment(
-            self.credentials, self._send_frame, {"gradient": 1, "coding": 1, "check": 1}
+            self.credentials, self._send_frame, {"gradient": 1, "coding": 1, "check": 1, "batch": 1}
         )
         self._coordinators = CoordinatorLinks(
             self.credentials, Hello(PROTOCOL_VERSION), self._handle_frame, (Blob, Dismissal)
@@ -83,10 +82,10 @@ class Worker:
             self._environment.close()
 
     def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
-        if name == LEADER:
-            self._coordinators.send_to_leader(message, payload)
-        elif link := self._relay_links.get(name):
+        if link := self._relay_links.get(name):
             link.send(message, payload)
+        else:
+            self._coordinators.send_frame(name, message, payload)
 
     def _handle_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:

@@ -56,6 +56,7 @@ class WorkerStep:
     request: AttestationRequest | None = None
     reported: set[int] = field(default_factory=set)  # The results that this attempt knows of.
     attested: set[int] = field(default_factory=set)  # Under the key of request.
+    prefetched: set[int] = field(default_factory=set)
     sent_bytes: int = 0
 
     def __post_init__(self) -> None:
@@ -110,6 +111,7 @@ class WorkerCore:
             return
         elif isinstance(message, Assign):
             step.assignment = message
+            self._prefetch_batches(step)
         elif isinstance(message, Encode):
             step.orders.append(message)
         elif isinstance(message, AttestationRequest):
@@ -169,6 +171,19 @@ class WorkerCore:
         self.steps[plan.step_id] = WorkerStep(
             plan, slices, results, Assign(plan.step_id, ()), sent_bytes=sent_bytes
         )
+
+    def _prefetch_batches(self, step: WorkerStep) -> None:
+        """Load the batches of queued shards while another one is computed."""
+        shards = step.assignment.shards
+        for shard in shards[1:] if self._computation is None else shards:
+            is_running = self._computation and self._computation.shard == shard
+            if not (is_running or shard in step.prefetched or shard in step.results):
+                step.prefetched.add(shard)
+                self._prefetch_batch(step.plan.version, shard)
+
+    def _prefetch_batch(self, version: int, shard: int) -> None:
+        prefetch = partial(self.job.prefetch_batch, version, shard)
+        self.environment.submit("batch", prefetch, lambda _: None)
 
     def _advance(self) -> None:
         for step in self.steps.values():
@@ -239,6 +254,8 @@ class WorkerCore:
         self.send_frame(step, destination, *frame)
 
     def _report_shard(self, step: WorkerStep, shard: int, seconds: float) -> None:
+        if not step.reported and shard in step.assignment.shards[: step.assignment.critical_count]:
+            self._prefetch_batch(step.plan.version + 1, shard)  # The next step starts with it too.
         step.reported.add(shard)
         self.send_frame(step, step.plan.dispatcher, Progress(step.plan.step_id, shard, seconds))
 
