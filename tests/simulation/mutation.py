@@ -38,6 +38,8 @@ def mutate_value(value: Any, random: Random) -> Any:
             return replace(value, **{name: mutate_value(getattr(value, name), random)})
         case (bytes(), int(), str()):  # An arrival of a Receipt has a fixed length.
             return _mutate_item(value, random)
+        case dict():
+            return {random.choice(STRINGS): random.choice(STRINGS)}
         case ():
             return value
         case _:

@@ -90,6 +90,10 @@ class AuditDeal:
     def _count_local_signers(self, group: GroupPlacement) -> int:
         spec, coding = self._spec, self._spec.config.coding
         count = max(spec.contributor_count, len(group.members) // spec.shards_per_group)
+        # At least half of the audits are left for other groups.
+        count = min(
+            count, max(spec.contributor_count, (spec.contributor_count + coding.signer_count) // 2)
+        )
         if coding.schedule == "static":
             count = max(count, len(group.holders[0]) - coding.max_stragglers)
         return min(count, len(group.members), coding.signer_count)
