@@ -18,7 +18,12 @@ import numpy as np
 
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.entry import Unavailable
-from gradcode.transport.handshake import TOKEN_SIZE, Listener, connect_stream
+from gradcode.transport.handshake import (
+    TOKEN_SIZE,
+    Listener,
+    connect_stream,
+    create_listening_socket,
+)
 from gradcode.transport.openssl import KEY_SIZE, TlsStream
 
 CHUNK_SIZE = 1 << 20
@@ -123,7 +128,7 @@ class StorageListener(Listener):
         port: int,
         create_protocol: Callable[[], asyncio.Protocol],
     ) -> None:
-        super().__init__(context, host, port, lambda *_: None)
+        super().__init__(context, create_listening_socket(host, port), lambda *_: None)
         self._create_protocol = create_protocol
         self._idle_streams: dict[bytes, BlobStream] = {}  # By secret.
 

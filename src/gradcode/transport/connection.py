@@ -35,10 +35,10 @@ from gradcode.transport.frames import (
     get_wire_size,
 )
 from gradcode.transport.handshake import (
-    BACKLOG,
     Listener,
     connect_socket,
     connect_stream,
+    create_listening_socket,
     get_pinning_context,
     perform_handshake,
 )
@@ -350,8 +350,7 @@ async def listen(
     limits: FrameLimits,
 ) -> Listener:
     """Accept every identity of the cluster. handler.handle_open must check the peer's role."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    source = socket.create_server((host, port), family=family, backlog=BACKLOG)
+    source = create_listening_socket(host, port)
     return accept_from(credentials, source, message_type, handler, limits)
 
 
@@ -393,6 +392,8 @@ async def connect(
     decoder = msgspec.msgpack.Decoder(message_type)
     async with asyncio.timeout(timeout):
         tcp_socket = await connect_socket(host, port, child_index)
-        open_stream_socket = partial(connect_stream, tcp_socket.getpeername()[0], port, child_index)
+        open_stream_socket = partial(
+            connect_stream, tcp_socket.getpeername()[0], port, child_index=child_index
+        )
         tls_socket, peer = await perform_handshake(tcp_socket, context, server)
     return Connection(tls_socket, peer, host, decoder, handler, limits, open_stream_socket)._open()

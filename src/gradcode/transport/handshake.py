@@ -129,7 +129,7 @@ async def connect_socket(host: str, port: int, child_index: int | None = None) -
 
 
 async def connect_stream(
-    host: str, port: int, child_index: int | None, token: bytes
+    host: str, port: int, token: bytes, child_index: int | None = None
 ) -> socket.socket:
     """Return a TCP socket that the listener passes to accept_stream(token)."""
     with contextlib.ExitStack() as cleanup:
@@ -137,6 +137,11 @@ async def connect_stream(
         tcp_socket.sendall(STREAM_MARKER + token)
         cleanup.pop_all()
     return tcp_socket
+
+
+def create_listening_socket(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family, backlog=BACKLOG)
 
 
 class Listener:
