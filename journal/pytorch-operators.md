@@ -45,6 +45,10 @@ normal likelihoods need, are loops over portable operators.
 | Refuse every caller | Refuses `sigmoid`, `softmax` and the gradient of `lgamma`. |
 | Compare the libraries when a machine joins | Chosen for `exp`, `log` and `pow`, which too many operators call, and for all functions if the job uses a rare operator. |
 
+Median CPU milliseconds of 15 alternating gradients with their batches, revision 1 against revision 2,
+on a busy machine: the LSTM example 75.5 and 80.3, the MLP example 32.3 and 30.0, and the tests' mixed
+model, whose dataset now runs in the reproducible mode, 50.1 and 52.8.
+
 ## The join test
 
 It compares a digest of the package's source files, because a version string does not change with a
