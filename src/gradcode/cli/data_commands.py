@@ -151,6 +151,25 @@ def run_generate(arguments: argparse.Namespace) -> int:
     return ExitStatus.DONE
 
 
+def _skip_pandas_import() -> None:
+    """pyarrow imports pandas, if that is installed, on its first conversion of a Python value.
+
+    That takes as long as reading 70M rows. pyarrow remembers a failed import until it needs pandas.
+    """
+    import pyarrow as pa
+
+    class PandasBlocker:
+        def find_spec(self, name: str, *_: object) -> None:
+            if name == "pandas":
+                raise ModuleNotFoundError(name)
+
+    sys.meta_path.insert(0, blocker := PandasBlocker())
+    try:
+        pa.array([])
+    finally:
+        sys.meta_path.remove(blocker)
+
+
 def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
     """Run all stages, or the one that an option names. Return None before the last stage."""
     from gradcode.data import split_prepare
@@ -184,6 +203,7 @@ def run_prepare(arguments: argparse.Namespace) -> int:
 
     if arguments.replace and not arguments.append:
         raise InputError("--replace requires --append")
+    _skip_pandas_import()
     with _convert_storage_errors(arguments.dataset):
         if (prepared := _run_stages(arguments)) is None:
             return ExitStatus.DONE

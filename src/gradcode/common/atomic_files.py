@@ -22,9 +22,9 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def _create_parents(path: Path) -> None:
+def create_parents(path: Path) -> None:
     if not path.parent.is_dir():
-        _create_parents(path.parent)
+        create_parents(path.parent)
         path.parent.mkdir(exist_ok=True)
         sync_directory(path.parent.parent)
 
@@ -32,7 +32,7 @@ def _create_parents(path: Path) -> None:
 @contextmanager
 def open_atomically(path: Path) -> Iterator[BufferedWriter]:
     """Yield a file that replaces path, unless the block raises. Creates the parents of path."""
-    _create_parents(path)
+    create_parents(path)
     temporary_path = path.with_name(f".{uuid.uuid4().hex}.tmp")
     try:
         with temporary_path.open("wb") as file:

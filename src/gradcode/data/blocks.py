@@ -5,6 +5,8 @@ float64 sums, and each future column has another plane with its count of values.
 the shifts, if the frequency has any. NaN marks an absent value.
 """
 
+import math
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -59,21 +61,26 @@ def unpack_integers(packed: PackedArray, count: int) -> IntegerArray:
     return packed.base + (differences if len(differences) else np.zeros(count, np.int64))
 
 
-def _pack_plane(values: Planes) -> PackedArray:
+def is_integral(values: Planes) -> bool:
+    return not (np.floor(values) < values).any()
+
+
+def _pack_plane(values: Planes, is_known_integral: bool) -> PackedArray:
     """In an unsigned type, the largest code stands for NaN."""
-    low, high = (float(np.nan_to_num(f.reduce(values, axis=None))) for f in (np.fmin, np.fmax))
-    if high - low < 0xFFFF and max(-low, high) < _MAX_EXACT_INTEGER:
-        integers = np.rint(values)
-        if not ((integers < values).any() or (integers > values).any()):
-            type_code, limit = ("|u1", 0xFF) if high - low < 0xFF else ("<u2", 0xFFFF)
-            integers -= low
-            codes = np.fmin(integers, limit, out=integers).astype(type_code)
-            return PackedArray(type_code, int(low), codes.data)
+    low, high = float(np.fmin.reduce(values, axis=None)), float(np.fmax.reduce(values, axis=None))
+    if math.isnan(low):
+        low = high = 0.0
+    is_small = high - low < 0xFFFF and max(-low, high) < _MAX_EXACT_INTEGER
+    if is_small and (is_known_integral or is_integral(values)):
+        type_code, limit = ("|u1", 0xFF) if high - low < 0xFF else ("<u2", 0xFFFF)
+        codes = np.empty(values.shape, type_code)
+        np.fmin(values - low if low else values, limit, out=codes, casting="unsafe")
+        return PackedArray(type_code, int(low), codes.data)
     # Equal content must give equal bytes, whatever the sign of its zeros and NaNs.
     values = np.where(np.isnan(values), np.nan, values + 0)
     is_exact = values.dtype == np.float32 or np.array_equal(values.astype("f4"), values, True)
     type_code = "<f4" if is_exact else "<f8"
-    return PackedArray(type_code, 0, values.astype(type_code, copy=False).data)
+    return PackedArray(type_code, 0, np.ascontiguousarray(values, type_code).data)
 
 
 class _StoredBlock(Struct, frozen=True, array_like=True):
@@ -85,12 +92,22 @@ class _StoredBlock(Struct, frozen=True, array_like=True):
 
 
 def encode_block(
-    group_key: str, start: int, planes: Planes, is_present: np.ndarray, has_begun: np.ndarray
-) -> bytes:
-    """Encode the rows and the range of times in which is_present, [series, time], is true."""
-    has_row, columns = np.asarray(is_present.any(axis=1)), np.flatnonzero(is_present.any(axis=0))
-    low, high = int(columns[0]), int(columns[-1]) + 1
-    packed = [_pack_plane(np.ascontiguousarray(plane[has_row, low:high])) for plane in planes]
+    group_key: str,
+    start: int,
+    planes: Planes,
+    is_present: np.ndarray,
+    has_begun: np.ndarray,
+    integral_planes: Sequence[bool],
+) -> bytes | None:
+    """Encode the rows and the range of times in which is_present, [series, time], is true.
+
+    integral_planes is true for a plane that is known to hold only integers.
+    """
+    if not len(columns := np.flatnonzero(is_present.any(axis=0))):
+        return None
+    has_row, low, high = np.asarray(is_present.any(axis=1)), int(columns[0]), int(columns[-1]) + 1
+    planes = planes[:, slice(None) if has_row.all() else has_row, low:high]
+    packed = list(map(_pack_plane, planes, integral_planes))
     row_bits = np.packbits(has_row[has_begun]).tobytes()
     return msgpack.encode(_StoredBlock(group_key, start + low, high - low, row_bits, packed))
 

@@ -13,11 +13,10 @@ from msgspec import Struct
 
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import get_core_count
+from gradcode.data.blob_batch import BlobBatch
 from gradcode.data.blobs import (
     MAX_BLOB_SIZE,
-    convert_to_os_error,
     open_blob_reader,
-    open_location,
     write_blob,
     write_chunks,
 )
@@ -40,7 +39,8 @@ from gradcode.data.groups import (
 from gradcode.data.manifest import DATASET_FORMAT_VERSION, SCHEMA_KEYS, Manifest
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.data.table_scan import Part, TableSummary, compute_memory_size
-from gradcode.data.tiles import SortedTile, Tile, compute_time_indices, plan_tiles, select_tile_rows
+from gradcode.data.tile_sort import SortedTile
+from gradcode.data.tiles import Tile, compute_time_indices, plan_tiles, select_tile_rows
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 
@@ -99,6 +99,7 @@ class PartWriter:
         config, read_blob = plan.config, open_blob_reader(plan.location)
         adds_values = config.duplicates == "sum" and not plan.replaces_values
         self._settings = WriteSettings(config, plan.frequency, adds_values, bool(base), read_blob)
+        self._blobs = BlobBatch(plan.location)
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
         self._keys = sorted({"", *summary.group_keys, *(entry.key for entry in self._base_entries)})
@@ -126,23 +127,19 @@ class PartWriter:
     def _write_data(
         self, index: int, is_final: bool, known_digests: set[str], data: bytes
     ) -> bytes:
-        location, digest = self._plan.location, compute_digest(data)
-        if digest in known_digests:
-            return bytes.fromhex(digest)
-        if not is_final and len(data) <= MAX_BLOB_SIZE:
-            filesystem, root = open_location(location)
-            with convert_to_os_error(location):
-                if not filesystem.exists(f"{root}/blobs/{digest}"):
-                    self._provisional_digests.setdefault(index, set()).add(digest)
-        return bytes.fromhex("".join(write_chunks(location, data)))
+        if len(data) > MAX_BLOB_SIZE:
+            return bytes.fromhex("".join(write_chunks(self._plan.location, data)))
+        if (digest := compute_digest(data)) not in known_digests:
+            if not is_final and not self._blobs.has_blob(digest):
+                self._provisional_digests.setdefault(index, set()).add(digest)
+            self._blobs.write_blob(digest, data)
+        return bytes.fromhex(digest)
 
     def _delete_replaced_blobs(self, index: int, entry: GroupEntry, group: Group) -> None:
         provisional_digests = self._provisional_digests.get(index, set())
         if digests := provisional_digests.difference(list_group_blobs(entry, group.blocks)):
             provisional_digests -= digests
-            filesystem, root = open_location(self._plan.location)
-            with convert_to_os_error(self._plan.location):
-                filesystem.rm([f"{root}/blobs/{digest}" for digest in digests])
+            self._blobs.delete_blobs(digests)
 
     def _write_group(
         self, index: int, new: NewRows, is_final: bool
@@ -221,6 +218,7 @@ class PartWriter:
         with ThreadPoolExecutor(get_core_count() + IO_THREAD_COUNT // 2) as executor:
             for tile in tiles:
                 self._write_tile(tile, self._read_chunks(tile, cached), result, executor)
+        self._blobs.sync_blobs()
         return result
 
 

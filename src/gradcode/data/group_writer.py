@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import UNSET, Struct, msgpack
 from numpy.typing import NDArray
 
-from gradcode.data.blocks import Block, Planes, encode_block, pack_integers
+from gradcode.data.blocks import Block, Planes, encode_block, is_integral, pack_integers
 from gradcode.data.chunks import describe_static_conflict
 from gradcode.data.covariates import compute_moments
 from gradcode.data.frequency import Frequency, IntegerArray
@@ -58,9 +58,11 @@ class WriteSettings(Struct, frozen=True):
     read_blob: BlobReader
 
 
-def _list_distinct(indices: NDArray[Any]) -> IntegerArray:
+def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
     if not len(indices) or int(indices.max()) - (low := int(indices.min())) > 4 * len(indices):
         return np.unique(indices).astype(np.int64)
+    if allows_superset:
+        return np.arange(low, int(indices.max()) + 1)
     return np.flatnonzero(np.bincount(indices - low)) + low
 
 
@@ -202,8 +204,8 @@ class GroupWriter:
             np.add(planes[:count], addends, out=planes[:count], where=~np.isnan(addends))
         np.copyto(planes, old_planes, where=np.isnan(planes))
 
-    def _update_extents(self, planes: Planes, start: int) -> np.ndarray:
-        """Return whether each cell, [series, time], has any value."""
+    def _update_extents(self, planes: Planes, start: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return whether each cell, [series, time], has a target, and whether it has any value."""
         group = self._group
         is_present = has_target = planes[0] == planes[0]
         has_row = has_target.any(axis=1)
@@ -216,17 +218,25 @@ class GroupWriter:
         np.minimum(beginnings, firsts, out=beginnings, where=is_present.any(axis=1))
         if (is_negative := planes[0] < 0).any():
             group.negative_counts[:] += np.count_nonzero(is_negative, axis=1)
-        return np.asarray(is_present)
+        return has_target, is_present
 
-    def _write_block(self, planes: Planes, is_present: np.ndarray, start: int, stop: int) -> None:
-        group, has_begun = self._group, self._group.beginnings < stop
-        digests = self._write_data(encode_block(group.key, start, planes, is_present, has_begun))
-        moments = []
-        if self._layout.channel_count > 1:
-            channels = self._layout.compute_channels(planes[:, is_present])
-            moments = compute_moments(channels[1:]).T.reshape(-1).tolist()
-        counts = int(np.count_nonzero(has_begun)), int(np.count_nonzero(planes[0] == planes[0]))
-        group.blocks.append(BlockEntry(start, stop, digests, *counts, moments))
+    def _write_blocks(self, planes: Planes, bounds: list[tuple[int, int]]) -> None:
+        group, offset = self._group, bounds[0][0]
+        has_target, is_present = self._update_extents(planes, offset)
+        target_counts = has_target.sum(axis=0, dtype=np.int32).tolist()
+        integral_planes = list(map(is_integral, planes))
+        for start, stop in bounds:
+            times, has_begun = slice(start - offset, stop - offset), group.beginnings < stop
+            block, mask = planes[:, :, times], is_present[:, times]
+            data = encode_block(group.key, start, block, mask, has_begun, integral_planes)
+            if data is None:
+                continue
+            moments = []
+            if self._layout.channel_count > 1:
+                channels = self._layout.compute_channels(block[:, mask])
+                moments = compute_moments(np.ascontiguousarray(channels[1:])).T.reshape(-1).tolist()
+            counts = int(np.count_nonzero(has_begun)), sum(target_counts[times])
+            group.blocks.append(BlockEntry(start, stop, self._write_data(data), *counts, moments))
 
     def _list_changed_blocks(self) -> list[tuple[int, int]]:
         """Return the bounds of the blocks to write, and keep the other blocks of the old group."""
@@ -236,7 +246,7 @@ class GroupWriter:
             where=has_target, initial=np.iinfo(records.indices.dtype).min
         )
         end = max(int(group.ends.max()), int(last_index) + 1 if has_target.any() else NO_END)
-        indices = [_list_distinct(records.indices)]
+        indices = [_list_distinct(records.indices, allows_superset=not self._old.blocks)]
         if self._old.blocks:
             has_value = ~np.all([np.isnan(values) for values in records.values], axis=0)
             np.minimum.at(group.beginnings, records.rows[has_value], records.indices[has_value])
@@ -280,11 +290,7 @@ class GroupWriter:
             offset = slab[0][0]
             planes = self._scatter_records(records, offset, slab[-1][1] - offset)
             self._merge_old_values(planes, offset)
-            is_present = self._update_extents(planes, offset)
-            for start, stop in slab:
-                times = slice(start - offset, stop - offset)
-                if is_present[:, times].any():
-                    self._write_block(planes[:, :, times], is_present[:, times], start, stop)
+            self._write_blocks(planes, slab)
         group.blocks.sort(key=lambda block: block.start)
         beginnings, starts, ends, negative_counts = map(
             pack_integers, (group.beginnings, group.starts, group.ends, group.negative_counts)

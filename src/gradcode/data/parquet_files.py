@@ -11,12 +11,22 @@ import pyarrow.parquet
 from gradcode.data.table_columns import SplitReader, TableBatch, find_column, select_columns
 from gradcode.schema.config import DataConfig
 
-MIN_SPLIT_ROW_COUNT = 1 << 17
+MIN_SPLIT_ROW_COUNT = 1 << 19
 BATCH_ROW_COUNT = 1 << 20
 
 
 def _locate_row(path: str, first_row: int, row_index: int) -> str:
     return f"{path}, row {first_row + row_index}"
+
+
+def _merge_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    """A batch with a dictionary column ends with its row group, and each batch has a fixed cost."""
+    for first_batch in batches:
+        parts, row_count = [first_batch], first_batch.num_rows
+        while row_count < MIN_SPLIT_ROW_COUNT and (batch := next(batches, None)) is not None:
+            parts.append(batch)
+            row_count += batch.num_rows
+        yield from pa.Table.from_batches(parts).combine_chunks().to_batches()
 
 
 def iterate_parquet_splits(
@@ -49,7 +59,8 @@ def iterate_parquet_splits(
                 buffer_size=1 << 20,
                 pre_buffer=False,
             )
-            for batch in reader.iter_batches(BATCH_ROW_COUNT, row_groups, stored_names, False):
+            batches = reader.iter_batches(BATCH_ROW_COUNT, row_groups, stored_names, False)
+            for batch in _merge_batches(batches):
                 columns = [get_column(batch, name) if name else None for name in names]
                 yield TableBatch(names, columns, False, partial(_locate_row, path, first_row))
                 first_row += batch.num_rows

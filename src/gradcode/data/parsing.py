@@ -22,6 +22,7 @@ from gradcode.schema.task import FloatArray
 MAX_MAGNITUDE = 1e18
 DECIMAL_MARKS = (".", ",")
 _GROUP_SEPARATORS = " '\u2019\u00a0\u202f"
+_ASCII_PADDING = " \t\n\v\f\r\x1c\x1d\x1e\x1f\0"
 _AMBIGUOUS_NUMBER = re.compile(r"[+-]?[1-9]\d{0,2}\.\d{3}")
 
 
@@ -59,9 +60,10 @@ def convert_to_text(column: pa.Array) -> pa.Array:
     if pa.types.is_timestamp(data_type):
         column = pc.local_timestamp(column).cast(pa.timestamp("s"), safe=False)
         return pc.replace_substring(column.cast(pa.string()), " 00:00:00", "")
-    texts = pc.utf8_trim(pc.utf8_trim_whitespace(column.cast(pa.string())), "\0")
+    texts = column.cast(pa.string())
     if pc.all(pc.string_is_ascii(texts), min_count=0).as_py():
-        return texts
+        return pc.ascii_trim(texts, _ASCII_PADDING)
+    texts = pc.utf8_trim(pc.utf8_trim_whitespace(pc.ascii_trim(texts, _ASCII_PADDING)), "\0")
     return pa.array([text and normalize("NFC", text) for text in texts.to_pylist()], pa.string())
 
 
@@ -113,13 +115,12 @@ def _parse_plain_texts(texts: pa.Array, marks: Collection[str]) -> dict[str, pa.
 
 def _convert_to_float32(numbers: pa.Array) -> FloatArray:
     if pa.types.is_decimal(numbers.type):  # Rounds as the same digits in a CSV file do.
-        numbers = numbers.cast(pa.string())
-    values = numbers.cast(pa.float64(), safe=False).to_numpy(zero_copy_only=False)
+        numbers = numbers.cast(pa.string()).cast(pa.float64())
+    values: FloatArray = numbers.cast(pa.float32(), safe=False).to_numpy(zero_copy_only=False)
     if len(values) and max(np.fmax.reduce(values), -np.fmin.reduce(values)) > MAX_MAGNITUDE:
         reason = f"exceeds the largest magnitude, {MAX_MAGNITUDE:g}"
         raise ValueAtIndexError(int(np.argmax(np.abs(values) > MAX_MAGNITUDE)), reason)
-    result: FloatArray = values.astype(np.float32)
-    return result
+    return values
 
 
 def parse_numbers(column: pa.Array, marks: Collection[str]) -> dict[str, FloatArray]:

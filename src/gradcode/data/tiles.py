@@ -1,30 +1,24 @@
-"""Cuts a table that exceeds the memory limit into tiles, and sorts a tile's rows into groups.
+"""Cuts a table that exceeds the memory limit into tiles.
 
 A tile is a range of groups or a range of times. It is read from the splits that overlap it, so
 the table needs no temporary copy.
 """
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections.abc import Sequence
-from concurrent.futures import Executor
 from itertools import pairwise
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import UNSET, Struct
 
-from gradcode.data.chunks import Chunk, describe_static_conflict
+from gradcode.data.chunks import Chunk
 from gradcode.data.frequency import DAY, Frequency, IntegerArray
-from gradcode.data.group_writer import NewRows, Records
 from gradcode.data.groups import NO_END, NO_START
 from gradcode.data.table_scan import Part, SplitSummary
-from gradcode.data.timestamps import compute_shifts, convert_to_times
-from gradcode.errors import InputError
-from gradcode.schema.config import DataConfig
+from gradcode.data.timestamps import convert_to_times
 
 TIME_TILE_COST = 2  # Relative to reading the same rows once: later tiles rewrite short blocks.
-UNIQUE_FAN_IN = 8
 
 
 class Tile(Struct, frozen=True):
@@ -128,119 +122,3 @@ def select_tile_rows(
         [values.take(rows) for values in chunk.values],
         [values[has_id] for values in chunk.static_values],
     )
-
-
-def _sort_distinct_ids(arrays: list[pa.Array], executor: Executor) -> pa.Array:
-    def merge_arrays(parts: list[pa.Array]) -> pa.Array:
-        return pc.unique(pa.chunked_array([part.cast(pa.large_string()) for part in parts]))
-
-    while True:
-        batches = [arrays[i : i + UNIQUE_FAN_IN] for i in range(0, len(arrays), UNIQUE_FAN_IN)]
-        if len(arrays := list(executor.map(merge_arrays, batches))) == 1:
-            return arrays[0].sort()
-
-
-class _SortedChunk(Struct, frozen=True):
-    series: IntegerArray  # The index in the tile of each of the chunk's ids.
-    static_values: list[np.ndarray]
-    first_group: int
-    bounds: list[int]  # Of the records of each group from first_group on.
-    records: Records
-
-
-class SortedTile:
-    """The rows of a tile by group. It consumes chunks, so that their memory is freed."""
-
-    def __init__(
-        self,
-        chunks: list[Chunk],
-        group_keys: list[str],
-        config: DataConfig,
-        frequency: Frequency,
-        executor: Executor,
-    ) -> None:
-        self._config, self._frequency = config, frequency
-        id_arrays = [chunk.ids for chunk in chunks] or [pa.array([], pa.string())]
-        self._id_array = _sort_distinct_ids(id_arrays, executor)
-        self._ids: list[str] = self._id_array.to_pylist()
-        starts = [bisect_left(self._ids, key) for key in group_keys]
-        self._group_starts = np.array([*starts, len(self._ids)])
-        futures = [executor.submit(self._sort_chunk, chunks.pop()) for _ in range(len(chunks))]
-        # Sums are added in the order of the files.
-        self._chunks = [future.result() for future in reversed(futures)]
-        self._chunks_by_group: list[list[_SortedChunk]] = [[] for _ in group_keys]
-        for chunk in self._chunks:
-            for offset in np.flatnonzero(np.diff(chunk.bounds)).tolist():
-                self._chunks_by_group[chunk.first_group + offset].append(chunk)
-        self._static_values = list(
-            executor.map(self._merge_static, range(len(config.static_columns)))
-        )
-
-    def _sort_chunk(self, chunk: Chunk) -> _SortedChunk:
-        low, high = (
-            bisect_left(self._ids, name) for name in pc.min_max(chunk.ids).as_py().values()
-        )
-        ids = chunk.ids.cast(pa.large_string())
-        series = pc.index_in(ids, self._id_array[low : high + 1]).to_numpy().astype(np.int64) + low
-        groups = self._group_starts.searchsorted(series, side="right") - 1
-        rows = series - self._group_starts[groups]
-        first_group, group_count = int(groups.min()), int(np.ptp(groups)) + 1
-        # The narrowest type gets NumPy's radix sort, which covers up to 16 bits.
-        keys = (
-            (groups - first_group).astype(np.min_scalar_type(group_count)).take(chunk.series_codes)
-        )
-        series_codes, time_codes, values = chunk.series_codes, chunk.time_codes, chunk.values
-        if (keys[1:] < keys[:-1]).any():
-            order = np.argsort(keys, kind="stable")
-            keys, series_codes, time_codes = (
-                a.take(order) for a in (keys, series_codes, time_codes)
-            )
-            values = [column.take(order) for column in values]
-        indices = compute_time_indices(chunk.timestamps, self._frequency)
-        index_type = np.int32 if np.abs(indices).max() < 2**30 else np.int64
-        shifts = None
-        if self._frequency.has_shifts:
-            shifts = compute_shifts(chunk.timestamps, self._frequency).astype("f4").take(time_codes)
-        records = Records(
-            rows.astype(np.min_scalar_type(rows.max())).take(series_codes),
-            indices.astype(index_type).take(time_codes),
-            values,
-            shifts,
-        )
-        bounds = keys.searchsorted(np.arange(group_count + 1, dtype=keys.dtype)).tolist()
-        return _SortedChunk(series, chunk.static_values, first_group, bounds, records)
-
-    def _merge_static(self, column: int) -> np.ndarray:
-        result = np.full(len(self._ids), "", object)
-        for chunk in self._chunks:
-            has_value = chunk.static_values[column] != ""
-            series, values = chunk.series[has_value], chunk.static_values[column][has_value]
-            result[series] = np.where(result[series] == "", values, result[series])
-            if len(conflicts := np.flatnonzero(result[series] != values)):
-                index, name = series[conflicts[0]], self._config.static_columns[column]
-                reason = describe_static_conflict(name, result[index], values[conflicts[0]])
-                raise InputError(f"series {self._ids[index]!r}: {reason}")
-        return result
-
-    def collect_rows(self, group: int) -> NewRows:
-        """Return the rows of the group at this index of group_keys."""
-        parts = []
-        for chunk in self._chunks_by_group[group]:
-            offset = group - chunk.first_group
-            parts.append(chunk.records.select_records(slice(*chunk.bounds[offset : offset + 2])))
-        if not parts:
-            codes, values = np.zeros(0, np.int64), np.zeros(0, np.float32)
-            channels = [values] * (1 + len(self._config.future_columns))
-            parts = [
-                Records(codes, codes, channels, values if self._frequency.has_shifts else None)
-            ]
-        shifts = [part.shifts for part in parts if part.shifts is not None]
-        records = Records(
-            np.concatenate([part.rows for part in parts]),
-            np.concatenate([part.indices for part in parts]),
-            [np.concatenate(arrays) for arrays in zip(*(p.values for p in parts), strict=True)],
-            np.concatenate(shifts) if shifts else None,
-        )
-        series = slice(*self._group_starts[group : group + 2].tolist())
-        static_values = [values[series].tolist() for values in self._static_values]
-        return NewRows(self._ids[series], static_values, records)
