@@ -101,7 +101,8 @@ def run_leader_case(
                 fault_time = time.time()
                 time.sleep(FAULT_SECONDS)
             if options.verbose:
-                print(*(e for e in cluster.client.get_status().events if e.kind == "leader"))
+                for event in cluster.client.get_status().events:
+                    print(f"  {event.time - fault_time:5.1f} s: {event.message}")
             return cluster.client.list_versions(), fault_time
 
 

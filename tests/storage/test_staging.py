@@ -40,8 +40,8 @@ async def test_staged_payload_is_sent_once_and_a_refused_one_is_deleted(cluster,
     candidate = apply_total(numerics, parent.state, payload.total, payload.scales)
     stager.stage_early(candidate.list_total_buffers())
     assert len(sent_sizes) > 1
-    buffers = candidate.encode_payload(payload.group_ratios)
-    stager.stage_early(buffers)
+    stager.stage_early(candidate.encode_payload(payload.group_ratios))
+    buffers = candidate.encode_payload(payload.group_ratios.copy())
     entry = await leadership.append(
         STREAM, b"", await asyncio.gather(*stager.stage_buffers(buffers))
     )

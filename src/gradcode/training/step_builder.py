@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +44,7 @@ class Candidate:
     total_energies: NDArray[np.float64]  # The sum of squares of each segment of the total.
     packed_total: list[PackedRange]  # In the order of the segments.
     group_sums: list[NDArray[np.int32]] | None  # DIANA mode only.
+    _payloads: dict[bytes, list[memoryview]] = field(default_factory=dict)  # By their ratios.
 
     def compute_fingerprints(self, expanded_key: tuple[NDArray, NDArray]) -> NDArray[np.uint64]:
         """Return the total's fingerprint for each segment, given the result of expand_key."""
@@ -66,9 +67,15 @@ class Candidate:
         return [part.data for part in self.packed_total]
 
     def encode_payload(self, ratios: FloatArray) -> list[memoryview]:
-        """Return buffers whose concatenation is the stored payload. The total is not copied."""
-        scales, total_parts = self.state.scale_state.scales, self.list_total_buffers()
-        return self.numerics.encode_payload_parts(scales, ratios, total_parts, self.group_sums)
+        """Return buffers whose concatenation is the stored payload. The total is not copied.
+
+        Equal ratios give the same buffer objects, by which a staged payload is recognized.
+        """
+        if (key := ratios.tobytes()) not in self._payloads:
+            self._payloads[key] = self.numerics.encode_payload_parts(
+                self.state.scale_state.scales, ratios, self.list_total_buffers(), self.group_sums
+            )
+        return self._payloads[key]
 
 
 class StepBuilder:

@@ -156,14 +156,15 @@ class Step:
             if wrong_segments := find_wrong_segments(attempt, candidate, claims):
                 return wrong_segments
             compute_ratios = attempt.job.numerics.compute_group_ratios
-            return Match(
-                claims, revision, compute_ratios(candidate.total_energies, claims.energies)
-            )
+            ratios = compute_ratios(candidate.total_energies, claims.energies)
+            candidate.encode_payload(ratios)  # The candidate caches the result.
+            return Match(claims, revision, ratios)
 
         def accept_result(result: set[int] | Match) -> None:
             self._is_busy = False
             if isinstance(result, Match):
                 self.phase, self.match = "auditing", result
+                attempt.environment.stage_payload(candidate.encode_payload(result.ratios))
                 self.milestones["fingerprints"] = attempt.environment.get_time()
                 attempt.send_to_all_groups(Release(attempt.plan.step_id, is_final=False))
             elif revision == check.revision:
