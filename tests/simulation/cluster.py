@@ -7,6 +7,7 @@ from random import Random
 
 from blake3 import blake3
 
+from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Identity, Role
 from gradcode.protocol.messages import Message
 from gradcode.protocol.relay.core import RelayCore
@@ -26,7 +27,7 @@ from simulation.nodes import (
     Storage,
     WorkerProcess,
 )
-from simulation.processes import Clock, use_hash_signatures
+from simulation.processes import Clock, Process, use_hash_signatures
 from simulation.schedule import Fault, Phase, Schedule
 from simulation.task import ScriptedTask, SharedJobResources
 
@@ -44,6 +45,8 @@ RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace")
 
 
 class Simulation:
+    history_type = History
+
     def __init__(
         self, schedule: Schedule, faulty_core_type: type[FaultyWorkerCore] = FaultyWorkerCore
     ) -> None:
@@ -51,7 +54,7 @@ class Simulation:
         self.schedule = schedule
         self.random = Random(schedule.seed)
         self.clock = Clock()
-        self.history = History(self)
+        self.history = self.history_type(self)
         self.spec = schedule.create_spec()
         self.job = SharedJobResources(self.spec, ScriptedTask(self.spec, schedule.amplitudes))
         self.initial = create_checkpoint(self.job.numerics, self.job.task)
@@ -117,6 +120,12 @@ class Simulation:
             return RelayCore(process, self.spec)
         names = self.schedule.relay_names
         return FaultyRelayCore(process, self.spec, process.name, self._fault_file, names, process)
+
+    def draw_latency(
+        self, sender: Process, receiver: Process, message: Message, payload: Buffer
+    ) -> float:
+        seconds = self.schedule.latency_seconds * sender.latency_factor
+        return seconds * (1 + self.schedule.jitter * sender.random.expovariate(1))
 
     def reach_phase(self, phase: Phase, version: int) -> None:
         for fault in self._faults.pop((phase, version), ()):

@@ -160,9 +160,7 @@ class Connection:
         receiver = self.server if sender is self.client else self.client
         simulation = sender.simulation
         simulation.history.record_send(sender, receiver, message, payload)
-        schedule = simulation.schedule
-        seconds = schedule.latency_seconds * sender.latency_factor
-        seconds *= 1 + schedule.jitter * sender.random.expovariate(1)
+        seconds = simulation.draw_latency(sender, receiver, message, payload)
         arrival = max(sender.clock.now + seconds, self._last_arrival[receiver.name])
         self._last_arrival[receiver.name] = arrival
 
