@@ -134,7 +134,8 @@ def run_night_with_an_outage(deployment):
             assert PASSWORD not in response.read().decode()
     assert status.projected_finish is None
     wait_until(lambda: (client.get_status().stalled_seconds or 0) > 10)
-    assert {node.state for node in client.get_status().nodes} == {"active"}
+    incidents = client.get_status().incidents
+    assert [item for item in incidents if item.last_version > status.saved_version] == []
     store.outage_status = None
 
     assert process.wait() == 0

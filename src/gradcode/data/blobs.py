@@ -17,7 +17,7 @@ from gradcode.schema.task import BlobReader
 
 MAX_BLOB_SIZE = 8 << 20
 BLOB_TIMEOUT_SECONDS = 30
-RETRY_DELAYS_SECONDS = (0.05, 0.2)  # An object store fails single requests in normal operation.
+RETRY_DELAYS_SECONDS = (0.0, 0.05)  # An object store fails single requests in normal operation.
 OBJECT_STORE_SCHEMES = ("s3", "s3a", "gs", "gcs")
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
@@ -36,9 +36,10 @@ def convert_to_os_error(path: str) -> Iterator[None]:
     except OSError:
         raise
     except Exception as error:
-        is_forbidden = getattr(error, "status", None) == HTTPStatus.FORBIDDEN
-        message = redact_text(f"{path}: {type(error).__name__}: {error}")
-        raise (PermissionError if is_forbidden else OSError)(message) from None
+        status = getattr(error, "status", None)
+        cause = f"HTTP status {status}" if status else f"{type(error).__name__}: {error}"
+        error_type = PermissionError if status == HTTPStatus.FORBIDDEN else OSError
+        raise error_type(redact_text(f"{path}: {cause}")) from None
 
 
 def open_location(location: str) -> tuple[Any, str]:

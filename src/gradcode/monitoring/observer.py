@@ -58,6 +58,8 @@ class JobObserver:
             for node in status.nodes
         ]
         if self._stall and status.saved_version == self._version:
+            if self._stall[0] and not status.waiting:  # A retry does not end the wait.
+                status.activity = self._stall[1]
             status.stalled_seconds, status.waiting = now - self._progress_at, True
             status.steps_per_hour, status.projected_finish = 0.0, None
         return status

@@ -55,6 +55,7 @@ class Probe(Message, frozen=True):
     platform: str
     error: str = ""
     checks: dict[str, str] = {}  # The other values of the join test; see nodes/probe.py.
+    is_unavailable: bool = False  # The job's inputs cannot be read now. Another probe will follow.
 
 
 class RelayAddress(Struct, frozen=True, array_like=True):

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from gradcode.common.hashing import Buffer
 from gradcode.data.blobs import create_store_error, has_remote_dataset, open_input_reader
+from gradcode.data.circuit_breaker import CircuitBreaker
 from gradcode.data.disk_cache import open_block_cache
 from gradcode.errors import find_store_error
 from gradcode.nodes.downloads import BlobCache, BlobNotFound, Downloader
@@ -21,7 +22,9 @@ DOWNLOAD_TIMEOUT_SECONDS = 1.0
 MIN_RETRY_SECONDS, MAX_RETRY_SECONDS = 0.25, 5.0
 
 
-async def retry_during_outage(operation: Callable[[], Awaitable[Result]]) -> Result:
+async def retry_during_outage(
+    operation: Callable[[], Awaitable[Result]], report_error: Callable[[str], None]
+) -> Result:
     """Repeat operation, with exponential backoff, while it fails with StoreUnavailable."""
     delay = MIN_RETRY_SECONDS
     while True:
@@ -32,6 +35,7 @@ async def retry_during_outage(operation: Callable[[], Awaitable[Result]]) -> Res
                 raise
             if delay == MIN_RETRY_SECONDS:
                 logger.warning("waiting for the dataset's store: %s", store_error)
+            report_error(str(store_error))
         await asyncio.sleep(random.uniform(delay / 2, delay))
         delay = min(2 * delay, MAX_RETRY_SECONDS)
 
@@ -46,6 +50,8 @@ class InputSource:
         """Return a reader that raises StoreUnavailable. Call the reader outside the event loop."""
         loop, read_from_location = asyncio.get_running_loop(), open_input_reader(inputs)
         is_remote = has_remote_dataset(inputs)
+        if is_remote:
+            read_from_location = CircuitBreaker(read_from_location).read_blob
 
         def read_blob(digest: str) -> Buffer:
             data: Buffer | None = self._disk_cache.read_blob(digest)

@@ -200,10 +200,14 @@ class Worker:
             )
             return job, compute_digest(weights.data), weights, probe
 
+        def report_outage(error: str) -> None:
+            probe = Probe(spec.job_id, "", 0.0, description, error, is_unavailable=True)
+            self._coordinators.send_to_leader(probe)
+
         loop, executor = asyncio.get_running_loop(), self._environment.executors["gradient"]
         try:
             job, weights_id, weights, self._probe = await retry_during_outage(
-                lambda: loop.run_in_executor(executor, run_join_test)
+                lambda: loop.run_in_executor(executor, run_join_test), report_outage
             )
         except Exception:
             error = redact_text(traceback.format_exc())

@@ -261,8 +261,10 @@ class GroupStep:
         else:
             return
         if late or is_final:
-            for name in filter(attempt.is_available, late):
-                attempt.add_penalty(name, 2, "a step could not finish without it")
+            # If too few are left to take over, the cause is a common one, such as a slow store.
+            if len(attempt.members) - len(late) >= attempt.spec.min_group_size:
+                for name in filter(attempt.is_available, late):
+                    attempt.add_penalty(name, 2, "a step could not finish without it")
             missing = tuple(n for n in attempt.members if n in late or n in attempt.dropped)
             attempt.report.blockage, attempt.is_report_due = Blockage(missing, is_final), True
             self._blockage_at = now

@@ -11,6 +11,7 @@ from gradcode.protocol.leader.disputes import Dispute
 from gradcode.protocol.leader.events import EventLog
 from gradcode.protocol.leader.fleet import Fleet, Member, list_addresses
 from gradcode.protocol.leader.pipeline import Pipeline
+from gradcode.protocol.leader.stalls import describe_outage
 from gradcode.protocol.leader.timings import Timings
 from gradcode.protocol.messages import (
     Dismissal,
@@ -26,6 +27,7 @@ from gradcode.protocol.messages import (
     TracedSum,
     TraceReply,
 )
+from gradcode.schema.job import redact_job_spec
 from gradcode.schema.status import NodeStatus
 from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
@@ -62,6 +64,8 @@ class LeaderCore:
         self._control = control
         self._events = events
         self._offer = JobOffer(term, start.job.spec, start.probe_scales.tobytes())
+        # Only workers read the job's inputs.
+        self._redacted_offer = JobOffer(term, redact_job_spec(start.job.spec))
         timings = Timings(start.job.spec.group_count, start.job.layout.parameter_count)
         self.fleet = Fleet(timings, self._add_event)
         self.pipeline = Pipeline(
@@ -99,7 +103,7 @@ class LeaderCore:
         if member.name not in self._joined_names:
             self._joined_names.add(member.name)
             self._last_join_at = now
-        self._environment.send(member.name, self._offer)
+        self._environment.send(member.name, self._redacted_offer if address else self._offer)
         if address is None:  # It downloads the job's inputs before it has a group.
             member.directory = list_addresses(
                 self.pipeline.planner.select_relays(identity.site, now)
@@ -108,7 +112,7 @@ class LeaderCore:
 
     def handle_dispatcher_join(self, name: str, site: str) -> None:
         self.pipeline.dispatchers.add_dispatcher(name, site)
-        self._environment.send(name, self._offer)
+        self._environment.send(name, self._redacted_offer)
         self.pipeline.advance()
 
     def handle_dispatcher_message(self, name: str, message: DispatcherReport) -> None:
@@ -182,6 +186,10 @@ class LeaderCore:
         """Return one sentence, and whether the job is waiting."""
         pipeline = self.pipeline
         version = pipeline.saved.state.version + 1
+        if not pipeline.is_started or pipeline.wait_reason:
+            for member in self.fleet.workers.values():
+                if member.outage and not member.is_compatible:
+                    return f"version {version} is waiting: {member.outage} ({member.name})", True
         if not pipeline.is_started:
             joined_count = len(self.fleet.list_compatible_workers())
             expected_count = pipeline.record.expected_worker_count
@@ -241,6 +249,9 @@ class LeaderCore:
     def _handle_probe(self, member: Member, probe: Probe) -> None:
         record = self.pipeline.record
         if member.is_compatible or probe.job_id != record.spec.job_id:
+            return
+        if probe.is_unavailable:
+            member.outage = describe_outage(probe.error[:MAX_DETAIL_LENGTH])
             return
         if probe.digest != record.probe_digest:
             cause = (

@@ -27,6 +27,7 @@ class Member:
         self.address = address
         self.is_connected = True
         self.is_compatible = address is not None  # Relays take no probe.
+        self.outage = ""  # Why it cannot load the job now.
         self.has_synced = False
         self.unacknowledged_since: float | None = None
         self.shard_seconds: float | None = None  # By its dispatcher's clock.
@@ -146,7 +147,7 @@ class Fleet:
     def get_state(self, member: Member, now: float) -> tuple[NodeState, str]:
         """Return the node's state, and the reason if it is not the normal one."""
         if not member.is_compatible:
-            return "joining", ""
+            return "joining", member.outage
         if member.address is None and not member.has_synced:
             return "syncing", ""
         if self.is_on_probation(member.name, now):
