@@ -54,6 +54,7 @@ def run_faults(run, seed, kinds):
     assert {name.split("-")[0] for name in report.figures["excluded"]} == {"worker", "relay"}
 
 
+@pytest.mark.long
 def test_short_run_keeps_every_promise(tmp_path):
     run_faults(RecordedRun(tmp_path, 12, 3, SHORT_RUN_FAULTS), 1, SHORT_RUN_KINDS)
 
