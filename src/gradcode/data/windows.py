@@ -4,14 +4,14 @@ The origin of a window is the first time index that it forecasts.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import partial
+from functools import lru_cache, partial
 from itertools import chain, islice, pairwise
 
 import numpy as np
 from msgspec import Struct
 
 from gradcode.common.hashing import derive_seed
-from gradcode.data.dataset import BLOCK_LENGTH, PANEL_SIZE, Dataset, Panel
+from gradcode.data.dataset import BLOCK_LENGTH, PANEL_CACHE_COUNT, PANEL_SIZE, Dataset, Panel
 from gradcode.data.frequency import IntegerArray
 from gradcode.data.holdout import MAX_WINDOW_COUNT, compute_holdout
 from gradcode.schema.job import JobSpec
@@ -73,6 +73,13 @@ class WindowReader:
         self.context_length = context_length
         self.horizon = horizon
 
+        @lru_cache(PANEL_CACHE_COUNT)
+        def get_holdout(panel_index: int, revision: int) -> tuple[IntegerArray, IntegerArray]:
+            panel = dataset.read_panel(panel_index)
+            return compute_holdout(panel.starts, panel.ends, horizon, revision)
+
+        self._get_holdout = get_holdout
+
     def sample_batch(self, spec: JobSpec, version: int, shard: int) -> Windows:
         """Return the training windows of shard for the step that produces version."""
         config = spec.config
@@ -114,8 +121,8 @@ class WindowReader:
         time_number, numbers = int(numbers[0]), numbers[1:]
         panel_index, anchor_row = divmod(anchor_series, PANEL_SIZE)
         panel = self.dataset.read_panel(panel_index)
-        holdout = compute_holdout(panel.starts, panel.ends, self.horizon, revision)
-        training_ends = panel.ends - holdout[1]  # Origins are drawn with the holdout cut out.
+        holdout_starts, holdout_lengths = self._get_holdout(panel_index, revision)
+        training_ends = panel.ends - holdout_lengths  # Origins are drawn with the holdout cut out.
         first_origin = int(panel.starts[anchor_row]) + 1
         anchor = first_origin + time_number % max(int(training_ends[anchor_row]) - first_origin, 1)
         block_start = anchor - anchor % BLOCK_LENGTH
@@ -131,9 +138,9 @@ class WindowReader:
         choices = np.searchsorted(totals, positions, side="right")
         origins = (first_origins - totals + counts)[choices] + positions
         rows = choices + low
-        target_counts = holdout[0][rows] - origins
+        target_counts = holdout_starts[rows] - origins
         is_after_holdout = target_counts <= 0
-        origins += holdout[1][rows] * is_after_holdout
+        origins += holdout_lengths[rows] * is_after_holdout
         target_counts[is_after_holdout] = self.horizon
         return panel, rows, origins, target_counts
 

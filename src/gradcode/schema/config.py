@@ -39,9 +39,12 @@ class TrainingConfig(Section, frozen=True):
     # The learning rate never depends on `steps`, so a longer run extends a shorter one.
     warmup_steps: Count = 20
     decay_steps: PositiveCount = 180
+    # "cosine" gained nothing measurable; select it to match a recipe (journal/small-tables.md).
     decay_schedule: Literal["linear", "cosine"] = "linear"
     # Decoupled, as in AdamW. None: JobInputs.default_weight_decay.
     weight_decay: Annotated[float, Meta(ge=0, le=1e6)] | None = None
+    # Off because the forecaster bounds its inputs and slopes; set it for a model whose gradient
+    # spikes (journal/small-tables.md).
     max_gradient_norm: PositiveFloat | None = None
     # Repeats each shard's first batch in every step, which the DIANA reference needs. It is off
     # because the model then sees only one batch of the data (journal/diana-reference.md).

@@ -1,0 +1,88 @@
+# Small tables
+
+"Ratio" is WAPE over that of seasonal naive, on the horizon after the table's end.
+
+## Problem
+
+The default job draws 410,000 windows: 60 passes over 45 weekly series of 143 weeks. On a synthetic
+table of that shape with shared shocks, the ratio was 1.05 and the 80% interval covered 42%.
+
+## Options
+
+A NumPy copy of the training loop with 200k parameters and 200 steps of 512, one seed. Public tables
+were cut before their last horizon. The mean is geometric, over 15 tables; the first three rows lack
+one of them.
+
+| Baseline that the network corrects | Weight decay | Mean | Worst of five weekly tables |
+| --- | --- | --- | --- |
+| The context's mean (first release) | 0 | 0.908 | 1.40 |
+| | 10 | 0.896 | 1.13 |
+| | 30 | 0.943 | 1.97 |
+| Seasonal naive | 0 | 0.977 | 1.55 |
+| | 100 | 0.868 | 0.96 |
+| Mean of four seasons | 0 | 1.033 | 2.46 |
+| | 100 | 0.853 | 0.98 |
+| **Seasons with halving weights** | 30 | 0.887 | 1.10 |
+| | **100** | **0.847** | **0.90** |
+| | 200 | 0.928 | 1.03 |
+
+Neither change works alone. Decay without a baseline destroys the copy of last season, and a baseline
+without decay overfits more. The optimum stayed at 100 with batches of 2,048.
+
+Each by itself, on the context's mean at a decay of 10 (0.896):
+
+| Change | Mean |
+| --- | --- |
+| Noise of 0.5 on the inputs | 0.886 |
+| Dropping 10% of the inputs | 0.903 |
+| A context of one season and one horizon | 0.892 |
+| No calendar; no absence flags; no embedding | 0.896; 0.897; 0.896 |
+| Loss weighted by the root of the volume | 0.899 |
+
+None was worth its code. In the real job, volume weights helped six sets by 0.7 to 9% and cost 35% on
+house sales. A median of three seasons resists holidays, and gained 3% on daily and quarterly tables
+(0.945 to 0.914), mostly from one date; I left it out.
+
+## Two faults of my first version
+
+The 80% interval covered 10 to 30% on weekly tables. Under decay the network spreads its bias over the
+absence flags, which are mostly 1 in training and all 0 in a forecast. Presence flags raised the
+coverage to 58 to 87% at the same error (0.739 and 0.741). A larger constant input did not.
+
+A decay of 1,000,000 / targets was too strong in the middle. With 30,000 targets and a promotion
+covariate, a decay of 34 gave a WAPE of 0.327, against 0.306 at 10 and 0.303 at 0. It now falls with
+the square. But series are no substitute for seasons: with 2,000 weekly series the ratio was 1.35 at a
+decay of 0 and 0.81 at 60. Hence the floor under four seasons.
+
+Large tables get neither the baseline nor decay: [forecaster.md](forecaster.md) measured a loss of 1%
+from a baseline there, and it adds work to every batch.
+
+## Result
+
+The default job on the last horizons, which none of the above used.
+
+| Table | First release | Now |
+| --- | --- | --- |
+| 45 synthetic weekly stores (also used for tuning) | 1.05 | 0.81 |
+| Ridership, weekly | 1.08 | 0.81 |
+| Ridership, daily | 0.53 | 0.55 |
+| House sales | 1.01 | 0.99 |
+| Employment | 0.21 | 0.21 |
+| M1 monthly | 1.19 | 1.16 |
+| M1 quarterly | 0.79 | 0.88 |
+| M3 quarterly | 0.89 | 0.88 |
+| M3 monthly | 0.85 | 0.84 |
+| Tourism monthly | 0.95 | 0.97 |
+| Tourism quarterly | 0.88 | 0.81 |
+| Flights | 0.95 | 0.94 |
+
+An earlier run, with another shard count and dataset format, gave 0.72 on quarterly M1 and 0.95 on
+house sales, and the same side of 1 everywhere. Monthly M1 remains a miss. I did not tune against it,
+since that would spend the test.
+
+## Clipping and the cosine schedule
+
+Both are off by default. On the default synthetic job the cosine schedule changed the WAPE from 0.27448
+to 0.27447, and a norm of 1 never clipped. Clipping is per segment, because the optimizer emits the
+first ranges of an update before the last ranges of the gradient arrive. Clipping against the previous
+step's norm would let the spike itself through, and would add state.
