@@ -9,7 +9,7 @@ enum {
   SUM_SET_COUNT = PANEL_VECTORS < 8 ? 2 : 1,
   FLOAT_PANEL_VECTORS = 8,
   FLOAT_PANEL_COLUMNS = FLOAT_PANEL_VECTORS * LANES,
-  FLOAT_STRIP_AREA = 96 * 1024, /* Outputs that stay in the cache over the whole depth. */
+  FLOAT_STRIP_AREA = 64 * 1024, /* Outputs that stay in the cache over the whole depth. */
 };
 
 /* The nonzero words of SPARSE_TILE_ROWS rows within one block of depth. A word is a float32 value
@@ -32,6 +32,21 @@ INLINE SparseTile get_sparse_tile(const SparseMatrix* a, long block, long row) {
   return tile;
 }
 
+#if LANES == 8
+/* For each mask of 8 lanes, the indices of its set bits, 4 bits each. */
+#define SET_LANE(lane, mask) \
+  ((mask) >> lane & 1) * (lane << 4 * __builtin_popcount((mask) % (1 << lane)))
+#define SET_LANES(m)                                                                    \
+  (SET_LANE(1, m) | SET_LANE(2, m) | SET_LANE(3, m) | SET_LANE(4, m) | SET_LANE(5, m) | \
+   SET_LANE(6, m) | SET_LANE(7, m))
+#define SET_LANES_4(m) SET_LANES(m), SET_LANES(m + 1), SET_LANES(m + 2), SET_LANES(m + 3)
+#define SET_LANES_16(m) SET_LANES_4(m), SET_LANES_4(m + 4), SET_LANES_4(m + 8), SET_LANES_4(m + 12)
+#define SET_LANES_64(m) \
+  SET_LANES_16(m), SET_LANES_16(m + 16), SET_LANES_16(m + 32), SET_LANES_16(m + 48)
+static const int32_t set_lanes[256] = {SET_LANES_64(0), SET_LANES_64(64), SET_LANES_64(128),
+                                       SET_LANES_64(192)};
+#endif
+
 /* Append the nonzero words to tile at index end, and return the new end. count is a multiple of
    LANES. Up to LANES entries after the end are overwritten. */
 INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long count,
@@ -47,13 +62,25 @@ INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long 
     _mm256_storeu_si256((__m256i*)(tile.offsets + end), _mm512_cvtepi32_epi16(kept_offsets));
     end += __builtin_popcount(mask);
   }
+#elif LANES == 8
+  for (int k = 0; k < count; k += LANES) {
+    i32v values = AT(const i32v, words + k);
+    int mask = _mm256_movemask_ps((f32v)(values == 0)) ^ 0xff;
+    i32v lanes = ((i32v){0} + set_lanes[mask]) >> 4 * (i32v){EACH_LANE(LANE_INDEX, 0)} & 7;
+    __m256i offsets = (__m256i)((lanes + k) * panel_row_size);
+    AT(i32v, tile.words + end) = (i32v)_mm256_permutevar8x32_epi32((__m256i)values, (__m256i)lanes);
+    _mm_storeu_si128(
+        (__m128i*)(tile.offsets + end),
+        _mm_packus_epi32(_mm256_castsi256_si128(offsets), _mm256_extracti128_si256(offsets, 1)));
+    end += __builtin_popcount(mask);
+  }
 #else
-  for (long k = 0; k < count; k += LANES) UNROLL for (int lane = 0; lane < LANES; lane++) {
-      uint32_t word;
-      memcpy(&word, words + k + lane, sizeof word);
-      tile.words[end] = word, tile.offsets[end] = (k + lane) * panel_row_size;
-      end += word != 0;
-    }
+  for (long k = 0; k < count; k++) {
+    uint32_t word;
+    memcpy(&word, words + k, sizeof word);
+    tile.words[end] = word, tile.offsets[end] = k * panel_row_size;
+    end += word != 0;
+  }
 #endif
   return end;
 }
