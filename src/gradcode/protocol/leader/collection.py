@@ -84,6 +84,10 @@ class Collection:
         else:
             self.sums.disputed_groups.add(group)
 
+    def dispute_repairs(self) -> None:
+        """Call when the attempt ends. A sum that no repair has explained may be a lie."""
+        self.sums.disputed_groups.update(group for group, _ in self._repairs)
+
     def accept_recomputed_sums(self, group: int, packed_sums: Sequence[Buffer]) -> None:
         self._recomputed[group] = packed_sums
         if slices := self.sums.list_missing_slices(group):

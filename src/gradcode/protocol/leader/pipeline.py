@@ -335,6 +335,7 @@ class Pipeline:
         for index, step in reversed(list(enumerate(self.steps))[start:]):
             is_parent_verified = index == 0 or self.steps[index - 1].has_final_scales
             if is_parent_verified:
+                step.collection.dispute_repairs()
                 step.open_disputes()
             if self._ending:  # Otherwise the next plan ends it, and workers keep their gradients.
                 step.attempt.send_to_all_groups(Release(step.attempt.plan.step_id, is_final=True))
