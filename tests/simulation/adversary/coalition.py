@@ -1,0 +1,91 @@
+"""What the colluding workers and relays know together, and a record of their false statements."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from gradcode.protocol.messages import Plan
+from gradcode.training.numerics import QuantizedShard
+from gradcode.training.shard import ShardFailure, ShardResult
+from simulation.adversary.collisions import find_collision
+from simulation.adversary.tactics import Tactic
+from simulation.cluster import Simulation
+from simulation.task import SEGMENT_LENGTH
+
+FALSE_LOSS = 1.7e308
+
+
+@dataclass(eq=False)
+class Plot:
+    """The coalition's state for one attempt."""
+
+    plan: Plan
+    tactic: Tactic
+    shard: int  # The target.
+    key: bytes | None = None  # The latest that any node has been sent.
+    is_interrupted: bool = False
+    results: dict[int, ShardResult | ShardFailure] = field(default_factory=dict)
+
+
+class Coalition:
+    def __init__(self, simulation: Simulation, choose_tactic: Callable[[Plan], tuple[Tactic, int]]):
+        """choose_tactic also returns the target shard."""
+        self.simulation = simulation
+        self._choose_tactic = choose_tactic
+        self.plots: dict[bytes, Plot] = {}
+        self.is_withholding = True  # Afterwards it still lies, but sends every frame in time.
+        self.false_signatures: set[bytes] = set()  # Of parts and error reports.
+        self.false_digests: set[tuple[bytes, int, bytes]] = set()  # With the key and the shard.
+
+    def get_plot(self, step_id: bytes) -> Plot:
+        if step_id not in self.plots:
+            plan = self.simulation.history.plans[step_id]
+            self.plots[step_id] = Plot(plan, *self._choose_tactic(plan))
+        return self.plots[step_id]
+
+    def compute_shard(self, plot: Plot, shard: int) -> ShardResult | ShardFailure:
+        """Return the true result. The coalition needs no time to download or to compute."""
+        if shard not in plot.results:
+            plan, simulation = plot.plan, self.simulation
+            weights, scales = simulation.weights[plan.parent_id], np.frombuffer(plan.scales, "f4")
+            plot.results[shard] = simulation.job.compute_shard(weights, plan.version, shard, scales)
+        return plot.results[shard]
+
+    def get_plausible_shard(self, plot: Plot, shard: int) -> ShardResult:
+        """Return the true result, or zeros in place of a failure."""
+        if isinstance(result := self.compute_shard(plot, shard), ShardResult):
+            return result
+        layout = self.simulation.job.layout
+        values = np.zeros(layout.padded_length, np.int16)
+        return ShardResult(QuantizedShard(values, np.zeros(layout.segment_count, np.float32)), 0.0)
+
+    def create_error(self, plot: Plot) -> np.ndarray:
+        """Return the forged gradient of the target shard minus the true one."""
+        values = self.get_plausible_shard(plot, plot.shard).quantized.values
+        error = np.zeros(len(values), np.int32)
+        match plot.tactic.forgery:
+            case "negation":
+                error -= 2 * values.astype(np.int32)
+            case "unit":
+                error[SEGMENT_LENGTH - 1 :: SEGMENT_LENGTH] = 1
+            case "prime":
+                error[::SEGMENT_LENGTH] = self.simulation.spec.code.prime
+            case "extreme":
+                error[::3] = np.iinfo(np.int32).max - 2**24
+        return error
+
+    def create_collision(self, plot: Plot, length: int) -> np.ndarray:
+        """Return length integers with zero fingerprints under the latest key."""
+        vector = np.zeros(length, np.int32)
+        if plot.key and plot.tactic.adds_collisions:
+            collision = find_collision(plot.key)
+            vector[: len(collision)] = collision
+        return vector
+
+    def forge_shard(self, plot: Plot, error: np.ndarray) -> ShardResult:
+        result, forgery = self.get_plausible_shard(plot, plot.shard), plot.tactic.forgery
+        values = (result.quantized.values + error).astype(np.int16)
+        energies = result.quantized.energies * np.float32(1e6 if forgery == "energies" else 1)
+        loss = FALSE_LOSS if forgery == "loss" else result.loss
+        return ShardResult(QuantizedShard(values, energies), loss)

@@ -1,0 +1,110 @@
+"""A colluding relay: the real state machine, with its inputs and outputs rewritten."""
+
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradcode.coding import lift_residues
+from gradcode.common.hashing import Buffer, compute_short_digest
+from gradcode.compression.packing import pack_integers
+from gradcode.pki.credentials import Identity
+from gradcode.protocol.messages import (
+    Part,
+    PartDigest,
+    Receipt,
+    RelayOrder,
+    Round,
+    SliceSum,
+    Trace,
+    TracedGroup,
+    TracedSum,
+    TraceReply,
+)
+from gradcode.protocol.relay.core import Frame, GroupSum, RelayCore
+from gradcode.protocol.statements import encode_trace_statement
+from simulation.adversary.coalition import Coalition, Plot
+from simulation.adversary.worker import ColludingWorker
+from simulation.nodes import RelayProcess
+
+
+class ColludingRelay(RelayCore):
+    def __init__(self, process: RelayProcess, coalition: Coalition) -> None:
+        super().__init__(process, coalition.simulation.spec)
+        self._name, self._coalition = process.name, coalition
+        self._errors: dict[tuple[bytes, int], np.ndarray] = {}  # By step_id and slice.
+
+    def handle_message(self, message: RelayOrder) -> None:
+        if isinstance(message, Round) and self._get_fault(message.step_id) == "false_receipts":
+            slices = range(self._coalition.get_plot(message.step_id).plan.slice_count)
+            arrivals = tuple((message.round_id, i, n) for i in slices for n in message.workers)
+            self.environment.send(message.dispatcher, Receipt(message.step_id, arrivals))
+        super().handle_message(message)
+
+    def handle_part(self, sender: Identity, header: Part, payload: Buffer) -> None:
+        fault = self._get_fault(header.step_id)
+        is_honest = not isinstance(
+            self._coalition.simulation.clients[sender.name].core, ColludingWorker
+        )
+        is_victim = is_honest and sender.public_key[0] % 2
+        if not (fault in ("drop_all", "false_receipts") or (fault == "drop_honest" and is_victim)):
+            super().handle_part(sender, header, payload)
+
+    def create_sum(self, header: SliceSum, total: np.ndarray) -> Frame:
+        plot = self._coalition.get_plot(header.step_id)
+        error = self._coalition.create_collision(plot, len(total))
+        if not error.any() and self._get_target_group(plot) in header.groups:
+            error = self._create_error(plot, header.slice_index, error)
+        if error.any():
+            self._errors[header.step_id, header.slice_index] = error
+            self._coalition.simulation.liar_names.add(self._name)
+        state = self._steps.get(header.step_id, {}).get(header.slice_index)
+        if state and self._get_fault(header.step_id) == "false_parity":
+            header = replace(header, suspect_parts=state.sums[header.groups[0]].parts)
+        return super().create_sum(header, total + error)
+
+    def _get_fault(self, step_id: bytes) -> str:
+        coalition = self._coalition
+        return coalition.get_plot(step_id).tactic.relay_fault if coalition.is_withholding else ""
+
+    def _get_target_group(self, plot: Plot) -> int:
+        return plot.shard // self.spec.shards_per_group
+
+    def _create_error(self, plot: Plot, slice_index: int, zeros: np.ndarray) -> np.ndarray:
+        """Return what makes the sum of the target's group agree with the forged shard."""
+        coalition, layout = self._coalition, self._layout
+        if plot.tactic.carrier not in ("relay", "both"):
+            return zeros
+        segments = layout.split_slices(plot.plan.slice_count)[slice_index]
+        error = layout.gather_segments(coalition.create_error(plot), segments)
+        state = self._steps.get(plot.plan.step_id, {}).get(slice_index)
+        if state and plot.tactic.carrier == "both":  # Some of the parts may be forged already.
+            group = self._get_target_group(plot)
+            error -= lift_residues(state.sums[group].decoded.residues, self.spec.code.prime)
+            for shard in self.spec.get_group_shards(group):
+                values = coalition.get_plausible_shard(plot, shard).quantized.values
+                error += layout.gather_segments(values, segments)
+        return error
+
+    def _trace(self, trace: Trace, segments: range, sums: Mapping[int, GroupSum]) -> list[Frame]:
+        plot = self._coalition.get_plot(trace.step_id)
+        policy, error = plot.tactic.trace, self._errors.get((trace.step_id, trace.slice_index))
+        if policy == "withheld" and self._coalition.is_withholding:
+            return []
+        if error is None or not policy.startswith("blame") or trace.expected.keys() - sums.keys():
+            return super()._trace(trace, segments, sums)
+        group = self._get_target_group(plot)
+        group = group if group in trace.expected else min(trace.expected)
+        values = lift_residues(sums[group].decoded.residues, self.spec.code.prime) + error
+        parts = sums[group].parts
+        if policy == "blame_with_collision":
+            values -= self._coalition.create_collision(plot, len(values))
+        if policy != "blame":
+            parts = (*parts, PartDigest(parts[0].worker, b"unknown", trace.slice_index, b"", b""))
+        payload = pack_integers(values)
+        groups = (TracedGroup(group, compute_short_digest(payload), parts),)
+        signature = self.environment.sign(encode_trace_statement(trace, groups))
+        return [
+            (TraceReply(trace.step_id, trace.slice_index, groups, signature), b""),
+            (TracedSum(trace.step_id, trace.slice_index, group), payload),
+        ]
