@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from protocol.protocol_fixtures import get_excluded_names
+from protocol.protocol_fixtures import count_recoveries, get_excluded_names
 from simulation.adversary.attack import Attack, draw_attack
 from simulation.adversary.checker import list_violations
 from simulation.adversary.collisions import find_collision
@@ -15,7 +15,7 @@ from simulation.schedule import Schedule
 from gradcode.compression.layout import Layout
 from gradcode.protocol.leader.adjudicator import Adjudicator
 from gradcode.protocol.leader.verifier import Verifier
-from gradcode.schema.config import CodingConfig
+from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.schema.job import Region
 from gradcode.verification.fingerprint import compute_fingerprints
 
@@ -100,3 +100,20 @@ def test_a_wrong_message_is_judged_if_its_step_is_refused_during_the_repair():
     simulation.run_until()
     assert list(list_violations(simulation, simulation.evidence)) == []
     assert get_excluded_names(simulation)
+
+
+def test_a_relay_that_imitates_a_wraparound_is_excluded():
+    tactics = (Tactic("prime", "relay", trace="blame"),)
+    schedule = replace(SCHEDULE, compression=CompressionConfig(24))  # Every repair fits.
+    simulation, violations = run_attack(Attack(schedule, tactics))
+    assert violations == []
+    assert get_excluded_names(simulation) == set(SCHEDULE.relay_names)
+
+
+@pytest.mark.parametrize("trace", ["withheld", "blame_unknown_round"])
+def test_a_relay_whose_wrong_sum_has_no_usable_trace_spoils_only_one_version(trace):
+    schedule = replace(SCHEDULE, group_size=12, step_count=6)
+    attack = Attack(schedule, (Tactic("unit", "relay", trace=trace),), seconds=100)
+    simulation, violations = run_attack(attack)
+    assert violations == []
+    assert count_recoveries(simulation, "corrections") == 1

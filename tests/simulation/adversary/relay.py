@@ -99,7 +99,7 @@ class ColludingRelay(RelayCore):
         parts = sums[group].parts
         if policy == "blame_with_collision":
             values -= self._coalition.create_collision(plot, len(values))
-        if policy != "blame":
+        if policy == "blame_unknown_round":
             parts = (*parts, PartDigest(parts[0].worker, b"unknown", trace.slice_index, b"", b""))
         payload = pack_integers(values)
         groups = (TracedGroup(group, compute_short_digest(payload), parts),)

@@ -1,6 +1,5 @@
 """The leader's reading of a relay's signed sum, and of its trace."""
 
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -79,10 +78,10 @@ def read_sum_statement(
 
 
 def read_trace(
-    task: RelayTask, trace: OpenTrace, payloads: Mapping[int, Buffer], segments: range, length: int
+    task: RelayTask, trace: OpenTrace, segments: range, length: int, prime: int
 ) -> TraceResult | None:
     """Subtract the groups that the relay calls wrong. Return None if its reply is malformed."""
-    reply, signer = trace.reply, task.relay.identity
+    reply, payloads, signer = trace.reply, trace.payloads, task.relay.identity
     assert reply is not None
     statement = encode_trace_statement(trace.request, reply.groups)
     if not verify_signature(signer.public_key, reply.signature, statement) or any(
@@ -94,8 +93,14 @@ def read_trace(
     except ValueError:
         return None
     remainder = trace.rejected.unpack_values(length).copy()
-    for values in wrong_sums.values():
+    for group, values in wrong_sums.items():
         remainder -= values
+        # No parts decode to such a value, and a repair would mistake it for a wraparound.
+        if (magnitude := max(int(values.max()), -int(values.min()))) > prime // 2:
+            reason = f"signed a sum of slice {task.slice_index} that is no residue modulo {prime}"
+            details = {"group": group, "largest_magnitude": magnitude}
+            proof = FaultProof(signer, reason, statement, reply.signature, details)
+            return TraceResult(wrong_sums, remainder, proof)
     other_groups = [group for group in trace.rejected.groups if group not in wrong_sums]
     if not trace.claims.find_wrong_segments(remainder, other_groups, segments):
         return TraceResult(wrong_sums, remainder, None)

@@ -33,6 +33,9 @@ from gradcode.protocol.timing import compute_timeout
 from gradcode.verification.summary import Claims
 
 MIN_TRACE_TIMEOUT_SECONDS = 1.0
+# A wrong sum without a usable trace proves nothing, but costs up to ten steps. The probation that
+# this penalty starts lasts a hundred times as long.
+UNEXPLAINED_SUM_PENALTY = 10
 # A relay that finishes this long after the median of its peers gets a penalty.
 LAG_STEP_FRACTION, MIN_LAG_SECONDS = 0.25, 0.05
 
@@ -145,7 +148,7 @@ class RelayTasks:
         if trace.reply and len(trace.payloads) == len(trace.reply.groups):
             task.state, segments = "reading", attempt.slices[task.slice_index]
             length = attempt.layout.get_length(segments)
-            read = partial(read_trace, task, trace, trace.payloads, segments, length)
+            read = partial(read_trace, task, trace, segments, length, attempt.spec.code.prime)
             attempt.environment.submit("coding", read, partial(self._accept_trace, task, trace))
 
     def record_timings(self, now: float) -> None:
@@ -209,7 +212,7 @@ class RelayTasks:
     def _accept_trace(self, task: RelayTask, trace: OpenTrace, result: TraceResult | None) -> None:
         assert trace.reply is not None
         index, missing = task.slice_index, self._sums.missing[task.slice_index]
-        if result is None or result.proof:
+        if result is None or result.proof or not self._are_rounds_known(trace.reply):
             self.proofs += [result.proof] if result and result.proof else []
             self._abandon_tasks([task], self._attempt.environment.get_time())
         else:
@@ -232,9 +235,20 @@ class RelayTasks:
                 self._sums.add_sum(PartialSum(index, groups, result.remainder, task))
         self._advance()
 
+    def _are_rounds_known(self, reply: TraceReply) -> bool:
+        """A recomputation cannot judge a claim that cites a part of any other round."""
+        return all(
+            part.round_id in self._sums.evidence[traced.group].rounds
+            for traced in reply.groups
+            for part in traced.parts
+        )
+
     def _abandon_tasks(self, tasks: list[RelayTask], now: float) -> None:
         """Stop relying on the relays for these slices; workers resend what is still missing."""
         attempt = self._attempt
+        for relay in dict.fromkeys(task.relay for task in tasks if task.trace):
+            reason = "its sum was wrong, and it sent no usable trace"
+            attempt.fleet.add_penalty(relay.name, now, UNEXPLAINED_SUM_PENALTY, reason)
         for relay in dict.fromkeys(task.relay for task in tasks if self._list_missing_groups(task)):
             if relay not in self._failed_relays:
                 self._failed_relays.add(relay)
