@@ -1,0 +1,260 @@
+"""A simulation in which s slow and b lying workers per group and some relays delay the steps."""
+
+from dataclasses import dataclass, field, fields, replace
+from functools import cache, partial
+from random import Random
+
+from gradcode.common.hashing import Buffer, derive_seed
+from gradcode.protocol.messages import (
+    Attestation,
+    Message,
+    Part,
+    Plan,
+    Progress,
+    Ready,
+    Receipt,
+    SliceSum,
+    TracedSum,
+    TraceReply,
+)
+from gradcode.protocol.relay.core import RelayCore
+from gradcode.schema.config import CodingConfig, CompressionConfig
+from gradcode.schema.job import JOB_REVISION
+from simulation.adversary.checker import PlanHistory
+from simulation.adversary.coalition import Coalition
+from simulation.adversary.relay import ColludingRelay
+from simulation.adversary.tactics import Tactic, mutate_tactic
+from simulation.adversary.worker import ColludingWorker
+from simulation.cluster import Simulation
+from simulation.nodes import RelayProcess
+from simulation.processes import Process
+from simulation.schedule import Schedule
+
+GROUP_SIZE, SITE_COUNT, RELAYS_PER_SITE = 16, 3, 4
+# The adversary starts after these versions, which are not timed.
+WARMUP_VERSION_COUNT = 8
+# In clean step durations. Most timeouts are below 3, so the values are dense there.
+DELAYS = (0, 0, 0, 0.1, 0.2, 0.3, 0.45, 0.6, 0.8, 1, 1.5, 2, 3, 6, 1e6)
+RATCHET_VERSION_COUNT = 6
+
+
+@dataclass(frozen=True)
+class Profile:
+    """The durations of one model size on its test machines, in seconds."""
+
+    shard: float
+    download: float
+    upload: float  # Of a coded message, and of a relay's sum.
+    write: float
+    local_latency: float = 0.001
+    remote_latency: float = 0.01  # Between sites, one way.
+
+
+PROFILES = {"4M": Profile(0.04, 0.04, 0.02, 0.02), "200M": Profile(0.55, 1.3, 0.7, 0.6)}
+
+
+def choose_from(*values):
+    return field(default=values[0], metadata={"values": values})
+
+
+@dataclass(frozen=True)
+class Strategy:
+    """The adversary's parameters. The defaults follow the protocol."""
+
+    ready_delay: float = choose_from(*DELAYS)
+    progress_delay: float = choose_from(*DELAYS)
+    part_delay: float = choose_from(*DELAYS)
+    attestation_delay: float = choose_from(*DELAYS)
+    receipt_delay: float = choose_from(*DELAYS)
+    sum_delay: float = choose_from(*DELAYS)
+    trace_delay: float = choose_from(*DELAYS)
+    # The relays' delays are multiplied by this after every RATCHET_VERSION_COUNT versions.
+    ratchet_factor: float = choose_from(1, 1, 1.2, 2.2)
+    # Each node misbehaves in one version of this many, to stay off probation.
+    worker_period: int = choose_from(1, 2, 4, 8, 20)
+    relay_period: int = choose_from(1, 2, 3, 6, 20)
+    is_staggered: bool = choose_from(False, True)  # The nodes take turns.
+    sends_idle_progress: bool = choose_from(False, True)
+    reconnects: bool = choose_from(False, False, True)  # The liars do, when their turn comes.
+    tactic: Tactic = field(default_factory=Tactic)  # Of the liars and the relays.
+
+
+# The attacks that slowed release 0.1. "late_parts" is the one for a budget of 4.5 bits.
+STARTING_STRATEGIES = {
+    "idle_progress": Strategy(progress_delay=3, sends_idle_progress=True),
+    "late_audits": Strategy(attestation_delay=6, sends_idle_progress=True),
+    "error_reports": Strategy(tactic=Tactic(error_report="error")),
+    "relay_ratchet": Strategy(sum_delay=0.1, ratchet_factor=2.2),
+    "slow_relay": Strategy(receipt_delay=0.3, sum_delay=2),
+    "late_parts": Strategy(part_delay=2),
+    "false_wraparound": Strategy(tactic=Tactic("prime", "relay", trace="blame")),
+    "unprovable_trace": Strategy(tactic=Tactic("unit", "relay", trace="blame_unknown_round")),
+    "withheld_trace": Strategy(tactic=Tactic("unit", "relay", trace="withheld")),
+}
+
+
+def mutate_strategy(strategy: Strategy, rate: float, random: Random) -> Strategy:
+    """Draw each parameter again with probability rate."""
+    changes = {
+        parameter.name: random.choice(parameter.metadata["values"])
+        for parameter in fields(strategy)
+        if parameter.metadata and random.random() < rate
+    }
+    tactic = mutate_tactic(strategy.tactic, rate, random)
+    # This adversary controls neither the network nor crashes.
+    tactic = replace(tactic, delayed_attestations="", trigger="key", interruption="")
+    return replace(strategy, tactic=tactic, **changes)
+
+
+@dataclass(frozen=True)
+class Scenario:
+    worker_count: int = 48
+    profile: str = "4M"
+    bit_budget: float = 8.5
+    step_count: int = 120  # That are timed.
+    seed: int = 0
+
+    def create_schedule(self) -> Schedule:
+        profile = PROFILES[self.profile]
+        return Schedule(
+            self.seed,
+            CodingConfig(trusted_audits=False),
+            CompressionConfig(self.bit_budget),
+            group_count=self.worker_count // GROUP_SIZE,
+            group_size=GROUP_SIZE,
+            site_count=SITE_COUNT,
+            relay_count=SITE_COUNT * RELAYS_PER_SITE,
+            dispatcher_count=SITE_COUNT,
+            revision=JOB_REVISION,
+            segment_count=2 * RELAYS_PER_SITE,
+            step_count=WARMUP_VERSION_COUNT + self.step_count,
+            shard_seconds=profile.shard,
+            latency_seconds=profile.local_latency,
+            download_seconds=profile.download,
+            write_seconds=profile.write,
+        )
+
+
+class SlowdownSimulation(Simulation):
+    history_type = PlanHistory
+
+    def __init__(self, scenario: Scenario, strategy: Strategy | None, clean_seconds: float = 0):
+        """Without strategy, every node is honest. clean_seconds is the unit of its delays."""
+        self._profile, self._strategy = PROFILES[scenario.profile], strategy
+        self._clean_seconds = clean_seconds
+        self.coalition = Coalition(self, self._choose_tactic)
+        self._turns: dict[str, int] = {}  # By faulty node: its offset in a period.
+        self._lying_names: list[str] = []
+        schedule = scenario.create_schedule()
+        if strategy:  # One relay of each site.
+            self._turns = {name: i for i, name in enumerate(schedule.relay_names[:SITE_COUNT])}
+        super().__init__(schedule)
+        self._faults_end_at = float("inf")
+
+    def create_relay_core(self, process: RelayProcess) -> RelayCore:
+        if process.name in self._turns:
+            return ColludingRelay(process, self.coalition)
+        return super().create_relay_core(process)
+
+    def measure_step_seconds(self, max_seconds: float) -> float:
+        """Return the mean interval between versions. Stop after max_seconds for each step."""
+        self.run_until_saved(WARMUP_VERSION_COUNT - 2)
+        if self._strategy:
+            self._corrupt_workers()
+        self.run_until_saved(WARMUP_VERSION_COUNT)
+        started_at = self.clock.now
+        deadline = started_at + max_seconds * (self.schedule.step_count - WARMUP_VERSION_COUNT)
+        self.run_until(lambda: self.clock.now > deadline)
+        saved_count = len(self.history.commits) - WARMUP_VERSION_COUNT
+        return (self.clock.now - started_at) / max(saved_count, 1)
+
+    def draw_latency(
+        self, sender: Process, receiver: Process, message: Message, payload: Buffer
+    ) -> float:
+        profile, step_id = self._profile, getattr(message, "step_id", None)
+        is_local = sender.identity.site == receiver.identity.site
+        seconds = profile.local_latency if is_local else profile.remote_latency
+        seconds += profile.upload * isinstance(message, Part | SliceSum | TracedSum)
+        seconds *= 1 + self.schedule.jitter * sender.random.expovariate(1)
+        if step_id and step_id not in self.history.plans:
+            self.history.plans[step_id] = self.leader.core.pipeline.steps[-1].attempt.plan
+        if step_id and self._is_turn(receiver.name, step_id) and isinstance(message, Plan):
+            self._start_turn(receiver, message)
+        return seconds
+
+    def _corrupt_workers(self) -> None:
+        coding = self.spec.config.coding
+        for group in self.leader.core.pipeline.steps[-1].attempt.groups:
+            # Holders of one shard, so that their faults add up.
+            names = group.holders[0][: coding.max_stragglers + coding.max_liars]
+            self._lying_names += names[: coding.max_liars]
+            for name in names:
+                self._turns[name] = len(self._turns)
+        for name in self._turns:
+            process = self.clients[name]
+            process.send = partial(self._delay_frame, process, process.send)
+        for name in self._lying_names:
+            self.clients[name].core = ColludingWorker(self.clients[name], self.coalition)
+
+    def _choose_tactic(self, plan: Plan) -> tuple[Tactic, int]:
+        """Target a group at the site of a relay whose turn it is."""
+        assert self._strategy
+        turns = [name for name in self.schedule.relay_names if self._is_turn(name, plan.step_id)]
+        groups = self.leader.core.pipeline.steps[-1].attempt.groups
+        targets = [
+            index
+            for index, group in enumerate(groups)
+            if any(relay.name in turns for relay in group.relays)
+        ] or range(len(groups))
+        shard = targets[derive_seed(plan.version) % len(targets)] * self.spec.shards_per_group
+        return self._strategy.tactic if turns else Tactic(), shard
+
+    def _is_turn(self, name: str, step_id: bytes) -> bool:
+        strategy = self._strategy
+        if strategy is None or name not in self._turns:
+            return False
+        version = self.history.plans[step_id].version
+        period = strategy.relay_period if name.startswith("relay") else strategy.worker_period
+        offset = self._turns[name] * strategy.is_staggered
+        return version > WARMUP_VERSION_COUNT and (version + offset) % period == 0
+
+    def _start_turn(self, worker, plan: Plan) -> None:
+        assert self._strategy
+        if self._strategy.reconnects and worker.name in self._lying_names:
+            worker.disconnect_later(self._clean_seconds * worker.random.random())
+        for index in range(8 * self._strategy.sends_idle_progress):
+            shard = worker.random.randrange(self.spec.shard_count)
+            frame = (plan.dispatcher, Progress(plan.step_id, shard, (1e-6, 1e3)[index % 2]))
+            send = partial(type(worker).send, worker, *frame)
+            worker.call_later(index * self._profile.shard, send)
+
+    def _delay_frame(self, process, send, name: str, message: Message, payload: Buffer = b""):
+        strategy, step_id = self._strategy, getattr(message, "step_id", None)
+        if not (strategy and step_id and self._is_turn(process.name, step_id)):
+            return send(name, message, payload)
+        delay = {
+            Ready: strategy.ready_delay,
+            Progress: strategy.progress_delay,
+            Part: strategy.part_delay,
+            Attestation: strategy.attestation_delay,
+            Receipt: strategy.receipt_delay,
+            SliceSum: strategy.sum_delay,
+            TraceReply: strategy.trace_delay,
+            TracedSum: strategy.trace_delay,
+        }.get(type(message), 0)
+        if isinstance(process, RelayProcess):
+            version_count = self.history.plans[step_id].version - WARMUP_VERSION_COUNT
+            delay *= strategy.ratchet_factor ** (version_count // RATCHET_VERSION_COUNT)
+        process.call_later(delay * self._clean_seconds, partial(send, name, message, payload))
+
+
+@cache
+def measure_clean_seconds(scenario: Scenario) -> float:
+    return SlowdownSimulation(scenario, None).measure_step_seconds(max_seconds=100)
+
+
+def measure_slowdown(scenario: Scenario, strategy: Strategy) -> tuple[float, SlowdownSimulation]:
+    """Return the mean step under strategy as a multiple of the clean one, and the finished run."""
+    clean_seconds = measure_clean_seconds(scenario)
+    simulation = SlowdownSimulation(scenario, strategy, clean_seconds)
+    return simulation.measure_step_seconds(4 * clean_seconds) / clean_seconds, simulation
