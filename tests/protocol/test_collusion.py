@@ -122,6 +122,31 @@ def test_a_conflict_that_proves_a_saved_version_wrong_halts_the_job():
     finish_simulation(simulation)
     assert simulation.record.state == "failed"
     assert simulation.record.invalid_version == find_forged_version(simulation) == 2
+    assert len(get_excluded_names(simulation)) >= 3
+
+
+def test_a_conflict_between_the_verification_and_the_save_refuses_the_step():
+    """The slow write of version 1 keeps version 2 unsaved, with a false loss that is verified."""
+    coding = CodingConfig(audits=0, trusted_audits=False)
+    schedule = replace(ONE_GROUP, coding=coding, group_size=8, step_count=2, write_seconds=5.0)
+    simulation = Simulation(schedule)
+    simulation.liar_names.update(schedule.worker_names[1:])
+    release_frames = hold_attestations(simulation.clients["worker-0"])
+    for name in simulation.liar_names:
+        core = simulation.clients[name].core
+
+        def summarize_shard(step, key, shard, result, summarize=core.summarize_shard):
+            is_false = step.plan.version == 2 and not list_events(simulation, "refusal")
+            return summarize(step, key, shard, replace(result, loss=0.0) if is_false else result)
+
+        core.summarize_shard = summarize_shard
+    steps = simulation.leader.core.pipeline.steps
+    simulation.run_until(lambda: [step.phase for step in steps] == ["verified"] * 2)
+    release_frames()
+    finish_simulation(simulation)
+    assert (simulation.record.state, find_forged_version(simulation)) == ("finished", None)
+    assert len(get_excluded_names(simulation)) >= 3
+    assert "a late conflict" in list_events(simulation, "refusal")[0]
 
 
 def test_a_false_loss_is_not_saved():
@@ -153,9 +178,9 @@ def test_one_worker_cannot_move_the_timeouts(seconds):
     worker.send("", Ready(step_id, 0))
     for index in range(500):
         worker.send("", Progress(step_id, index % 2, seconds))
-    simulation.run_until_saved(3)
-    latencies = simulation.leader.core.fleet.timings.latencies
-    assert latencies.shard == pytest.approx(ONE_GROUP.shard_seconds, rel=0.2)
+    timings, estimates = simulation.leader.core.fleet.timings, set()
+    simulation.run_until(lambda: estimates.add(timings.latencies.shard))
+    assert [min(estimates), max(estimates)] == pytest.approx([ONE_GROUP.shard_seconds] * 2, rel=0.2)
 
 
 def test_the_earliest_version_that_a_late_conflict_proves_wrong_is_recorded():

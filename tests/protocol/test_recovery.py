@@ -132,6 +132,13 @@ def test_an_attempt_whose_frames_were_dropped_is_retried():
     assert "no phase has finished" in list_events(simulation, "refusal")[0]
 
 
+def test_a_step_whose_attestations_were_dropped_is_recomputed():
+    fault = Fault("withhold", 2, "plan", tuple(BASE.worker_names), 3, message_type="Attestation")
+    simulation = run_schedule(replace(BASE, faults=(fault,)))
+    assert count_recoveries(simulation, "trusted_shards") >= simulation.spec.shard_count
+    assert list_events(simulation, "refusal") == []
+
+
 def test_false_fingerprints_of_a_recomputed_group_are_convicted():
     """The first lie gets the group recomputed; the coalition lies only about later keys."""
     names = tuple(BASE.worker_names[:7])

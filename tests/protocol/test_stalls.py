@@ -60,7 +60,8 @@ def test_a_withheld_trace_costs_a_resend_and_no_refusal():
 
 
 def test_false_durations_do_not_delay_the_hedge_for_a_silent_worker():
-    schedule = Schedule(coding=CodingConfig(1, 1), group_size=4, segment_count=1, step_count=44)
+    coding = CodingConfig(1, 1, audits=1, trusted_audits=False)
+    schedule = Schedule(coding=coding, group_size=4, segment_count=1, step_count=44)
     simulation = Simulation(schedule)
     liar = simulation.clients["worker-1"]
 

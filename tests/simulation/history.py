@@ -14,6 +14,7 @@ from gradcode.protocol.messages import (
     Encode,
     Message,
     Plan,
+    Trace,
 )
 from gradcode.schema.records import VersionRecord
 from gradcode.transport.frames import compute_wire_size, encode_header
@@ -40,6 +41,7 @@ class History:
         self.lines: list[str] | None = None  # Set to a list to get one line per frame.
         self.plans: dict[bytes, Plan] = {}
         self.keys: dict[bytes, bytes] = {}  # By their prefix.
+        self.traces: dict[tuple[bytes, int], Trace] = {}  # The latest, by step_id and slice.
         self.commits: list[Commit] = []
         self.attestations: list[SignedAttestation] = []  # That reached a leader.
         self.sent_bytes: Counter[tuple[Process, bytes]] = Counter()  # By worker and step_id.
@@ -68,6 +70,8 @@ class History:
         elif isinstance(message, AttestationRequest):
             self.keys[message.key[:KEY_PREFIX_SIZE]] = message.key
             simulation.reach_phase("vouch", self.plans[message.step_id].version)
+        elif isinstance(message, Trace):
+            self.traces[message.step_id, message.slice_index] = message
         elif isinstance(message, Assign) and message.critical_count < len(message.shards):
             simulation.reach_phase("audit", self.plans[message.step_id].version)
 

@@ -74,7 +74,8 @@ def _create_unrequested_message(step_id: bytes, random: Random) -> Message:
 
 
 def sign_frame(message: Message, payload: bytes, process: Process) -> Frame:
-    keys, sign = process.simulation.history.keys, process.sign
+    history, sign = process.simulation.history, process.sign
+    keys, traces = history.keys, history.traces
     digest = compute_short_digest(payload)
     match message:
         case messages.Part():
@@ -91,6 +92,8 @@ def sign_frame(message: Message, payload: bytes, process: Process) -> Frame:
             )
         case messages.SliceSum():
             statement = statements.encode_sum_statement(message, digest)
+        case messages.TraceReply() if (cell := (message.step_id, message.slice_index)) in traces:
+            statement = statements.encode_trace_statement(traces[cell], message.groups)
         case _:
             return message, payload
     return replace(message, signature=sign(statement)), payload
