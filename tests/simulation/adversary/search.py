@@ -19,6 +19,7 @@ from simulation.adversary.slowdown import (
 
 MAX_SLOWDOWN = 1.5
 POPULATION_SIZE, PARENT_COUNT = 14, 5
+UNTIMED_COUNT = 16  # In the search; the final runs time every version under attack.
 MUTATION_RATES = (0.08, 0.15, 0.4)
 
 
@@ -63,17 +64,24 @@ def main() -> int:
     parser.add_argument("--profile", choices=PROFILES, default="4M")
     parser.add_argument("--bit-budget", type=float, default=8.5)
     parser.add_argument("--generations", type=int, default=10)
-    parser.add_argument("--search-steps", type=int, default=60, help="of a run in the search")
+    parser.add_argument("--search-steps", type=int, default=40, help="of a run in the search")
     parser.add_argument("--steps", type=int, default=400, help="of a run of the slowest strategies")
     parser.add_argument("--workers", type=int, default=48, help="of those runs")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     scenario = Scenario(
-        48, arguments.profile, arguments.bit_budget, arguments.search_steps, arguments.seed
+        48,
+        arguments.profile,
+        arguments.bit_budget,
+        arguments.search_steps,
+        arguments.seed,
+        UNTIMED_COUNT,
     )
     with ProcessPoolExecutor(get_core_count()) as executor:
         slowest = search_strategies(executor, scenario, arguments.generations)[:PARENT_COUNT]
-        scenario = replace(scenario, worker_count=arguments.workers, step_count=arguments.steps)
+        scenario = replace(
+            scenario, worker_count=arguments.workers, step_count=arguments.steps, untimed_count=0
+        )
         scores = list(executor.map(partial(score_strategy, scenario), slowest))
     for score, strategy in zip(scores, slowest, strict=True):
         print(f"{arguments.steps} steps: {score:.2f}x {describe_changes(strategy)}")

@@ -113,6 +113,8 @@ class Scenario:
     bit_budget: float = 8.5
     step_count: int = 120  # That are timed.
     seed: int = 0
+    # Versions under attack that precede the timed ones. They leave out what works only once.
+    untimed_count: int = 0
 
     def create_schedule(self) -> Schedule:
         profile = PROFILES[self.profile]
@@ -127,7 +129,7 @@ class Scenario:
             dispatcher_count=SITE_COUNT,
             revision=JOB_REVISION,
             segment_count=2 * RELAYS_PER_SITE,
-            step_count=WARMUP_VERSION_COUNT + self.step_count,
+            step_count=WARMUP_VERSION_COUNT + self.untimed_count + self.step_count,
             shard_seconds=profile.shard,
             latency_seconds=profile.local_latency,
             download_seconds=profile.download,
@@ -141,7 +143,7 @@ class SlowdownSimulation(Simulation):
     def __init__(self, scenario: Scenario, strategy: Strategy | None, clean_seconds: float = 0):
         """Without strategy, every node is honest. clean_seconds is the unit of its delays."""
         self._profile, self._strategy = PROFILES[scenario.profile], strategy
-        self._clean_seconds = clean_seconds
+        self._scenario, self._clean_seconds = scenario, clean_seconds
         self.coalition = Coalition(self, self._choose_tactic)
         self._turns: dict[str, int] = {}  # By faulty node: its offset in a period.
         self._lying_names: list[str] = []
@@ -149,7 +151,7 @@ class SlowdownSimulation(Simulation):
         if strategy:  # One relay of each site.
             self._turns = {name: i for i, name in enumerate(schedule.relay_names[:SITE_COUNT])}
         super().__init__(schedule)
-        self._faults_end_at = float("inf")
+        self._faults_end_at += schedule.step_count * 100 * self._profile.shard
 
     def create_relay_core(self, process: RelayProcess) -> RelayCore:
         if process.name in self._turns:
@@ -161,11 +163,12 @@ class SlowdownSimulation(Simulation):
         self.run_until_saved(WARMUP_VERSION_COUNT - 2)
         if self._strategy:
             self._corrupt_workers()
-        self.run_until_saved(WARMUP_VERSION_COUNT)
+        untimed_count = WARMUP_VERSION_COUNT + self._scenario.untimed_count
+        self.run_until_saved(untimed_count)
         started_at = self.clock.now
-        deadline = started_at + max_seconds * (self.schedule.step_count - WARMUP_VERSION_COUNT)
+        deadline = started_at + max_seconds * self._scenario.step_count
         self.run_until(lambda: self.clock.now > deadline)
-        saved_count = len(self.history.commits) - WARMUP_VERSION_COUNT
+        saved_count = len(self.history.commits) - untimed_count
         return (self.clock.now - started_at) / max(saved_count, 1)
 
     def draw_latency(
