@@ -37,6 +37,7 @@ from gradcode.cli.options import (
 from gradcode.common.atomic_files import write_atomically
 from gradcode.common.deadline import parse_future_time
 from gradcode.errors import GradcodeError, InputError
+from gradcode.monitoring.report import write_failure_report
 
 # Twice the interval between nights, so that one missed renewal leaves the tokens valid.
 TOKEN_LIFETIME = "48h"
@@ -170,6 +171,10 @@ class Night:
         except JobStopped:
             log_message("the job was stopped by an operator and is not resumed")
             return ExitStatus.FAILED
+        if not (report := self._directory / "report.html").exists():
+            is_late = status == ExitStatus.MISSED
+            cause = "the deadline had passed" if is_late else "the cluster did not answer"
+            write_failure_report(report, f"No job was submitted: {cause}.")
         if status == ExitStatus.DONE:
             replace_symlink(self._current_model, self._directory / "model")
         return status
@@ -193,6 +198,7 @@ class Night:
             if job.state == "stopped":
                 raise JobStopped
             arguments.append("--resume")
+        arguments += [f"--notice={text}" for text in self._list_table_problems()]
         if start["warm_start"]:
             arguments.append(f"--set=model.warm_start={start['warm_start']}")
         if options.workers:
@@ -201,6 +207,11 @@ class Night:
             deadline = datetime.fromtimestamp(self._deadline, UTC).isoformat()
             arguments.append(f"--set=training.deadline={deadline}")
         return run_command(*arguments)
+
+    def _list_table_problems(self) -> list[str]:
+        rejected = (self._state_directory / "rejected" / str(self._options.night)).glob("*")
+        waiting = (self._state_directory / "incoming").glob("[!.]*")
+        return [f"Not in the dataset: {table}" for table in sorted([*rejected, *waiting])]
 
     def _load_start_state(self, job_id: str | None) -> dict[str, str | None]:
         """Return the latest job and the current model as of the night's first attempt."""

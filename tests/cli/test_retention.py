@@ -95,3 +95,22 @@ def test_earlier_jobs_keep_only_their_final_model_until_they_are_deleted(tmp_pat
         assert "of disk space" in submit_job(3, *huge_job, expected_status=2).err
         assert "of disk space" in (tmp_path / "night-3" / "report.html").read_text()
         assert not (tmp_path / "night-3" / "summary.json").exists()
+
+
+def test_job_that_outgrows_the_disk_keeps_its_recent_versions(job_file, tmp_path, call_main):
+    with LocalCluster(
+        tmp_path, WORKER_COUNT, preload_modules=["cli.preload_small_disk"]
+    ) as cluster:
+        client = cluster.client
+        submit = ["submit", job_file, f"--cluster={tmp_path}", f"--workers={WORKER_COUNT}"]
+        submit += ["--steps=310", "--set=storage.snapshot_interval=20"]
+        all_versions = "--set=storage.keep_versions=310"
+        assert "of disk space" in call_main(*submit, all_versions, expected_status=2).err
+        call_main(*submit, "--set=training.quality_gate=false", "--wait")
+        wait_until(lambda: client.list_jobs()[0].first_exportable_version >= 280)
+        (job,) = client.list_jobs()
+        assert job.stored_bytes < 1.5e6
+        assert len(client.list_versions()) == 310
+        assert client.read_weights(309).size == client.read_weights(310).size
+    report = json.loads(call_main("replay", tmp_path, "--json").out)
+    assert 280 < report["first_version"] < report["last_version"] == 310

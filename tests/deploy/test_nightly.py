@@ -56,6 +56,7 @@ def test_nights_append_resume_predict_and_keep_the_last_good_model(tmp_path):
         (state / "incoming" / "2-day.csv").write_text(header + new_rows)
         assert start_night(2).wait() == 2
         assert (state / "rejected" / "2030-01-02" / "1-invalid.csv").exists()
+        assert "1-invalid.csv" in (state / "nights" / "2030-01-02" / "report.html").read_text()
         assert (state / "appended" / "2030-01-02" / "2-day.csv").exists()
         assert last_date not in (state / "forecast.csv").read_text()
         assert read_secret() != first_secret
@@ -68,3 +69,14 @@ def test_nights_append_resume_predict_and_keep_the_last_good_model(tmp_path):
     assert (state / "forecast.csv").resolve().parent.name == "2030-01-03"
     nights = sorted(path.name for path in (state / "nights").iterdir())
     assert nights == ["2030-01-02", "2030-01-03"]
+
+
+def test_night_that_submits_no_job_has_a_report(tmp_path):
+    with LocalCluster(tmp_path / "cluster", WORKER_COUNT) as cluster:
+        command = [sys.executable, SCRIPT, tmp_path / "job.toml", "--night=2030-01-01"]
+        command += [f"--cluster={cluster.run.credentials}", f"--dataset={tmp_path / 'dataset'}"]
+        for name in cluster.names("coordinator"):
+            cluster.kill(name)
+        assert subprocess.call([*command, f"--state-dir={tmp_path}", "--attempts=1"]) == 1
+    report = (tmp_path / "nights" / "2030-01-01" / "report.html").read_text()
+    assert "Do not ship" in report and "the cluster did not answer" in report

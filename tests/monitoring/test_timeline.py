@@ -41,10 +41,25 @@ def test_new_leader_keeps_events_and_departed_workers():
     assert list_problems(status, History()) == ["Disconnected at some time (2): a, b"]
 
 
+def test_silent_worker_is_an_incident_and_keeps_its_state_after_the_job():
+    observer, status = JobObserver(Timeline(), 0), create_live_status(1)
+    status.nodes[0].state, status.nodes[0].detail = "probation", "it is silent"
+    status.nodes[1].state = "slow"
+    observer.observe_status(status, [Event(0, "slow", 1, "b is slow: 3x")], 0)
+    status = create_live_status(2, job=replace(JOB, state="finished"))
+    observer.observe_status(status, [], 1)
+    status = observer.extend_status(status, 1)
+    assert [node.state for node in status.nodes] == ["probation", "slow"]
+    assert [(item.name, item.count, item.last_reason) for item in status.incidents] == [
+        ("b", 1, "is slow: 3x"),
+        ("a", 1, "is on probation: it is silent"),
+    ]
+
+
 def test_unchanged_status_and_transient_node_states_store_nothing():
     observer, status = JobObserver(Timeline(), 0), create_live_status(2)
     observer.observe_status(create_live_status(1), [], 0)
-    status.nodes[0].state, status.nodes[1].shard_seconds = "slow", 0.1
+    status.nodes[0].state, status.nodes[1].shard_seconds = "syncing", 0.1
     assert observer.observe_status(status, [], 1) == TimelineEntry()
 
 
@@ -89,7 +104,7 @@ def test_coordinator_fault_is_recorded_once_and_only_if_it_lasts():
         (7, "coordinator-1 is unreachable"),
         (15, "coordinator-1 is healthy again"),
     ]
-    expected = ["Earlier coordinator fault: coordinator-1 is unreachable"]
+    expected = ["Coordinator fault at version 7, since resolved: coordinator-1 is unreachable"]
     assert list_problems(status, History()) == expected
 
 

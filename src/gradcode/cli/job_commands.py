@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+import time
 from pathlib import Path
 
 from gradcode.cli.options import (
@@ -75,6 +76,13 @@ def add_commands(subparsers: Subparsers) -> None:
         type=Path,
         help="with --wait: write the model, summary.json and report.html here",
     )
+    parser.add_argument(
+        "--notice",
+        metavar="TEXT",
+        action="append",
+        default=[],
+        help="with --output-dir: list TEXT in the report under what went wrong; repeatable",
+    )
 
     parser = add_command(subparsers, "stop", run_stop, "end the running job of a cluster")
     add_cluster_option(parser)
@@ -110,6 +118,7 @@ def run_submit(args: argparse.Namespace) -> int:
     from gradcode.client import Client
     from gradcode.client.export import check_export_directory
     from gradcode.client.submission import merge_stored_config, prepare_remote_job
+    from gradcode.schema.status import Event
     from gradcode.storage.run_directory import RunDirectory, create_output_directory
 
     use_all_cores()
@@ -132,7 +141,8 @@ def run_submit(args: argparse.Namespace) -> int:
             return ExitStatus.DONE
         polling_client = Client(args.cluster, timeout=0)
         reporter.set_job(polling_client, job.spec.job_id)
-        status = wait_for_job(polling_client, job, earlier_status.events)
+        status = wait_for_job(polling_client, job, earlier_status.events) or client.get_status()
+        status.events += [Event(time.time(), "notice", 0, text) for text in args.notice]
         return conclude_job(client, job, status, output, first_version)
 
 

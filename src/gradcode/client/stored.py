@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from gradcode.client.export import read_provenance
 from gradcode.common.hashing import Buffer
 from gradcode.history import reader
@@ -100,7 +102,10 @@ class StoredCluster:
             map(measure_streams, self._run.list_data_directories()),
             key=lambda usages: sum(usage.last_index for usage in usages.values()),
         )
-        return run_coroutine(JobIndex(self.log).list_jobs(usages))
+        jobs, status = run_coroutine(JobIndex(self.log).list_jobs(usages)), self.get_status()
+        if status.quality_gate:  # `train` validates after its cluster has stopped.
+            jobs[-1] = replace(jobs[-1], quality_gate=status.quality_gate.result)
+        return jobs
 
     def read_records(self, job_id: str, first: int, last: int, wait: bool) -> list[VersionRecord]:
         return run_coroutine(reader.read_records(self.log, job_id, first, last))

@@ -7,6 +7,7 @@ from gradcode.history.timeline import Timeline, TimelineEntry
 from gradcode.schema.status import ClusterStatus, CoordinatorStatus, Event, NodeStatus
 
 ABSENT_STATES = ("gone", "excluded", "incompatible")
+DEGRADED_STATES = {"slow": "is slow", "probation": "is on probation"}
 HEALTHY_STATES = ("leader", "follower")
 RECONNECT_SECONDS = 10.0  # For a node to find a new leader.
 UNHEALTHY_SECONDS = 3.0  # A shorter fault of a coordinator is not an event.
@@ -41,7 +42,7 @@ class JobObserver:
             self._started_at = self._progress_at = now
         self._observe_progress(status, now)
         # A node that leaves after the end of the job is not part of the job's timeline.
-        nodes = self._observe_nodes(status, now) if self._is_running or was_running else []
+        nodes = self._observe_nodes(status, events, now) if self._is_running or was_running else []
         coordinators = [item for item in status.coordinators if self._has_changed(item, now)]
         version = status.saved_version
         events = events + [Event(now, kind, version, message) for kind, message in self._events]
@@ -52,6 +53,8 @@ class JobObserver:
     def extend_status(self, status: ClusterStatus, now: float) -> ClusterStatus:
         """Return status with the timeline, and without a rate if the job has stalled."""
         live_names = {node.name for node in status.nodes}
+        if status.job and status.job.state != "running":
+            status = replace(status, nodes=list(map(self._get_last_state, status.nodes)))
         status = self._timeline.extend_status(status)
         status.nodes = [
             node if node.name in live_names or node.state in ABSENT_STATES else _mark_gone(node)
@@ -63,6 +66,12 @@ class JobObserver:
             status.stalled_seconds, status.waiting = now - self._progress_at, True
             status.steps_per_hour, status.projected_finish = 0.0, None
         return status
+
+    def _get_last_state(self, idle_node: NodeStatus) -> NodeStatus:
+        known = self._timeline.nodes.get(idle_node.name, idle_node)
+        return (
+            known if known.state in DEGRADED_STATES and idle_node.state == "active" else idle_node
+        )
 
     def _observe_progress(self, status: ClusterStatus, now: float) -> None:
         seconds = now - self._progress_at
@@ -83,9 +92,11 @@ class JobObserver:
         """Return whether status explains a stall that was reported without a reason."""
         return self._stall is not None and status.waiting and not self._stall[0]
 
-    def _observe_nodes(self, status: ClusterStatus, now: float) -> list[NodeStatus]:
+    def _observe_nodes(
+        self, status: ClusterStatus, events: list[Event], now: float
+    ) -> list[NodeStatus]:
         known_nodes = self._timeline.nodes
-        nodes = {node.name: _remove_transient_state(node) for node in status.nodes}
+        nodes = {node.name: _remove_measurements(node) for node in status.nodes}
         exclusions = {exclusion.name: exclusion.reason for exclusion in status.exclusions}
         may_reconnect = self._is_running and now - self._started_at < RECONNECT_SECONDS
         for name, node in known_nodes.items():
@@ -95,7 +106,27 @@ class JobObserver:
                 nodes[name] = _mark_gone(node)
                 if self._is_running or now - self._started_at < RECONNECT_SECONDS:
                     self._events.append(("gone", f"{name} is not connected to the leader"))
-        return [node for name, node in nodes.items() if known_nodes.get(name) != node]
+        reported = {(event.kind, event.message.partition(" ")[0]) for event in events}
+        changed_nodes = []
+        for name, node in nodes.items():
+            known = known_nodes.get(name)
+            # An idle leader calls every connected node active, so the job's last states stay.
+            if known and (
+                (known.state, known.group) == (node.state, node.group)
+                or not (self._is_running or node.state in ABSENT_STATES)
+            ):
+                continue
+            changed_nodes.append(node)
+            is_new_state = known is None or known.state != node.state
+            if (
+                is_new_state
+                and node.state in DEGRADED_STATES
+                and (node.state, name) not in reported
+            ):
+                self._events.append(
+                    (node.state, f"{name} {DEGRADED_STATES[node.state]}: {node.detail}")
+                )
+        return changed_nodes
 
     def _has_changed(self, coordinator: CoordinatorStatus, now: float) -> bool:
         """Return whether the timeline needs coordinator, and add an event if its health changed."""
@@ -121,9 +152,9 @@ def describe_coordinator_fault(coordinator: CoordinatorStatus) -> str:
     return ""
 
 
-def _remove_transient_state(node: NodeStatus) -> NodeStatus:
-    """The other states and the durations change with every step; incidents record them."""
-    if node.state in ABSENT_STATES:
+def _remove_measurements(node: NodeStatus) -> NodeStatus:
+    """Durations change with every step, and a node joins and syncs again after each failover."""
+    if node.state in ABSENT_STATES or node.state in DEGRADED_STATES:
         return replace(node, shard_seconds=None)
     return NodeStatus(node.name, node.role, node.site, "active", node.group)
 

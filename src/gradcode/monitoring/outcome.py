@@ -72,18 +72,19 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
     """Return one line for each kind of fault of the job, the most serious first."""
     if status.job is None:
         return []
-    problems, job_id = [], status.job.spec.job_id
+    problems = [event.message for event in status.events if event.kind == "notice"]
+    job_id = status.job.spec.job_id
     if liars := [item.name for item in status.exclusions if item.job_id == job_id]:
         problems.append(_format_names("Excluded for lying", liars))
     if names := [node.name for node in status.nodes if node.state == "incompatible"]:
         problems.append(_format_names("Incompatible", names))
     problems += _list_stalls(status)
-    faults = [event.message for event in status.events if event.kind == "coordinator_fault"]
+    faults = {e.message: e.version for e in status.events if e.kind == "coordinator_fault"}
     current_faults = list(filter(None, map(describe_coordinator_fault, status.coordinators)))
     problems += [f"Coordinator fault: {fault}" for fault in current_faults]
     problems += [
-        f"Earlier coordinator fault: {fault}"
-        for fault in dict.fromkeys(faults)
+        f"Coordinator fault at version {version:,}, since resolved: {fault}"
+        for fault, version in faults.items()
         if fault not in current_faults
     ]
     if count := history.totals["leader_changes"]:
