@@ -16,6 +16,9 @@ was the kind `error`, and a worker that could not load the job reported itself i
 The first test of three nights passed with the probations, because it looked at the nodes' states
 after they had expired. It now checks the recorded incidents.
 
+Retries were first timed in multiples of the measured latencies. A hanging store raised those to 5 s,
+and one job waited 100 s after the store had returned. A retry now comes within 4 s.
+
 Known limit: if the store hangs, steps take well under 5 s, and enough workers have their blocks
 cached to form a group, the others are penalized once.
 

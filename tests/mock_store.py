@@ -3,6 +3,7 @@
 import base64
 import os
 import re
+import sys
 import threading
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -64,6 +65,10 @@ class MockStore(ThreadingHTTPServer):
         self.on_request = lambda: None
         user_information = f"{USER}:{PASSWORD}@" * requires_password
         self.url = f"http://{user_information}127.0.0.1:{self.server_address[1]}"
+
+    def handle_error(self, request, client_address):
+        if not isinstance(sys.exception(), ConnectionError):  # Tests kill clients.
+            super().handle_error(request, client_address)
 
     def get_s3_environment(self):
         return {

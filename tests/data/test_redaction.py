@@ -102,3 +102,16 @@ def test_errors_of_commands_are_redacted(tmp_path, capsys, template, outage_stat
     output = capsys.readouterr()
     assert PASSWORD not in output.out + output.err
     assert output.err.count("***") >= 3
+
+
+@pytest.mark.long
+def test_export_of_a_torch_model_has_no_secret_of_its_arguments(tmp_path):
+    import torch
+
+    from gradcode.tasks.pytorch_export import write_export
+    from gradcode.tasks.pytorch_model import Factory
+
+    arguments = {"width": 4, "urls": [f"https://user:{PASSWORD}@host/images"]}
+    write_export(tmp_path, torch.nn.Linear(1, 1), Factory("a.py", "f", b"", arguments), None, 2)
+    description = msgspec.json.decode((tmp_path / "torch_model.json").read_bytes())
+    assert description["arguments"] == {"width": 4, "urls": ["https://***@host/images"]}

@@ -11,6 +11,7 @@ from msgspec import Struct
 from gradcode.data.blobs import read_file, write_file
 from gradcode.data.dataset import FORMAT_VERSION, decode_document
 from gradcode.errors import InputError
+from gradcode.redaction import redact_values
 from gradcode.schema.config import DataConfig
 from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
@@ -64,7 +65,7 @@ def write_export(
         FORMAT_VERSION,
         factory.file_name,
         factory.function_name,
-        factory.arguments,
+        {key: redact_values(value) for key, value in factory.arguments.items()},
         history,
         revision,
     )

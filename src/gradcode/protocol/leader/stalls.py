@@ -10,7 +10,7 @@ from gradcode.protocol.timing import compute_timeout
 BLOCKAGE_SECONDS = 0.5
 # A phase is stuck after this multiple of the longest time that honest workers should need.
 STUCK_FACTOR = 2
-MAX_OUTAGE_BACKOFF_FACTOR = 4
+MAX_OUTAGE_RETRY_SECONDS = 4.0  # No multiple of a latency, which a slow store inflates.
 
 
 @dataclass(frozen=True)
@@ -40,12 +40,12 @@ def judge_blockage(
         f"{len(attempt.groups[group].members)} workers are late or gone "
         f"({', '.join(blockage.missing_names)})"
     )
+    timeout = attempt.fleet.timings.latencies.stall_timeout * backoff_factor
     if step.verifier.outage:
         reason = describe_outage(step.verifier.outage)
-        backoff_factor = min(backoff_factor, MAX_OUTAGE_BACKOFF_FACTOR)
+        timeout = min(timeout, MAX_OUTAGE_RETRY_SECONDS)
     if any(placement.groups[group].members != attempt.groups[group].members for group in blocked):
         return Stall(reason, is_refusal=True)
-    timeout = attempt.fleet.timings.latencies.stall_timeout * backoff_factor
     is_final = any(blockage.is_final for blockage in blocked.values())
     is_due = is_final and now - attempt.started_at > timeout
     return Stall(reason, is_refusal=is_due, needs_backoff=is_due)
