@@ -24,6 +24,7 @@ SHARED_DELAY_FACTOR = 4
 CONGESTION_FACTOR = 1.6
 # A group without a hedge waits this long, or one step, for the next part of a late worker.
 MIN_PART_GAP_SECONDS = 1.0
+SHARED_PENALTY = 0.5  # For a late part that the worker or the relay may have caused.
 
 
 class GroupRounds:
@@ -159,11 +160,11 @@ class GroupRounds:
             self._suspects.update(suspects)
             return
         late = set.intersection(*late_by_slice.values()) or late_by_slice[blocked[0]]
-        for name in sorted(late):
-            if len(self.rounds) == 1 and not self._has_reached_other_route(name, blocked[0]):
-                attempt.add_penalty(name, 1, "its coded message was late")
+        is_first_hedge = len(self.rounds) == 1
         if not self._order_patch(first, late, pending, now):
             self.is_blocked = not self._order_terminal_round(pending, now)
+        if is_first_hedge or not self.is_blocked:
+            self._penalize_lateness(late, blocked, is_first_hedge)
 
     def reroute(self, destinations: Mapping[int, str], now: float) -> bool:
         """Have slices sent to other destinations. Return False if that exceeds the budget."""
@@ -205,6 +206,17 @@ class GroupRounds:
                 self.repairs[slice_index] = coded.header
                 return
         self._fail_repair(slice_index)
+
+    def _penalize_lateness(self, late: set[str], blocked: Sequence[int], is_first: bool) -> None:
+        """Either end may have withheld a part whose sender has reached other destinations."""
+        heard = {name for name in late if self._has_reached_other_route(name, blocked[0])}
+        for name in sorted(late) if is_first else ():
+            weight = SHARED_PENALTY if name in heard else 1
+            self._attempt.add_penalty(name, weight, "its coded message was late")
+        relays = {self.routes[index] for index in blocked} - {LEADER}
+        if heard and 2 * len(relays) <= len(set(self.routes.values())):
+            for name in sorted(relays):
+                self._attempt.add_penalty(name, SHARED_PENALTY, "it lacked parts that others had")
 
     def _fail_repair(self, slice_index: int) -> None:
         self._attempt.report.failed_repairs.append(slice_index)
