@@ -1,5 +1,6 @@
 """A colluding relay: the real state machine, with its inputs and outputs rewritten."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
@@ -32,6 +33,7 @@ class ColludingRelay(RelayCore):
     def __init__(self, process: RelayProcess, coalition: Coalition) -> None:
         super().__init__(process, coalition.simulation.spec)
         self._name, self._coalition = process.name, coalition
+        self._victims: defaultdict[bytes, set[str]] = defaultdict(set)  # By round_id.
         self._errors: dict[tuple[bytes, int], np.ndarray] = {}  # By step_id and slice.
 
     def handle_message(self, message: RelayOrder) -> None:
@@ -46,8 +48,15 @@ class ColludingRelay(RelayCore):
         is_honest = not isinstance(
             self._coalition.simulation.clients[sender.name].core, ColludingWorker
         )
-        is_victim = is_honest and sender.public_key[0] % 2
-        if not (fault in ("drop_all", "false_receipts") or (fault == "drop_honest" and is_victim)):
+        is_dropped = fault in ("drop_all", "false_receipts")
+        if fault == "drop_honest":
+            is_dropped = is_honest and sender.public_key[0] % 2 == 1
+        elif fault == "drop_two":
+            victims = self._victims[header.round_id]
+            if is_honest and len(victims) < 2:
+                victims.add(sender.name)
+            is_dropped = sender.name in victims
+        if not is_dropped:
             super().handle_part(sender, header, payload)
 
     def create_sum(self, header: SliceSum, total: np.ndarray) -> Frame:

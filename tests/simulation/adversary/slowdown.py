@@ -71,15 +71,15 @@ class Strategy:
     # The relays' delays are multiplied by this after every RATCHET_VERSION_COUNT versions.
     ratchet_factor: float = choose_from(1, 1, 1.2, 2.2)
     # Each node misbehaves in one version of this many, to stay off probation.
-    worker_period: int = choose_from(1, 2, 4, 8, 20)
-    relay_period: int = choose_from(1, 2, 3, 6, 20)
-    is_staggered: bool = choose_from(False, True)  # The nodes take turns.
+    worker_period: int = choose_from(1, 2, 4, 7, 10, 20)
+    relay_period: int = choose_from(1, 2, 3, 6, 10, 20)
+    stagger: str = choose_from("", "groups", "nodes")  # Which of them take turns.
     sends_idle_progress: bool = choose_from(False, True)
     reconnects: bool = choose_from(False, False, True)  # The liars do, when their turn comes.
     tactic: Tactic = field(default_factory=Tactic)  # Of the liars and the relays.
 
 
-# The attacks that slowed release 0.1. "late_parts" is the one for a budget of 4.5 bits.
+# Each of these has slowed an earlier design.
 STARTING_STRATEGIES = {
     "idle_progress": Strategy(progress_delay=3, sends_idle_progress=True),
     "late_audits": Strategy(attestation_delay=6, sends_idle_progress=True),
@@ -87,6 +87,10 @@ STARTING_STRATEGIES = {
     "relay_ratchet": Strategy(sum_delay=0.1, ratchet_factor=2.2),
     "slow_relay": Strategy(receipt_delay=0.3, sum_delay=2),
     "late_parts": Strategy(part_delay=2),
+    "groups_take_turns": Strategy(part_delay=2, worker_period=20, stagger="groups"),
+    "selective_workers": Strategy(tactic=Tactic(withheld_parts="most_relays")),
+    "framed_relay": Strategy(tactic=Tactic(withheld_parts="one_relay")),
+    "selective_relay": Strategy(tactic=Tactic(relay_fault="drop_two")),
     "false_wraparound": Strategy(tactic=Tactic("prime", "relay", trace="blame")),
     "unprovable_trace": Strategy(tactic=Tactic("unit", "relay", trace="blame_unknown_round")),
     "withheld_trace": Strategy(tactic=Tactic("unit", "relay", trace="withheld")),
@@ -145,11 +149,11 @@ class SlowdownSimulation(Simulation):
         self._profile, self._strategy = PROFILES[scenario.profile], strategy
         self._scenario, self._clean_seconds = scenario, clean_seconds
         self.coalition = Coalition(self, self._choose_tactic)
-        self._turns: dict[str, int] = {}  # By faulty node: its offset in a period.
+        self._turns: dict[str, tuple[int, int]] = {}  # By faulty node: its group and its index.
         self._lying_names: list[str] = []
         schedule = scenario.create_schedule()
         if strategy:  # One relay of each site.
-            self._turns = {name: i for i, name in enumerate(schedule.relay_names[:SITE_COUNT])}
+            self._turns = {name: (i, i) for i, name in enumerate(schedule.relay_names[:SITE_COUNT])}
         super().__init__(schedule)
         self._faults_end_at += schedule.step_count * 100 * self._profile.shard
 
@@ -187,12 +191,12 @@ class SlowdownSimulation(Simulation):
 
     def _corrupt_workers(self) -> None:
         coding = self.spec.config.coding
-        for group in self.leader.core.pipeline.steps[-1].attempt.groups:
+        for index, group in enumerate(self.leader.core.pipeline.steps[-1].attempt.groups):
             # Holders of one shard, so that their faults add up.
             names = group.holders[0][: coding.max_stragglers + coding.max_liars]
             self._lying_names += names[: coding.max_liars]
             for name in names:
-                self._turns[name] = len(self._turns)
+                self._turns[name] = (index, len(self._turns))
         for name in self._turns:
             process = self.clients[name]
             process.send = partial(self._delay_frame, process, process.send)
@@ -218,7 +222,9 @@ class SlowdownSimulation(Simulation):
             return False
         version = self.history.plans[step_id].version
         period = strategy.relay_period if name.startswith("relay") else strategy.worker_period
-        offset = self._turns[name] * strategy.is_staggered
+        offset = {"": 0, "groups": self._turns[name][0], "nodes": self._turns[name][1]}[
+            strategy.stagger
+        ]
         return version > WARMUP_VERSION_COUNT and (version + offset) % period == 0
 
     def _start_turn(self, worker, plan: Plan) -> None:

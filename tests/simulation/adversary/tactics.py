@@ -28,8 +28,11 @@ class Tactic:
     repair: Literal["true", "forged", "withheld"] = "true"
     error_report: Literal["", "overflow", "non_finite", "error", "unavailable"] = ""
     hides_overflow: bool = False
-    withheld_parts: Literal["", "all", "most_relays"] = ""
-    relay_fault: Literal["", "drop_honest", "drop_all", "false_receipts", "false_parity"] = ""
+    withheld_parts: Literal["", "all", "most_relays", "one_relay"] = ""
+    # "drop_two" drops as many parts of a round as it can without becoming a suspect.
+    relay_fault: Literal[
+        "", "drop_two", "drop_honest", "drop_all", "false_receipts", "false_parity"
+    ] = ""
     # Honest attestations that the network delays: those of the target shard, or all.
     delayed_attestations: Literal["", "target", "all"] = ""
     trigger: Trigger = "key"

@@ -112,6 +112,9 @@ class ColludingWorker:
             if tactic.withheld_parts == "most_relays":
                 kept_names = (LEADER, min(routes.values()))
                 routes = {index: name for index, name in routes.items() if name in kept_names}
+            if tactic.withheld_parts == "one_relay":
+                victim = max(routes.values()) or None  # Never the leader.
+                routes = {index: name for index, name in routes.items() if name != victim}
         error = np.zeros(layout.padded_length, np.int32)
         if tactic.repair == "forged" if order.segments else tactic.carrier in ("parts", "both"):
             collision = coalition.create_collision(plot, len(error))
