@@ -24,7 +24,7 @@ from data.data_fixtures import (
 )
 from msgspec.structs import replace
 
-from gradcode.data import dataset_writer, group_writer, groups, parquet_files
+from gradcode.data import dataset_writer, group_writer, groups, parquet_files, row_sources
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.dataset import find_dataset
 from gradcode.data.prepare import PrepareOptions, prepare_dataset
@@ -126,11 +126,14 @@ def test_random_files_and_appends_equal_the_whole_table(tmp_path, small_layout, 
 
 
 @pytest.mark.parametrize("seed", list_seeds(2, 30))
-def test_parts_and_tiles_equal_one_prepare(tmp_path, small_layout, seed):
+def test_parts_tiles_and_processes_equal_one_prepare(tmp_path, monkeypatch, small_layout, seed):
     generator = random.Random(seed)
     rows = create_random_rows(generator, False)
     expected_digest = prepare_rows(tmp_path, rows, FULL_HEADER, **COLUMNS).digest
     table = write_random_files(generator, tmp_path / "tables", order_rows(generator, rows))
+    if seed % 2:
+        monkeypatch.setattr(row_sources, "LARGE_FILE_COUNT", 1)
+        monkeypatch.setattr(dataset_writer, "LARGE_GROUP_COUNT", 1)
     options = PrepareOptions(memory_limit=3 * len(rows))
     prepare_dataset(table, str(tmp_path / "tiled"), DataConfig(**COLUMNS), options)
     assert list_files(tmp_path / "tiled/blobs") == list_files(tmp_path / "out/blobs")

@@ -4,8 +4,8 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import partial
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -16,15 +16,15 @@ from gradcode.common.parallel import get_core_count
 from gradcode.data.blob_batch import BlobBatch
 from gradcode.data.blobs import (
     MAX_BLOB_SIZE,
+    is_remote_location,
     open_blob_reader,
     write_blob,
     write_chunks,
 )
-from gradcode.data.chunks import Chunk
 from gradcode.data.covariates import fit_numeric_covariate, fit_static_covariate
 from gradcode.data.dataset import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.data.frequency import Frequency
-from gradcode.data.group_writer import GroupWriter, NewRows, WriteSettings
+from gradcode.data.group_writer import GroupWriter, WriteSettings
 from gradcode.data.groups import (
     NO_END,
     NO_START,
@@ -38,11 +38,15 @@ from gradcode.data.groups import (
 )
 from gradcode.data.manifest import DATASET_FORMAT_VERSION, SCHEMA_KEYS, Manifest
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
-from gradcode.data.table_scan import Part, TableSummary, compute_memory_size
-from gradcode.data.tile_sort import SortedTile
-from gradcode.data.tiles import Tile, compute_time_indices, plan_tiles, select_tile_rows
+from gradcode.data.sorted_chunks import SortedChunk, collect_rows, sort_chunk
+from gradcode.data.table_scan import Part, TableSummary
+from gradcode.data.tiles import Tile, plan_tiles, select_tile_rows
+from gradcode.data.timestamps import compute_time_indices
+from gradcode.data.worker_pool import WorkerPool
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
+
+LARGE_GROUP_COUNT = 16  # From this many groups on, it is worth starting processes.
 
 
 class WritePlan(Struct, frozen=True):
@@ -69,6 +73,13 @@ class GroupSummary(Struct, frozen=True, array_like=True):
 class PartSummary(Struct, frozen=True):
     groups: list[GroupSummary]
     static_counts: list[dict[str, int]]  # Per column, the number of series with each value.
+
+
+class _GroupResult(Struct, frozen=True):
+    entry: GroupEntry
+    provisional_digests: set[str]  # Blobs that this run created, and that later tiles may replace.
+    summary: GroupSummary | None  # After the group's last tile.
+    static_counts: list[Counter[str]]
 
 
 def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupSummary:
@@ -103,13 +114,14 @@ class PartWriter:
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
         self._keys = sorted({"", *summary.group_keys, *(entry.key for entry in self._base_entries)})
-        self._entries: dict[int, GroupEntry] = {}  # By group index, after an earlier tile.
-        # By group index: blobs that this run created, and that later tiles may replace.
-        self._provisional_digests: dict[int, set[str]] = {}
+        self._written: dict[int, _GroupResult] = {}  # By group index, after an earlier tile.
 
     def _read_old_group(self, index: int) -> tuple[GroupEntry | None, Group, slice]:
         """Return the stored group that covers the key at index, and the rows of this group."""
-        key, entry = self._keys[index], self._entries.get(index)
+        key, entry = (
+            self._keys[index],
+            self._written[index].entry if index in self._written else None,
+        )
         if entry is None and (count := bisect_right(self._base_entries, key, key=lambda e: e.key)):
             entry = self._base_entries[count - 1]
         if entry is None:
@@ -125,99 +137,103 @@ class PartWriter:
         return entry, group, slice(bisect_left(group.ids, key), stop)
 
     def _write_data(
-        self, index: int, is_final: bool, known_digests: set[str], data: bytes
+        self, blobs: BlobBatch, known_digests: set[str], created: set[str] | None, data: bytes
     ) -> bytes:
+        """Add the digest of data to created, if that is given and the blob does not exist yet."""
         if len(data) > MAX_BLOB_SIZE:
             return bytes.fromhex("".join(write_chunks(self._plan.location, data)))
         if (digest := compute_digest(data)) not in known_digests:
-            if not is_final and not self._blobs.has_blob(digest):
-                self._provisional_digests.setdefault(index, set()).add(digest)
-            self._blobs.write_blob(digest, data)
+            if created is not None and not blobs.has_blob(digest):
+                created.add(digest)
+            blobs.write_blob(digest, data)
         return bytes.fromhex(digest)
 
-    def _delete_replaced_blobs(self, index: int, entry: GroupEntry, group: Group) -> None:
-        provisional_digests = self._provisional_digests.get(index, set())
-        if digests := provisional_digests.difference(list_group_blobs(entry, group.blocks)):
-            provisional_digests -= digests
-            self._blobs.delete_blobs(digests)
-
     def _write_group(
-        self, index: int, new: NewRows, is_final: bool
-    ) -> tuple[GroupEntry, Group] | None:
+        self, index: int, chunks: list[SortedChunk], is_final: bool
+    ) -> _GroupResult | None:
+        plan, key = self._plan, self._keys[index]
+        next_key = self._keys[index + 1] if index + 1 < len(self._keys) else None
+        new = collect_rows(chunks, key, next_key, plan.config, plan.frequency)
         entry, group, rows = self._read_old_group(index)
         if not new.ids and rows.start == rows.stop:
             return None
+        created = set(self._written[index].provisional_digests if index in self._written else ())
         if entry is None or new.ids or rows != slice(0, len(group.ids)):
+            blobs = BlobBatch(plan.location)
             known_digests = set(list_group_blobs(entry, group.blocks) if entry else ())
-            write_data = partial(self._write_data, index, is_final, known_digests)
-            writer = GroupWriter(self._keys[index], group, rows, new, self._settings, write_data)
-            entry, group = writer.write_group()
-            self._delete_replaced_blobs(index, entry, group)
-        self._entries[index] = entry
-        return entry, group
+            write_data = partial(
+                self._write_data, blobs, known_digests, None if is_final else created
+            )
+            entry, group = GroupWriter(
+                key, group, rows, new, self._settings, write_data
+            ).write_group()
+            if replaced_digests := created.difference(list_group_blobs(entry, group.blocks)):
+                blobs.delete_blobs(replaced_digests)
+                created -= replaced_digests
+        if not is_final:
+            return _GroupResult(entry, created, None, [])
+        static_counts = list(map(Counter, group.static_values))
+        return _GroupResult(entry, set(), _summarize_group(entry, group, plan), static_counts)
 
-    def _read_chunks(self, tile: Tile, cached: dict[SplitKey, list[Chunk]] | None) -> list[Chunk]:
+    def _read_chunks(self, tile: Tile) -> list[SortedChunk]:
         splits, frequency = {split.key: split for split in tile.splits}, self._plan.frequency
-        if cached is not None:
-            return [chunk for key in splits for chunk in cached.pop(key)]
 
-        def read_split(key: SplitKey, parse: SplitParser) -> list[Chunk | None]:
+        def read_split(key: SplitKey, parse: SplitParser) -> list[SortedChunk]:
             chunks, row_count = [], 0
             for batch in parse(splits[key].conventions):
                 if batch.chunk is not None:
                     row_count += len(batch.chunk.series_codes)
-                    chunks.append(select_tile_rows(batch.chunk, tile, self._keys, frequency))
-            return chunks if row_count == splits[key].row_count else _refuse_change(key)
-
-        def _refuse_change(key: SplitKey) -> list[Chunk | None]:
-            raise InputError(f"{self._source.file_names[key[0]]} changed while it was being read")
+                    if chunk := select_tile_rows(batch.chunk, tile, self._keys, frequency):
+                        chunks.append(sort_chunk(chunk))
+            if row_count != splits[key].row_count:
+                raise InputError(f"{self._source.file_names[key[0]]} changed while it was read")
+            return chunks
 
         file_indices = sorted({file_index for file_index, _ in splits})
         results = map_splits(self._source, file_indices, splits.__contains__, read_split)
         if len(results) < len(splits):
-            raise InputError("a file of the table became shorter while it was being read")
-        return [chunk for chunks in results for chunk in chunks if chunk is not None]
+            raise InputError("a file of the table became shorter while it was read")
+        return [chunk for chunks in results for chunk in chunks]
 
-    def _write_tile(
-        self, tile: Tile, chunks: list[Chunk], part: PartSummary, executor: Executor
-    ) -> None:
-        plan, keys = self._plan, self._keys[tile.groups.start : tile.groups.stop]
-        rows, is_final = (
-            SortedTile(chunks, keys, plan.config, plan.frequency, executor),
-            tile.stop == NO_START,
+    def _write_tile(self, tile: Tile, chunks: list[SortedChunk], part: PartSummary) -> None:
+        id_ranges = [[chunk.ids[index].as_py() for index in (0, -1)] for chunk in chunks]
+        group_ranges = np.array(
+            [bisect_right(self._keys, name) - 1 for pair in id_ranges for name in pair]
         )
 
-        def write_group(offset: int) -> tuple[GroupSummary, list[Counter[str]]] | None:
-            result = self._write_group(tile.groups[offset], rows.collect_rows(offset), is_final)
-            if result is None or not is_final:
-                return None
-            return _summarize_group(*result, plan), list(map(Counter, result[1].static_values))
+        def write_group(index: int) -> _GroupResult | None:
+            is_overlap = (group_ranges[::2] <= index) & (index <= group_ranges[1::2])
+            overlapping = list(compress(chunks, is_overlap))
+            return self._write_group(index, overlapping, tile.stop == NO_START)
 
-        for summary, counters in filter(None, executor.map(write_group, range(len(keys)))):
-            part.groups.append(summary)
-            for counts, counter in zip(part.static_counts, counters, strict=True):
-                counts.update({text: counts.get(text, 0) + n for text, n in counter.items()})
+        # More workers than cores hide the latency of an object store.
+        least_count = IO_THREAD_COUNT if is_remote_location(self._plan.location) else 1
+        worker_count = min(max(get_core_count(), least_count), len(tile.groups))
+        with WorkerPool(write_group, worker_count, len(tile.groups) >= LARGE_GROUP_COUNT) as pool:
+            results = pool.collect_results(list(map(pool.submit, tile.groups)))
+        for index, result in zip(tile.groups, results, strict=True):
+            if result and result.summary:
+                part.groups.append(result.summary)
+                for counts, counter in zip(part.static_counts, result.static_counts, strict=True):
+                    counts.update({text: counts.get(text, 0) + n for text, n in counter.items()})
+            elif result:
+                self._written[index] = result
 
     def write_part(
-        self, part: Part, memory_limit: int, cached: dict[SplitKey, list[Chunk]] | None = None
+        self, part: Part, memory_limit: int, cached: dict[SplitKey, list[SortedChunk]] | None = None
     ) -> PartSummary:
         """cached has the chunks of the whole table, if they fit in memory_limit bytes."""
-        plan, summary = self._plan, self._summary
-        time_indices = np.unique(
-            compute_time_indices(summary.decode_times().timestamps, plan.frequency)
-        )
-        max_row_count = memory_limit / compute_memory_size(1, plan.config)
+        splits, frequency = self._summary.splits, self._plan.frequency
+        result = PartSummary([], [{} for _ in self._plan.config.static_columns])
         if cached is not None:
-            tiles = [Tile(range(len(self._keys)), NO_END, NO_START, summary.splits)]
+            chunks = [chunk for split in splits for chunk in cached[split.key]]
+            self._write_tile(Tile(range(len(self._keys)), NO_END, NO_START, splits), chunks, result)
         else:
-            tiles = plan_tiles(
-                summary.splits, self._keys, time_indices, plan.frequency, part, max_row_count
+            indices = np.unique(
+                compute_time_indices(self._summary.decode_times().timestamps, frequency)
             )
-        result = PartSummary([], [{} for _ in plan.config.static_columns])
-        # The additional threads wait for storage.
-        with ThreadPoolExecutor(get_core_count() + IO_THREAD_COUNT // 2) as executor:
-            for tile in tiles:
-                self._write_tile(tile, self._read_chunks(tile, cached), result, executor)
+            for tile in plan_tiles(splits, self._keys, indices, frequency, part, memory_limit):
+                self._write_tile(tile, self._read_chunks(tile), result)
         self._blobs.sync_blobs()
         return result
 

@@ -7,12 +7,23 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet
+from msgspec import Struct
 
 from gradcode.data.table_columns import SplitReader, TableBatch, find_column, select_columns
 from gradcode.schema.config import DataConfig
 
 MIN_SPLIT_ROW_COUNT = 1 << 19
 BATCH_ROW_COUNT = 1 << 20
+LARGE_FOOTER_SIZE = 256 << 10
+FileOpener = Callable[[], AbstractContextManager[Any]]
+
+
+class _Layout(Struct, frozen=True):
+    open_file: FileOpener
+    path: str
+    names: list[str]  # Of the configured columns; "" for an absent id column.
+    label_names: list[str]  # Of the stored id and static columns.
+    partitions: dict[str, str | None]  # The columns that the path supplies.
 
 
 def _locate_row(path: str, first_row: int, row_index: int) -> str:
@@ -23,51 +34,54 @@ def _merge_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch
     """A batch with a dictionary column ends with its row group, and each batch has a fixed cost."""
     for first_batch in batches:
         parts, row_count = [first_batch], first_batch.num_rows
-        while row_count < MIN_SPLIT_ROW_COUNT and (batch := next(batches, None)) is not None:
+        while row_count < MIN_SPLIT_ROW_COUNT // 4 and (batch := next(batches, None)) is not None:
             parts.append(batch)
             row_count += batch.num_rows
         yield from pa.Table.from_batches(parts).combine_chunks().to_batches()
 
 
+def _read_split(layout: _Layout, row_groups: range, first_row: int) -> Iterator[TableBatch]:
+    def get_column(batch: pa.RecordBatch, name: str) -> pa.Array:
+        if name not in layout.partitions:
+            return batch[name]
+        return pa.repeat(pa.scalar(layout.partitions[name], pa.string()), batch.num_rows)
+
+    stored_names = [name for name in layout.names if name and name not in layout.partitions]
+    with layout.open_file() as file:
+        reader = pyarrow.parquet.ParquetFile(
+            file, read_dictionary=layout.label_names, buffer_size=1 << 20, pre_buffer=False
+        )
+        batches = reader.iter_batches(BATCH_ROW_COUNT, row_groups, stored_names, use_threads=False)
+        for batch in _merge_batches(batches):
+            columns = [get_column(batch, name) if name else None for name in layout.names]
+            yield TableBatch(
+                layout.names, columns, False, partial(_locate_row, layout.path, first_row)
+            )
+            first_row += batch.num_rows
+
+
 def iterate_parquet_splits(
-    open_file: Callable[[], AbstractContextManager[Any]],
-    path: str,
-    partitions: dict[str, str | None],
-    config: DataConfig,
+    open_file: FileOpener, path: str, partitions: dict[str, str | None], config: DataConfig
 ) -> Iterator[SplitReader]:
     with open_file() as file:
         metadata = pyarrow.parquet.read_metadata(file)
     stored = metadata.schema.to_arrow_schema().names
-    header = stored + [name for name in partitions if not find_column(stored, name)]
+    partitions = {
+        name: value for name, value in partitions.items() if not find_column(stored, name)
+    }
+    header = [*stored, *partitions]
     names = [
         "" if index is None else header[index] for index in select_columns(path, header, config)
     ]
-    stored_names = [name for name in names if name and name in stored]
     label_names = names[:1] + names[len(names) - len(config.static_columns) :]
-
-    def get_column(batch: pa.RecordBatch, name: str) -> pa.Array:
-        if name in stored:
-            return batch[name]
-        return pa.repeat(pa.scalar(partitions[name], pa.string()), batch.num_rows)
-
-    def read_split(row_groups: range, first_row: int) -> Iterator[TableBatch]:
-        with open_file() as file:
-            reader = pyarrow.parquet.ParquetFile(
-                file,
-                metadata=metadata,
-                read_dictionary=[name for name in label_names if name in stored_names],
-                buffer_size=1 << 20,
-                pre_buffer=False,
-            )
-            batches = reader.iter_batches(BATCH_ROW_COUNT, row_groups, stored_names, False)
-            for batch in _merge_batches(batches):
-                columns = [get_column(batch, name) if name else None for name in names]
-                yield TableBatch(names, columns, False, partial(_locate_row, path, first_row))
-                first_row += batch.num_rows
-
+    layout = _Layout(
+        open_file, path, names, [n for n in label_names if n and n in stored], partitions
+    )
+    # Each split parses the footer again, so a large footer gets larger splits.
+    min_row_count = MIN_SPLIT_ROW_COUNT * (1 + metadata.serialized_size // LARGE_FOOTER_SIZE)
     start, first_row, row_count = 0, 1, 0
     for index in range(metadata.num_row_groups):
         row_count += metadata.row_group(index).num_rows
-        if row_count >= MIN_SPLIT_ROW_COUNT or index == metadata.num_row_groups - 1:
-            yield partial(read_split, range(start, index + 1), first_row)
+        if row_count >= min_row_count or index == metadata.num_row_groups - 1:
+            yield partial(_read_split, layout, range(start, index + 1), first_row)
             start, first_row, row_count = index + 1, first_row + row_count, 0

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import groupby
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -15,8 +15,9 @@ from gradcode.data.chunks import Chunk, Conventions, ParsedBatch, parse_batch
 from gradcode.data.covariates import normalize_label
 from gradcode.data.dataset import BLOCK_LENGTH, Dataset, Panel
 from gradcode.data.table_columns import SplitReader, list_columns
-from gradcode.data.table_files import TableFile, iterate_splits
+from gradcode.data.table_files import TableFile, iterate_splits, measure_file, read_split
 from gradcode.data.timestamps import restore_timestamps
+from gradcode.data.worker_pool import WorkerPool
 from gradcode.schema.config import DataConfig
 
 Result = TypeVar("Result")
@@ -24,25 +25,38 @@ SplitParser = Callable[[Conventions], Iterator[ParsedBatch]]
 SplitKey = tuple[int, int]  # The index of a file, and of a split in it.
 PANELS_PER_SPLIT = 16
 BLOCKS_PER_CHUNK = 16
+LARGE_TABLE_SIZE = 4 << 20  # Bytes.
+LARGE_FILE_COUNT = 32
+THREAD_COUNT = 4  # For a small source.
 
 
 class RowSource(Protocol):
     file_names: Sequence[str]
+    is_large: bool  # Whether it is worth starting processes.
 
-    def iterate_splits(self, file_index: int) -> Iterator[SplitParser]: ...
+    def iterate_splits(self, file_index: int) -> Iterable[Any]:
+        """Yield a description of each split that can be pickled."""
+
+    def parse_split(
+        self, file_index: int, split: Any, conventions: Conventions
+    ) -> Iterator[ParsedBatch]: ...
 
 
 class TableSource:
     def __init__(self, files: Sequence[TableFile], config: DataConfig) -> None:
         self._files, self._config = files, config
         self.file_names: Sequence[str] = [file.plain_name for file in files]
+        sizes = (measure_file(file, config) for file in files)
+        self.is_large = len(files) >= LARGE_FILE_COUNT or sum(sizes) >= LARGE_TABLE_SIZE
 
-    def _parse_split(self, read: SplitReader, conventions: Conventions) -> Iterator[ParsedBatch]:
-        return (parse_batch(batch, self._config, conventions) for batch in read())
+    def iterate_splits(self, file_index: int) -> Iterable[SplitReader]:
+        return iterate_splits(self._files[file_index], self._config, len(self._files) > 1)
 
-    def iterate_splits(self, file_index: int) -> Iterator[SplitParser]:
-        readers = iterate_splits(self._files[file_index], self._config, len(self._files) > 1)
-        return (partial(self._parse_split, read) for read in readers)
+    def parse_split(
+        self, file_index: int, split: SplitReader, conventions: Conventions
+    ) -> Iterator[ParsedBatch]:
+        batches = read_split(self._files[file_index], split, self._config)
+        return (parse_batch(batch, self._config, conventions) for batch in batches)
 
 
 class DatasetSource:
@@ -51,6 +65,7 @@ class DatasetSource:
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
         self.file_names: Sequence[str] = ["the dataset"]
+        self.is_large = dataset.panel_count > 4 * PANELS_PER_SPLIT
 
     def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
         dataset, layout = self._dataset, self._dataset.store.layout
@@ -70,7 +85,9 @@ class DatasetSource:
         ids = pa.array(panel.header.ids, pa.string()).take(rows)
         return Chunk(ids, timestamps, series_codes, time_codes, values, static_values)
 
-    def _read_split(self, first_panel: int, conventions: Conventions) -> Iterator[ParsedBatch]:
+    def parse_split(
+        self, file_index: int, first_panel: int, conventions: Conventions
+    ) -> Iterator[ParsedBatch]:
         dataset, length = self._dataset, BLOCK_LENGTH * BLOCKS_PER_CHUNK
         names = [name for _, name in list_columns(dataset.manifest.config)]
         for index in range(first_panel, min(first_panel + PANELS_PER_SPLIT, dataset.panel_count)):
@@ -82,45 +99,52 @@ class DatasetSource:
                 chunk = self._read_chunk(panel, times[0], times[-1] + BLOCK_LENGTH)
                 yield ParsedBatch(chunk, [], names, lambda row: "a row of the dataset")
 
-    def iterate_splits(self, file_index: int) -> Iterator[SplitParser]:
-        first_panels = range(0, self._dataset.panel_count, PANELS_PER_SPLIT)
-        return (partial(self._read_split, first_panel) for first_panel in first_panels)
+    def iterate_splits(self, file_index: int) -> Iterable[int]:
+        return range(0, self._dataset.panel_count, PANELS_PER_SPLIT)
 
 
 def map_splits(
     source: RowSource,
-    file_indices: Iterable[int],
+    file_indices: Sequence[int],
     is_selected: Callable[[SplitKey], bool],
     function: Callable[[SplitKey, SplitParser], Result],
 ) -> list[Result]:
-    """Call function for the selected splits in parallel, and return the results in order.
+    """Call function for the selected splits, possibly in other processes.
 
-    Raises the error of the first split that has one.
+    Returns the results in order, or raises the error of the first split that has one.
     """
-    thread_count = get_core_count()
-    capacity, is_stopped = threading.Semaphore(2 * thread_count), threading.Event()
+    if not file_indices:
+        return []
+    worker_count = get_core_count() if source.is_large else min(get_core_count(), THREAD_COUNT)
+    capacity, is_stopped = threading.Semaphore(2 * worker_count), threading.Event()
 
-    def finish_split(future: Future[Result]) -> None:
+    def process_split(key: SplitKey, split: object) -> Result:
+        return function(key, partial(source.parse_split, key[0], split))
+
+    def finish_split(future: Future[Any]) -> None:
         if future.cancelled() or future.exception():
             is_stopped.set()
         capacity.release()
 
-    def submit_file(file_index: int) -> list[Future[Result]]:
-        futures: list[Future[Result]] = []
+    def submit_file(file_index: int) -> list[Future[Any]]:
+        futures: list[Future[Any]] = []
         if is_stopped.is_set():
             return futures
-        for split_index, parse_split in enumerate(source.iterate_splits(file_index)):
+        for split_index, split in enumerate(source.iterate_splits(file_index)):
             if is_stopped.is_set():
                 break
             if is_selected(key := (file_index, split_index)):
                 capacity.acquire()
-                futures.append(parsers.submit(function, key, parse_split))
+                futures.append(pool.submit(key, split))
                 futures[-1].add_done_callback(finish_split)
         return futures
 
-    with ThreadPoolExecutor(thread_count) as parsers, ThreadPoolExecutor(thread_count) as readers:
+    with (
+        WorkerPool(process_split, worker_count, source.is_large) as pool,
+        ThreadPoolExecutor(max(worker_count // 2, THREAD_COUNT)) as readers,
+    ):
         try:
             files = readers.map(submit_file, file_indices)
-            return [future.result() for futures in files for future in futures]
+            return pool.collect_results(future for futures in files for future in futures)
         finally:
             is_stopped.set()

@@ -22,7 +22,7 @@ class TableBatch(Struct, frozen=True):
     locate_row: Callable[[int], str]  # Returns the file and the line or row of a row index.
 
 
-# Reads a part of a file that can be read on its own.
+# Reads a part of a file that can be read on its own. It can be pickled.
 SplitReader = Callable[[], Iterator[TableBatch]]
 
 

@@ -42,7 +42,7 @@ _DOCUMENT_NAME = re.compile(r"(/(readme|license)(\.txt)?|\.(md|toml|ya?ml|crc))$
 
 class TableFile(Struct, frozen=True):
     name: str  # For messages: a path or URL without secrets, and the member of an archive.
-    filesystem: Any
+    location: str  # Selects the file system, which a forked process must open again.
     path: str
     member: str | None = None
 
@@ -114,7 +114,7 @@ def _list_members(file: TableFile) -> list[TableFile]:
     with _open_file(file) as stream, zipfile.ZipFile(stream) as archive:
         names = sorted(item.filename for item in archive.infolist() if not item.is_dir())
     return [
-        TableFile(f"{file.name}/{name}", file.filesystem, file.path, name)
+        TableFile(f"{file.name}/{name}", file.location, file.path, name)
         for name in names
         if not re.search(r"(^|/)[._]", name) and not _DOCUMENT_NAME.search(f"/{name}")
     ]
@@ -137,11 +137,11 @@ def list_table_files(
             paths = _list_directory(filesystem, root, output_location) if is_directory else [root]
     files = []
     for index, path in enumerate(paths):
-        file = TableFile(redact_text(path) if is_http else path, filesystem, path)
+        file = TableFile(redact_text(path) if is_http else path, location, path)
         with _convert_read_errors(file.name, config):
             if is_http:
                 _download_file(path, copy_path := download_directory / str(index))
-                file = TableFile(file.name, open_location(str(copy_path))[0], str(copy_path))
+                file = TableFile(file.name, str(copy_path), str(copy_path))
             files += _list_members(file) if file.plain_name.lower().endswith(".zip") else [file]
     if not files:
         raise InputError(f"{location} contains no CSV file, Parquet file or prepared dataset")
@@ -150,12 +150,13 @@ def list_table_files(
 
 @contextmanager
 def _open_file(file: TableFile) -> Iterator[Any]:
+    filesystem = open_location(file.location)[0]
     with ExitStack() as stack:
         with convert_to_os_error(file.name):
-            if getattr(file.filesystem, "local_file", False):  # Reads without the GIL.
+            if getattr(filesystem, "local_file", False):
                 stream = stack.enter_context(pa.OSFile(file.path))
             else:
-                stream = stack.enter_context(file.filesystem.open(file.path, "rb"))
+                stream = stack.enter_context(filesystem.open(file.path, "rb"))
             if file.member is not None:
                 archive = stack.enter_context(zipfile.ZipFile(stream))
                 stream = stack.enter_context(archive.open(file.member))
@@ -200,11 +201,15 @@ def iterate_splits(
     file: TableFile, config: DataConfig, allows_empty: bool
 ) -> Iterator[SplitReader]:
     """Yield the parts of file that can be read in parallel, the same ones on every call."""
-
-    def read_split(read_batches: SplitReader) -> Iterator[TableBatch]:
-        with _convert_read_errors(file.name, config):
-            yield from read_batches()
-
     with _convert_read_errors(file.name, config):
-        for read_batches in _list_unguarded_splits(file, config, allows_empty):
-            yield partial(read_split, read_batches)
+        yield from _list_unguarded_splits(file, config, allows_empty)
+
+
+def read_split(file: TableFile, split: SplitReader, config: DataConfig) -> Iterator[TableBatch]:
+    with _convert_read_errors(file.name, config):
+        yield from split()
+
+
+def measure_file(file: TableFile, config: DataConfig) -> int:
+    with _convert_read_errors(file.name, config), convert_to_os_error(file.name):
+        return int(open_location(file.location)[0].size(file.path) or 0)

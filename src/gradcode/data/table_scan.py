@@ -1,5 +1,6 @@
 """The first pass over a table: validates every row, and summarizes the ids and the times."""
 
+import multiprocessing
 import threading
 from collections import defaultdict
 from collections.abc import Sequence
@@ -14,6 +15,7 @@ from gradcode.data.conventions import Evidence, choose_conventions
 from gradcode.data.frequency import IntegerArray
 from gradcode.data.groups import get_mean_group_size
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
+from gradcode.data.sorted_chunks import SortedChunk, compute_memory_size, sort_chunk
 from gradcode.data.timestamps import (
     SAMPLE_SERIES_COUNT,
     TimeSummary,
@@ -25,7 +27,7 @@ from gradcode.data.timestamps import (
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 
-MAX_PENDING_TIME_COUNT = 1 << 20
+MAX_REMEMBERED_TIME_COUNT = 1 << 18
 FILES_PER_PART = 4  # With fewer files than this, the machines share the splits of each file.
 
 
@@ -39,6 +41,7 @@ class Part(Struct, frozen=True):
 class SplitSummary(Struct, frozen=True, array_like=True):
     key: SplitKey
     row_count: int
+    memory_size: int  # Bytes.
     id_range: tuple[str, str]
     timestamp_range: tuple[int, int]
     fingerprint: int  # With data.duplicates = "sum": the sum of the hashes of the rows.
@@ -68,15 +71,14 @@ class _SplitResult(Struct):
     ids: list[str] = []  # The least and the greatest of each batch.
     timestamps: list[int] = []
     fingerprint: int = 0
+    memory_size: int = 0
+    group_keys: list[str] = []
+    times: list[TimeSummary] = []
+    chunks: list[SortedChunk] = []
 
     def is_valid_under(self, conventions: Conventions) -> bool:
         pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
         return all(not item.ambiguity and item.candidates >= set(names) for item, names in pairs)
-
-
-def compute_memory_size(row_count: int, config: DataConfig) -> int:
-    """Return the bytes that rows take while they are sorted into groups."""
-    return row_count * (16 + 8 * len(config.future_columns))
 
 
 def _compute_fingerprint(chunk: Chunk, id_hashes: IntegerArray) -> int:
@@ -93,14 +95,15 @@ class TableScanner:
 
     def __init__(self, source: RowSource, config: DataConfig, memory_limit: int) -> None:
         self._source, self._config, self._memory_limit = source, config, memory_limit
+        self._memory_size = multiprocessing.get_context("fork").Value("q")
+        # Each process remembers what it has reported, so that its later results are small.
         self._lock = threading.Lock()
         self._group_keys: set[str] = set()
-        self._sample_hashes = np.zeros(0, np.int64)
-        self._times = [TimeSummary(*[self._sample_hashes] * 4)]
-        self._row_count = self._pending_time_count = 0
-        self.chunks: dict[SplitKey, list[Chunk]] | None = {}
+        empty = np.unique(np.zeros(0, np.int64))  # Its first call imports modules: before the fork.
+        self._sample_hashes = self._timestamps = self._target_timestamps = empty
+        self.chunks: dict[SplitKey, list[SortedChunk]] | None = None
 
-    def _summarize_times(self, chunk: Chunk, hashes: IntegerArray) -> None:
+    def _summarize_times(self, chunk: Chunk, hashes: IntegerArray) -> TimeSummary:
         timestamps = round_timestamps(chunk.timestamps, self._config.frequency)
         target_timestamps = timestamps
         if (is_absent := np.isnan(chunk.values[0])).any():
@@ -112,40 +115,38 @@ class TableScanner:
                 :SAMPLE_SERIES_COUNT
             ]
             is_sampled = (hashes <= self._sample_hashes[-1]) & (self._config.frequency is None)
+            new = np.setdiff1d(timestamps, self._timestamps)
+            new_targets = np.setdiff1d(target_timestamps, self._target_timestamps)
+            if len(self._timestamps) < MAX_REMEMBERED_TIME_COUNT:
+                self._timestamps = np.append(self._timestamps, new)
+                self._target_timestamps = np.append(self._target_timestamps, new_targets)
         rows = np.flatnonzero(is_sampled.take(chunk.series_codes) if is_sampled.any() else [])
         sample = hashes[chunk.series_codes[rows]], timestamps[chunk.time_codes[rows]]
-        summary = merge_time_summaries([TimeSummary(timestamps, target_timestamps, *sample)])
-        with self._lock:
-            self._times.append(summary)
-            self._pending_time_count += len(summary.timestamps) + len(summary.sample_hashes)
-            if self._pending_time_count > MAX_PENDING_TIME_COUNT + len(self._times[0].timestamps):
-                self._times, self._pending_time_count = [merge_time_summaries(self._times)], 0
+        return merge_time_summaries([TimeSummary(new, new_targets, *sample)])
 
     def _add_chunk(self, result: _SplitResult, chunk: Chunk) -> None:
-        hashes = hash_ids(chunk.ids)
+        hashes, size = hash_ids(chunk.ids), compute_memory_size(chunk)
         group_size = get_mean_group_size(1 + len(self._config.future_columns))
-        group_keys = chunk.ids.take(np.flatnonzero(hashes % group_size == 0)).to_pylist()
-        self._summarize_times(chunk, hashes)
+        group_keys = set(chunk.ids.take(np.flatnonzero(hashes % group_size == 0)).to_pylist())
+        with self._lock:
+            result.group_keys += group_keys - self._group_keys
+            self._group_keys |= group_keys
+        result.times.append(self._summarize_times(chunk, hashes))
         result.row_count += len(chunk.series_codes)
+        result.memory_size += size
         result.ids += pc.min_max(chunk.ids).as_py().values()
         result.timestamps += [int(chunk.timestamps.min()), int(chunk.timestamps.max())]
         if self._config.duplicates == "sum":
             result.fingerprint += _compute_fingerprint(chunk, hashes)
-        with self._lock:
-            self._group_keys.update(group_keys)
-            self._row_count += len(chunk.series_codes)
-            if compute_memory_size(self._row_count, self._config) > self._memory_limit:
-                self.chunks = None
-            elif self.chunks is not None:
-                self.chunks.setdefault(result.key, []).append(chunk)
+        with self._memory_size.get_lock():
+            self._memory_size.value += size
+        if self._memory_size.value <= self._memory_limit:
+            result.chunks.append(sort_chunk(chunk))
 
     def _scan_split(
         self, key: SplitKey, parse: SplitParser, conventions: Conventions
     ) -> _SplitResult:
         result = _SplitResult(key)
-        with self._lock:
-            if self.chunks is not None:
-                self.chunks.pop(key, None)
         for batch in parse(conventions):
             result.names = batch.names
             result.evidence.append(batch.evidence)
@@ -183,22 +184,28 @@ class TableScanner:
             lambda key, parse: self._scan_split(key, parse, conventions),
         )
         choices = self._choose_conventions(results, earlier)
-        results_by_key = {result.key: result for result in results}
         # A second reading settles ambiguous values, or names one that contradicts its file.
         keys = {r.key for r in results if not r.is_valid_under(choices[r.key[0]])}
-        for result in map_splits(
+        results += map_splits(
             self._source,
             sorted({file_index for file_index, _ in keys}),
             keys.__contains__,
             lambda key, parse: self._scan_split(key, parse, choices[key[0]]),
-        ):
-            results_by_key[result.key] = result
-        results = [result for result in results_by_key.values() if result.row_count]
+        )
+        group_keys = sorted({key for result in results for key in result.group_keys})
+        empty = TimeSummary(*[np.zeros(0, np.int64)] * 4)
+        times = merge_time_summaries(
+            [empty, *(part for result in results for part in result.times)]
+        )
+        results = [result for result in {r.key: r for r in results}.values() if result.row_count]
+        if self._memory_size.value <= self._memory_limit:
+            self.chunks = {result.key: result.chunks for result in results}
         self._check_id_columns(results)
         splits = [
             SplitSummary(
                 result.key,
                 result.row_count,
+                result.memory_size,
                 (min(result.ids), max(result.ids)),
                 (min(result.timestamps), max(result.timestamps)),
                 result.fingerprint % 2**64,
@@ -206,9 +213,10 @@ class TableScanner:
             )
             for result in results
         ]
-        times = encode_time_summary(merge_time_summaries(self._times))
         names = results[0].names if results else []
-        return TableSummary(splits, sorted(self._group_keys), times, names, _find_shared(splits))
+        return TableSummary(
+            splits, group_keys, encode_time_summary(times), names, _find_shared(splits)
+        )
 
     def _check_id_columns(self, results: Sequence[_SplitResult]) -> None:
         files = {

@@ -16,7 +16,7 @@ from gradcode.data.chunks import Chunk
 from gradcode.data.frequency import DAY, Frequency, IntegerArray
 from gradcode.data.groups import NO_END, NO_START
 from gradcode.data.table_scan import Part, SplitSummary
-from gradcode.data.timestamps import convert_to_times
+from gradcode.data.timestamps import compute_time_indices
 
 TIME_TILE_COST = 2  # Relative to reading the same rows once: later tiles rewrite short blocks.
 
@@ -28,22 +28,18 @@ class Tile(Struct, frozen=True):
     splits: list[SplitSummary]
 
 
-def compute_time_indices(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
-    return frequency.compute_indices(convert_to_times(timestamps, frequency))
+def _spread_sizes(ranges: IntegerArray, sizes: np.ndarray, count: int) -> np.ndarray:
+    """Return the bytes at each of count positions, if each split fills its range evenly."""
+    densities = sizes / (ranges[:, 1] - ranges[:, 0])
+    changes = np.bincount(ranges[:, 0], densities, count + 1)
+    return np.cumsum(changes - np.bincount(ranges[:, 1], densities, count + 1))[:count]
 
 
-def _spread_rows(ranges: IntegerArray, row_counts: np.ndarray, size: int) -> np.ndarray:
-    """Return the rows at each of size positions, if each split's rows fill its range evenly."""
-    densities = row_counts / (ranges[:, 1] - ranges[:, 0])
-    changes = np.bincount(ranges[:, 0], densities, size + 1)
-    return np.cumsum(changes - np.bincount(ranges[:, 1], densities, size + 1))[:size]
-
-
-def _cut_positions(row_counts: np.ndarray, max_row_count: float) -> list[int]:
-    """Return the bounds of consecutive ranges that have about max_row_count rows or fewer."""
-    totals = np.cumsum(row_counts) - row_counts / 2
-    tiles = totals // (max(row_counts.sum(), 1) / np.ceil(max(row_counts.sum(), 1) / max_row_count))
-    return [0, *(np.flatnonzero(np.diff(tiles)) + 1).tolist(), len(row_counts)]
+def _cut_positions(sizes: np.ndarray, max_size: float) -> list[int]:
+    """Return the bounds of consecutive ranges that have about max_size bytes or fewer."""
+    totals = np.cumsum(sizes) - sizes / 2
+    tiles = totals // (max(sizes.sum(), 1) / np.ceil(max(sizes.sum(), 1) / max_size))
+    return [0, *(np.flatnonzero(np.diff(tiles)) + 1).tolist(), len(sizes)]
 
 
 def plan_tiles(
@@ -52,18 +48,18 @@ def plan_tiles(
     time_indices: IntegerArray,
     frequency: Frequency,
     part: Part,
-    max_row_count: float,
+    max_size: float,
 ) -> list[Tile]:
     """Return the tiles of part, along the axis that needs the fewest rows to be read.
 
     time_indices are the sorted, distinct indices of the table.
     """
-    row_counts = np.array([split.row_count for split in splits], float)
+    sizes = np.array([split.memory_size for split in splits], float)
     id_ranges = [[bisect_right(group_keys, name) for name in split.id_range] for split in splits]
     group_ranges = np.array(id_ranges, np.int64).reshape(-1, 2)
     group_ranges[:, 0] -= 1
-    group_rows = _spread_rows(group_ranges, row_counts, len(group_keys))
-    parts = (np.cumsum(group_rows + 1) - 1) * part.count // (group_rows + 1).sum()
+    group_sizes = _spread_sizes(group_ranges, sizes, len(group_keys))
+    parts = (np.cumsum(group_sizes + 1) - 1) * part.count // (group_sizes + 1).sum()
     low, high = parts.searchsorted([part.index, part.index + 1]).tolist()
     if low == high:
         return []
@@ -82,21 +78,21 @@ def plan_tiles(
             groups, start, stop, [splits[index] for index in np.flatnonzero(is_read).tolist()]
         )
 
-    def count_rows(tiles: list[Tile]) -> int:
-        return sum(split.row_count for tile in tiles for split in tile.splits)
+    def sum_sizes(tiles: list[Tile]) -> int:
+        return sum(split.memory_size for tile in tiles for split in tile.splits)
 
-    bounds = pairwise(_cut_positions(group_rows[low:high], max_row_count))
+    bounds = pairwise(_cut_positions(group_sizes[low:high], max_size))
     group_tiles = [create_tile(range(low + a, low + b), NO_END, NO_START) for a, b in bounds]
-    if group_rows[low:high].sum() <= max_row_count:
+    if group_sizes[low:high].sum() <= max_size:
         return group_tiles
     time_ranges = time_indices.searchsorted(index_ranges).clip(max=len(time_indices) - 1)
     time_ranges[:, 1] += 1
-    time_rows = _spread_rows(time_ranges, row_counts * overlaps, len(time_indices))
-    cuts = time_indices[_cut_positions(time_rows, max_row_count)[1:-1]].tolist()
+    time_sizes = _spread_sizes(time_ranges, sizes * overlaps, len(time_indices))
+    cuts = time_indices[_cut_positions(time_sizes, max_size)[1:-1]].tolist()
     time_tiles = [create_tile(range(low, high), *b) for b in pairwise([NO_END, *cuts, NO_START])]
-    if (group_rows[low:high].max() > max_row_count) != (time_rows.max() > max_row_count):
-        return group_tiles if time_rows.max() > max_row_count else time_tiles
-    is_cheaper = TIME_TILE_COST * count_rows(time_tiles) < count_rows(group_tiles)
+    if (group_sizes[low:high].max() > max_size) != (time_sizes.max() > max_size):
+        return group_tiles if time_sizes.max() > max_size else time_tiles
+    is_cheaper = TIME_TILE_COST * sum_sizes(time_tiles) < sum_sizes(group_tiles)
     return time_tiles if is_cheaper else group_tiles
 
 

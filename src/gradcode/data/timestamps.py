@@ -56,6 +56,10 @@ def convert_to_times(timestamps: IntegerArray, frequency: Frequency) -> IntegerA
     return times - get_utc_offsets(timestamps, reference) + reference
 
 
+def compute_time_indices(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
+    return frequency.compute_indices(convert_to_times(timestamps, frequency))
+
+
 def compute_shifts(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
     if frequency.utc_offset is not UNSET:
         return get_utc_offsets(timestamps, frequency.utc_offset) - frequency.utc_offset
