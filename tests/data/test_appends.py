@@ -24,7 +24,7 @@ from data.data_fixtures import (
 )
 from msgspec.structs import replace
 
-from gradcode.data import dataset_writer, group_writer, groups, parquet_files, row_sources
+from gradcode.data import dataset_writer, group_writer, groups, parquet_files, worker_pool
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.dataset import find_dataset
 from gradcode.data.prepare import PrepareOptions, prepare_dataset
@@ -132,8 +132,7 @@ def test_parts_tiles_and_processes_equal_one_prepare(tmp_path, monkeypatch, smal
     expected_digest = prepare_rows(tmp_path, rows, FULL_HEADER, **COLUMNS).digest
     table = write_random_files(generator, tmp_path / "tables", order_rows(generator, rows))
     if seed % 2:
-        monkeypatch.setattr(row_sources, "LARGE_FILE_COUNT", 1)
-        monkeypatch.setattr(dataset_writer, "LARGE_GROUP_COUNT", 1)
+        monkeypatch.setattr(worker_pool, "MIN_PROCESS_CPU_SECONDS", 0)
     options = PrepareOptions(memory_limit=3 * len(rows))
     prepare_dataset(table, str(tmp_path / "tiled"), DataConfig(**COLUMNS), options)
     assert list_files(tmp_path / "tiled/blobs") == list_files(tmp_path / "out/blobs")

@@ -1,19 +1,25 @@
-"""Writes many blobs from many threads, with the fewest system calls that are still atomic."""
+"""Writes the many blobs of one prepare, with few system calls."""
 
+import ctypes
 import os
 import secrets
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from gradcode.common.atomic_files import create_parents, sync_directory
+from gradcode.common.atomic_files import create_parents
 from gradcode.data.blobs import convert_to_os_error, open_location
 
 
 class BlobBatch:
-    """A blob is whole or absent at any time, and durable after sync_blobs. Thread-safe."""
+    """A blob is durable after sync_blobs. A blob that was durable before stays so.
 
-    def __init__(self, location: str) -> None:
+    With defers_sync, new local blobs are synced at once, with their whole file system. A power
+    loss can then leave them truncated, but nothing refers to them, and a later run rewrites them.
+    """
+
+    def __init__(self, location: str, defers_sync: bool) -> None:
+        self._defers_sync = defers_sync
         self._filesystem, root = open_location(location)
         self._directory, self._suffix = f"{root}/blobs", secrets.token_hex(8)
         self._is_local = getattr(self._filesystem, "local_file", False)
@@ -32,10 +38,14 @@ class BlobBatch:
                 self._filesystem.pipe_file(path, data)
             return
         temporary_path, view = f"{self._directory}/.{digest}.{self._suffix}", memoryview(data)
-        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_SYNC, 0o666)
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT, 0o666)
         try:
             while view:
                 view = view[os.write(descriptor, view) :]
+            if self._defers_sync and not os.path.exists(path):
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # Starts the writeback.
+            else:
+                os.fsync(descriptor)
             os.replace(temporary_path, path)
         except BaseException:
             with suppress(OSError):
@@ -49,5 +59,12 @@ class BlobBatch:
             self._filesystem.rm([f"{self._directory}/{digest}" for digest in digests])
 
     def sync_blobs(self) -> None:
-        if self._is_local:
-            sync_directory(Path(self._directory))
+        if not self._is_local:
+            return
+        descriptor = os.open(self._directory, os.O_RDONLY)
+        try:
+            if self._defers_sync and ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), self._directory)
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

@@ -12,7 +12,6 @@ import numpy as np
 from msgspec import Struct
 
 from gradcode.common.hashing import compute_digest
-from gradcode.common.parallel import get_core_count
 from gradcode.data.blob_batch import BlobBatch
 from gradcode.data.blobs import (
     MAX_BLOB_SIZE,
@@ -42,11 +41,12 @@ from gradcode.data.sorted_chunks import SortedChunk, collect_rows, sort_chunk
 from gradcode.data.table_scan import Part, TableSummary
 from gradcode.data.tiles import Tile, plan_tiles, select_tile_rows
 from gradcode.data.timestamps import compute_time_indices
-from gradcode.data.worker_pool import WorkerPool
+from gradcode.data.worker_pool import WorkerPool, choose_worker_count
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 
-LARGE_GROUP_COUNT = 16  # From this many groups on, it is worth starting processes.
+GROUP_SECONDS, ROW_SECONDS = 0.004, 2.5e-8  # Rough costs, which set the number of workers.
+MIN_DEFERRED_GROUP_COUNT = 64
 
 
 class WritePlan(Struct, frozen=True):
@@ -110,10 +110,10 @@ class PartWriter:
         config, read_blob = plan.config, open_blob_reader(plan.location)
         adds_values = config.duplicates == "sum" and not plan.replaces_values
         self._settings = WriteSettings(config, plan.frequency, adds_values, bool(base), read_blob)
-        self._blobs = BlobBatch(plan.location)
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
         self._keys = sorted({"", *summary.group_keys, *(entry.key for entry in self._base_entries)})
+        self._defers_sync = len(self._keys) >= MIN_DEFERRED_GROUP_COUNT
         self._written: dict[int, _GroupResult] = {}  # By group index, after an earlier tile.
 
     def _read_old_group(self, index: int) -> tuple[GroupEntry | None, Group, slice]:
@@ -159,7 +159,7 @@ class PartWriter:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
         if entry is None or new.ids or rows != slice(0, len(group.ids)):
-            blobs = BlobBatch(plan.location)
+            blobs = BlobBatch(plan.location, self._defers_sync)
             known_digests = set(list_group_blobs(entry, group.blocks) if entry else ())
             write_data = partial(
                 self._write_data, blobs, known_digests, None if is_final else created
@@ -206,10 +206,12 @@ class PartWriter:
             overlapping = list(compress(chunks, is_overlap))
             return self._write_group(index, overlapping, tile.stop == NO_START)
 
+        row_count = sum(len(chunk.time_codes) for chunk in chunks)
+        cpu_seconds = len(tile.groups) * GROUP_SECONDS + row_count * ROW_SECONDS
         # More workers than cores hide the latency of an object store.
         least_count = IO_THREAD_COUNT if is_remote_location(self._plan.location) else 1
-        worker_count = min(max(get_core_count(), least_count), len(tile.groups))
-        with WorkerPool(write_group, worker_count, len(tile.groups) >= LARGE_GROUP_COUNT) as pool:
+        worker_count = min(max(choose_worker_count(cpu_seconds), least_count), len(tile.groups))
+        with WorkerPool(write_group, worker_count, cpu_seconds) as pool:
             results = pool.collect_results(list(map(pool.submit, tile.groups)))
         for index, result in zip(tile.groups, results, strict=True):
             if result and result.summary:
@@ -234,7 +236,7 @@ class PartWriter:
             )
             for tile in plan_tiles(splits, self._keys, indices, frequency, part, memory_limit):
                 self._write_tile(tile, self._read_chunks(tile), result)
-        self._blobs.sync_blobs()
+        BlobBatch(self._plan.location, self._defers_sync).sync_blobs()
         return result
 
 

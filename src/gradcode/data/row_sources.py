@@ -10,14 +10,13 @@ from typing import Any, Protocol, TypeVar
 import numpy as np
 import pyarrow as pa
 
-from gradcode.common.parallel import get_core_count
 from gradcode.data.chunks import Chunk, Conventions, ParsedBatch, parse_batch
 from gradcode.data.covariates import normalize_label
 from gradcode.data.dataset import BLOCK_LENGTH, Dataset, Panel
 from gradcode.data.table_columns import SplitReader, list_columns
 from gradcode.data.table_files import TableFile, iterate_splits, measure_file, read_split
 from gradcode.data.timestamps import restore_timestamps
-from gradcode.data.worker_pool import WorkerPool
+from gradcode.data.worker_pool import THREAD_COUNT, WorkerPool, choose_worker_count
 from gradcode.schema.config import DataConfig
 
 Result = TypeVar("Result")
@@ -25,14 +24,14 @@ SplitParser = Callable[[Conventions], Iterator[ParsedBatch]]
 SplitKey = tuple[int, int]  # The index of a file, and of a split in it.
 PANELS_PER_SPLIT = 16
 BLOCKS_PER_CHUNK = 16
-LARGE_TABLE_SIZE = 4 << 20  # Bytes.
-LARGE_FILE_COUNT = 32
-THREAD_COUNT = 4  # For a small source.
+MEASURED_FILE_COUNT = 8
+FILE_SECONDS = 0.003
+BYTES_PER_SECOND = 30e6
 
 
 class RowSource(Protocol):
     file_names: Sequence[str]
-    is_large: bool  # Whether it is worth starting processes.
+    cpu_seconds: float  # A rough estimate for one pass, which sets the number of workers.
 
     def iterate_splits(self, file_index: int) -> Iterable[Any]:
         """Yield a description of each split that can be pickled."""
@@ -46,8 +45,8 @@ class TableSource:
     def __init__(self, files: Sequence[TableFile], config: DataConfig) -> None:
         self._files, self._config = files, config
         self.file_names: Sequence[str] = [file.plain_name for file in files]
-        sizes = (measure_file(file, config) for file in files)
-        self.is_large = len(files) >= LARGE_FILE_COUNT or sum(sizes) >= LARGE_TABLE_SIZE
+        sizes = [measure_file(file, config) for file in files[:MEASURED_FILE_COUNT]]
+        self.cpu_seconds = len(files) * (FILE_SECONDS + sum(sizes) / len(sizes) / BYTES_PER_SECOND)
 
     def iterate_splits(self, file_index: int) -> Iterable[SplitReader]:
         return iterate_splits(self._files[file_index], self._config, len(self._files) > 1)
@@ -65,7 +64,7 @@ class DatasetSource:
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
         self.file_names: Sequence[str] = ["the dataset"]
-        self.is_large = dataset.panel_count > 4 * PANELS_PER_SPLIT
+        self.cpu_seconds = dataset.panel_count * FILE_SECONDS
 
     def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
         dataset, layout = self._dataset, self._dataset.store.layout
@@ -115,7 +114,7 @@ def map_splits(
     """
     if not file_indices:
         return []
-    worker_count = get_core_count() if source.is_large else min(get_core_count(), THREAD_COUNT)
+    worker_count = choose_worker_count(source.cpu_seconds)
     capacity, is_stopped = threading.Semaphore(2 * worker_count), threading.Event()
 
     def process_split(key: SplitKey, split: object) -> Result:
@@ -140,7 +139,7 @@ def map_splits(
         return futures
 
     with (
-        WorkerPool(process_split, worker_count, source.is_large) as pool,
+        WorkerPool(process_split, worker_count, source.cpu_seconds) as pool,
         ThreadPoolExecutor(max(worker_count // 2, THREAD_COUNT)) as readers,
     ):
         try:

@@ -6,6 +6,7 @@ NumPy and pyarrow release the GIL, but handing it over takes as long as most of 
 
 import ctypes
 import gc
+import math
 import mmap
 import multiprocessing
 import os
@@ -17,12 +18,16 @@ from concurrent.futures.process import BrokenProcessPool
 from multiprocessing.sharedctypes import Synchronized
 from typing import Any, Generic, TypeVar
 
+from gradcode.common.parallel import get_core_count
 from gradcode.errors import GradcodeError
 
 Result = TypeVar("Result")
 PR_SET_PDEATHSIG = 1
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3
 BUFFER_ALIGNMENT = 64
+FORK_SECONDS = 0.01
+MIN_PROCESS_CPU_SECONDS = 0.15  # Less work than this runs in threads.
+THREAD_COUNT = 4
 _worker: tuple[Callable[..., Any], int]  # In a worker process: its function and its memory file.
 
 
@@ -54,6 +59,11 @@ def _call_function(*arguments: object) -> tuple[bytes, int, list[tuple[int, int]
     return data, descriptor, ranges
 
 
+def choose_worker_count(cpu_seconds: float) -> int:
+    """Return the number of processes that finishes soonest, given that each takes time to fork."""
+    return min(get_core_count(), max(math.isqrt(int(cpu_seconds / FORK_SECONDS)), THREAD_COUNT))
+
+
 class WorkerPool(Generic[Result]):
     """function is inherited, and so is what it refers to; its arguments and results are pickled.
 
@@ -61,11 +71,12 @@ class WorkerPool(Generic[Result]):
     """
 
     def __init__(
-        self, function: Callable[..., Result], worker_count: int, uses_processes: bool
+        self, function: Callable[..., Result], worker_count: int, cpu_seconds: float
     ) -> None:
         self._function, self._files = function, list[int]()
         self._executor: Executor
-        if not uses_processes or worker_count < 2 or multiprocessing.current_process().daemon:
+        is_small = cpu_seconds < MIN_PROCESS_CPU_SECONDS or worker_count < 2
+        if is_small or multiprocessing.current_process().daemon:
             self._executor = ThreadPoolExecutor(max(worker_count, 1))
             return
         context = multiprocessing.get_context("fork")
