@@ -3,12 +3,14 @@
 import asyncio
 import ctypes
 import gc
+import os
 import signal
 import sys
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import Protocol, TypeVar
 
 import uvloop
@@ -24,6 +26,14 @@ M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8
 # A kernel thread that returns to Python must not wait 5 ms for the interpreter lock.
 SWITCH_INTERVAL_SECONDS = 0.0005
 MAX_TICK_DELAY_SECONDS = 0.005
+# Gradients yield the processor to encoding, transfers and updates, which a step waits for.
+GRADIENT_NICENESS = 10
+# A kernel that waited for the shared pool would queue behind a gradient.
+INITIALIZERS: dict[Executor, Callable[[], object]] = {
+    "gradient": partial(os.nice, GRADIENT_NICENESS),  # On Linux, of this thread and its pool.
+    "audit": use_one_thread,
+    "coding": use_one_thread,
+}
 
 
 class Node(Protocol):
@@ -51,6 +61,11 @@ def run_node(node: Node) -> None:
     uvloop.run(run_until_signal())
 
 
+def trim_heap() -> None:
+    """Return freed memory to the system. Call it after work whose buffers no step reuses."""
+    ctypes.CDLL(None).malloc_trim(0)
+
+
 async def wait_for_tick(seconds: float) -> None:
     due_at = time.monotonic() + seconds
     await asyncio.sleep(seconds)
@@ -72,7 +87,7 @@ class NodeEnvironment:
         self._send = send
         self._loop = asyncio.get_running_loop()
         self.executors = {
-            name: ThreadPoolExecutor(count, name, use_one_thread if name == "audit" else None)
+            name: ThreadPoolExecutor(count, name, INITIALIZERS.get(name))
             for name, count in thread_counts.items()
         }
         self.failure: asyncio.Future[None] = self._loop.create_future()

@@ -5,7 +5,6 @@ local caches of that state and never cross the network in normal operation.
 """
 
 import asyncio
-import ctypes
 import gc
 import logging
 import math
@@ -18,6 +17,7 @@ from functools import partial
 from gradcode.errors import GradcodeError
 from gradcode.history.reader import apply_entry, read_input_blob, restore_checkpoint
 from gradcode.nodes.probe import check_coordinator, compute_probe
+from gradcode.nodes.runtime import trim_heap
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
@@ -67,7 +67,7 @@ def release_idle_memory(job: LoadedJob) -> None:
     """Return the buffers of a load, a restore or a term as leader, which no step reuses."""
     gc.collect()
     job.resources.numerics.optimizer.release_surplus_states()
-    ctypes.CDLL(None).malloc_trim(0)
+    trim_heap()
 
 
 def _iterate_once(buffers: list[memoryview]) -> Iterator[memoryview]:

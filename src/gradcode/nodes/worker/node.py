@@ -1,6 +1,7 @@
 """The worker process: connections and downloads around protocol.worker_core."""
 
 import asyncio
+import gc
 import logging
 import platform
 import traceback
@@ -15,7 +16,7 @@ from gradcode.errors import GradcodeError
 from gradcode.nodes.downloads import Downloader
 from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.probe import compute_probe
-from gradcode.nodes.runtime import NodeEnvironment
+from gradcode.nodes.runtime import NodeEnvironment, trim_heap
 from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.pki.credentials import Credentials
@@ -67,7 +68,9 @@ class Worker:
     async def run(self) -> None:
         set_thread_count(self._thread_count)
         self._environment = NodeEnvironment(
-            self.credentials, self._send_frame, {"gradient": 1, "coding": 1, "check": 1, "batch": 1}
+            self.credentials,
+            self._send_frame,
+            {"gradient": 1, "coding": min(self._thread_count, 2), "batch": 1},
         )
         self._coordinators = CoordinatorLinks(
             self.credentials, Hello(PROTOCOL_VERSION), self._handle_frame, (Blob, Dismissal)
@@ -169,6 +172,7 @@ class Worker:
         if self._core:
             self._core.close()
         self._job_task = self._core = self._weight_client = self._probe = None
+        gc.collect()  # The next job would otherwise load beside the buffers of this one.
 
     async def _run_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
         if self._probe is None:
@@ -193,8 +197,11 @@ class Worker:
 
         def run_join_test() -> tuple[JobResources, str, FloatArray, Probe]:
             job = JobResources(spec, create_task(spec, read_blob))
-            weights = job.task.create_weights()
+            weights = job.numerics.optimizer.allocate_weights()
+            weights[:] = job.task.create_weights()
+            trim_heap()
             result = compute_probe(job, weights, probe_scales)
+            trim_heap()
             probe = Probe(
                 spec.job_id, result.digest, result.seconds, description, "", result.checks
             )

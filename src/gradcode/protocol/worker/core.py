@@ -225,7 +225,7 @@ class WorkerCore:
             results = {shard: step.results[shard] for shard in shards}
             create = partial(self._create_attestation, step, step.request, results)
             send = partial(self._send_result, step, step.plan.dispatcher)
-            self.environment.submit("check", create, send)
+            self.environment.submit("coding", create, send)
         if step.is_released and not step.orders:
             step.results.clear()
             step.reported.clear()
