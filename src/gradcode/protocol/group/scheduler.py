@@ -16,6 +16,7 @@ from gradcode.protocol.timing import compute_timeout
 from gradcode.verification.summary import get_summary_type
 
 QUEUE_DEPTH = 2
+MAX_BACKLOG_PER_WORKER = 0.5  # Audits that have not started, and yield to the next step.
 # In median shard durations. Past the first, idle workers race for a task and no cut waits for it.
 # Past the second, it is dealt again. Past the third, the group stops counting on the worker.
 OVERDUE_FACTOR, STALLED_FACTOR, LOST_FACTOR = 1.4, 3, 6
@@ -100,6 +101,7 @@ class TaskScheduler:
         self.shard_seconds = 0.0
         self._changed: dict[tuple[GroupAttempt, str], None] = {}
         self._is_stale = False
+        self._is_holding = False  # The newest step has not been dealt yet.
 
     def add_attempt(self, attempt: GroupAttempt) -> None:
         self.steps[attempt] = StepTasks(attempt)
@@ -108,7 +110,7 @@ class TaskScheduler:
         fleet_seconds = attempt.latencies.shard
         seconds = self.measure_shard_seconds() or fleet_seconds
         self.shard_seconds = min(seconds, MAX_MEDIAN_RATIO * fleet_seconds)
-        self._is_stale = True
+        self._is_stale = self._is_holding = True
 
     def remove_attempt(self, attempt: GroupAttempt, now: float) -> None:
         for tasks in self.steps.pop(attempt).by_shard.values():
@@ -207,6 +209,8 @@ class TaskScheduler:
             age = self.get_age(queue.name, now)
             if age > overdue_seconds and not queue.is_overdue:
                 queue.is_overdue = queue.is_slow = self._is_stale = True
+                for task in list(filter(_is_waiting_audit, queue.tasks)):
+                    self._cancel_task(task, now)
             if age > stalled_seconds and not queue.is_stalled:
                 queue.is_stalled = self._is_stale = True
 
@@ -220,8 +224,7 @@ class TaskScheduler:
         """Deal what has become possible, and send each queue that has changed."""
         if self._is_stale and self.steps:
             self._is_stale = False
-            names = dict.fromkeys([*next(reversed(self.steps.values())).names, *self.queues])
-            self._deal_tasks(sorted(map(self.queues.__getitem__, names), key=_is_slow), now)
+            self._deal_tasks(self._list_queues(), now)
         for attempt, name in self._changed:
             if attempt in self.steps and attempt.is_available(name):
                 step = self.steps[attempt]
@@ -281,7 +284,12 @@ class TaskScheduler:
 
     def _deal_tasks(self, queues: list[WorkerQueue], now: float) -> None:
         """Deal rank by rank, so that no worker has two tasks while another has none."""
-        for step in self.steps.values():
+        steps = list(self.steps.values())
+        if self._is_behind():
+            steps.pop()
+        elif self._is_holding:
+            self._is_holding, queues = False, self._list_queues()
+        for step in steps:
             for depth in range(0 if step.attempt.is_cut else QUEUE_DEPTH):
                 for queue in queues:
                     if sum(task.is_critical for task in queue.tasks) == depth:
@@ -289,7 +297,28 @@ class TaskScheduler:
         for depth in range(QUEUE_DEPTH):
             for queue in queues:
                 if len(queue.tasks) == depth and not (depth and queue.is_slow):
-                    any(self._deal_audit(step, queue, now) for step in self.steps.values())
+                    any(self._deal_audit(step, queue, now) for step in steps)
+
+    def _is_behind(self) -> bool:
+        """Return whether the newest step must wait for the audits of the one before it.
+
+        With that many left, computation limits the rate and not latency. An earlier cut would then
+        only delay the verification, while every node holds the memory of one more version.
+        """
+        if not self._is_holding or len(self.steps) < 2:
+            return False
+        *_, previous, newest = self.steps.values()
+        waiting_count = 0
+        for shard, count in previous.attempt.signer_counts.items():
+            running = (t for t in previous.by_shard[shard].values() if t is t.queue.tasks[0])
+            waiting_count += max(0, count - len(previous.attempt.finished[shard]) - len([*running]))
+        return not newest.attempt.is_cut and waiting_count > MAX_BACKLOG_PER_WORKER * len(
+            newest.attempt.members
+        )
+
+    def _list_queues(self) -> list[WorkerQueue]:
+        names = dict.fromkeys([*next(reversed(self.steps.values())).names, *self.queues])
+        return sorted(map(self.queues.__getitem__, names), key=_is_slow)
 
     def _deal_critical_task(
         self, step: StepTasks, queue: WorkerQueue, is_free: bool, now: float
@@ -336,6 +365,7 @@ class TaskScheduler:
         is_full = retained_count >= step.retention_limit and not attempt.is_released
         is_full = is_full and self.may_exhaust_memory(attempt)
         least_count = attempt.spec.config.coding.max_liars + 1
+        is_urgent = attempt is not next(reversed(self.steps))  # The step after next waits for it.
         best: tuple[int, int] = (0, -1)
         raced, movable = None, None
         for shard, count in attempt.signer_counts.items():
@@ -344,7 +374,11 @@ class TaskScheduler:
                 count = min(count, least_count) if shard in attempt.own_shards else 0
             if finished_count >= count or not step.may_take(name, shard):
                 continue
-            counted = [task for task in step.by_shard[shard].values() if not task.queue.is_stalled]
+            counted = [
+                task
+                for task in step.by_shard[shard].values()
+                if not (task.queue.is_stalled or (is_urgent and task.queue.is_overdue))
+            ]
             missing_count = count - finished_count - len(counted)
             if missing_count > best[0]:
                 best = (missing_count, shard)

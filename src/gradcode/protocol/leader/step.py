@@ -117,6 +117,7 @@ class Step:
                 self.phase = "verified"
                 self.milestones["audit"] = now
                 self.verifier.is_closed = True
+                collection.sums.by_slice = [[] for _ in attempt.slices]
                 attempt.send_to_all_groups(Release(attempt.plan.step_id, is_final=True))
         if self.phase == "checking":
             self._start_check()
