@@ -105,8 +105,15 @@ def test_audits_fill_the_time_after_the_cut():
     assert {shard: len(finished[shard]) for shard in AUDITS} == AUDITS
 
 
-def test_the_next_step_starts_with_critical_shards_although_audits_are_open():
+def test_the_next_step_waits_while_most_audits_have_not_started():
     group = DispatchedGroup(signer_counts=AUDITS)
+    group.count_ticks_to_cut(group.names)
+    group.start_step()
+    assert not any(group.queues.values())
+
+
+def test_the_next_step_starts_with_critical_shards_although_a_few_audits_are_open():
+    group = DispatchedGroup(signer_counts=dict.fromkeys(range(8, 11), 4))
     group.count_ticks_to_cut(group.names)
     group.environment.take_frames()
     group.start_step()

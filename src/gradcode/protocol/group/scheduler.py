@@ -90,6 +90,11 @@ class StepTasks:
         holders = self.attempt.holders[shard]
         return [name for name in self.attempt.finished[shard] if name in holders]
 
+    def has_undealt(self) -> bool:
+        finished = self.attempt.finished
+        counts = self.attempt.signer_counts.items()
+        return any(len(finished[s]) + len(self.by_shard[s]) < count for s, count in counts)
+
     def may_take(self, name: str, shard: int) -> bool:
         return name not in self.by_shard[shard] and name not in self.attempt.finished[shard]
 
@@ -297,7 +302,10 @@ class TaskScheduler:
         for depth in range(QUEUE_DEPTH):
             for queue in queues:
                 if len(queue.tasks) == depth and not (depth and queue.is_slow):
-                    any(self._deal_audit(step, queue, now) for step in steps)
+                    for step in steps:
+                        # A newer audit is not queued ahead of one that only awaits free memory.
+                        if self._deal_audit(step, queue, now) or (depth and step.has_undealt()):
+                            break
 
     def _is_behind(self) -> bool:
         """Return whether the newest step must wait for the audits of the one before it.

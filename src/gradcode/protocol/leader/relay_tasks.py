@@ -49,6 +49,7 @@ class RelayTasks:
         self._tasks: dict[tuple[str, int], RelayTask] = {}
         self._open_tasks: dict[RelayTask, None] = {}
         self._failed_relays: set[Member] = set()
+        self._delivery_times: list[float] = []
         self._is_timed = False
 
     @property
@@ -74,10 +75,12 @@ class RelayTasks:
         trace_timeout = max(compute_timeout(timings.latencies.part, 4), MIN_TRACE_TIMEOUT_SECONDS)
         oldest_at = min(self.decodable_at.values(), default=now)
 
+        is_congested = self._is_congested(sum_timeout, now)
+
         def is_late(task: RelayTask) -> bool:
             if task.trace:
                 return task.state == "tracing" and now - task.trace.sent_at > trace_timeout
-            if task.state != "collecting" or now - oldest_at <= sum_timeout:
+            if task.state != "collecting" or now - oldest_at <= sum_timeout or is_congested:
                 return False
             return now - self._get_decodable_time(task, now) > sum_timeout
 
@@ -86,12 +89,16 @@ class RelayTasks:
             for task in self._open_tasks
             if is_late(task) or (task.state != "reading" and not task.relay.is_connected)
         ]
-        self._abandon_tasks(late, now)
+        self._abandon_tasks(late, now, "its sum was late")
 
     def handle_suspects(self, group: int, names: Collection[str], now: float) -> None:
         """A group's parts seem not to get through these relays."""
         tasks = [t for t in self._tasks.values() if t.relay.name in names and group in t.groups]
-        self._abandon_tasks([task for task in tasks if task.state == "collecting"], now)
+        self._abandon_tasks(
+            [task for task in tasks if task.state == "collecting"],
+            now,
+            "parts did not reach it in time",
+        )
         if slices := tuple(t.slice_index for t in tasks if t.state in ("reading", "delivered")):
             self._attempt.send_to_group(group, Withdraw(self._attempt.plan.step_id, group, slices))
 
@@ -115,6 +122,7 @@ class RelayTasks:
         if not groups or len(groups) < len(header.groups) or not groups <= set(task.groups):
             return
         task.state, task.delivered_at = "reading", now
+        self._delivery_times.append(now)
         segments = attempt.slices[task.slice_index]
         read = partial(
             read_sum_statement, relay.identity, header, payload, attempt.layout, segments
@@ -170,6 +178,13 @@ class RelayTasks:
                 if time - typical_at > max_lag and relay not in self._failed_relays:
                     fleet.add_penalty(relay.name, now, 1, "its sums were later than its peers'")
 
+    def _is_congested(self, timeout: float, now: float) -> bool:
+        """Return whether sums may only be queued at the leader. The last quarter has no say."""
+        times = self._delivery_times[: len(self._tasks) * 3 // 4]
+        if len(times) < len(self._tasks) * 3 // 4:
+            return bool(times) and now - times[-1] < timeout
+        return bool(times) and now - times[-1] < (times[-1] - times[0]) / 2
+
     def _get_decodable_time(self, task: RelayTask, default: float) -> float:
         return max(self.decodable_at.get(group, default) for group in task.groups)
 
@@ -190,7 +205,9 @@ class RelayTasks:
     ) -> None:
         missing = self._list_missing_groups(task)
         if statement is None or not set(missing) <= set(header.groups):
-            self._abandon_tasks([task], self._attempt.environment.get_time())
+            self._abandon_tasks(
+                [task], self._attempt.environment.get_time(), "its reply was invalid"
+            )
         else:
             task.state, task.sum_statement = "delivered", (statement, header.signature)
             del self._open_tasks[task]
@@ -214,7 +231,9 @@ class RelayTasks:
         index, missing = task.slice_index, self._sums.missing[task.slice_index]
         if result is None or result.proof or not self._are_rounds_known(trace.reply):
             self.proofs += [result.proof] if result and result.proof else []
-            self._abandon_tasks([task], self._attempt.environment.get_time())
+            self._abandon_tasks(
+                [task], self._attempt.environment.get_time(), "its reply was invalid"
+            )
         else:
             task.state, task.trace = "delivered", None
             del self._open_tasks[task]
@@ -243,7 +262,7 @@ class RelayTasks:
             for part in traced.parts
         )
 
-    def _abandon_tasks(self, tasks: list[RelayTask], now: float) -> None:
+    def _abandon_tasks(self, tasks: list[RelayTask], now: float, reason: str) -> None:
         """Stop relying on the relays for these slices; workers resend what is still missing."""
         attempt = self._attempt
         for relay in dict.fromkeys(task.relay for task in tasks if task.trace):
@@ -253,7 +272,7 @@ class RelayTasks:
             if relay not in self._failed_relays:
                 self._failed_relays.add(relay)
                 attempt.event_counts["abandoned_relays"] += 1
-                attempt.fleet.add_penalty(relay.name, now, 1, "a step had to bypass it")
+                attempt.fleet.add_penalty(relay.name, now, 1, f"a step had to bypass it: {reason}")
         destinations: defaultdict[int, dict[int, str]] = defaultdict(dict)
         replacements = []
         for task in tasks:
