@@ -40,7 +40,7 @@ audits, and up to eight coalitions of 10 among 16, of which one must get through
 
 ## Tests that were wrong
 
-- Scenario 4 joined at version 5, where a worker reaches the weights by updates alone, so the relay
+- The test of a dying download source joined at version 5, where a worker reaches the weights by updates alone, so the relay
   never served the snapshot in which it was to die. It now joins after the retained updates.
 - A relay pause of 2 s was expected to cause probation, but ended within the timeout on the loaded
   machine. The relays now stay paused until five more versions are saved.
@@ -54,9 +54,9 @@ audits, and up to eight coalitions of 10 among 16, of which one must get through
   once in five runs for this reason, and is unchanged. Sending one slice directly now and then
   would give the missing reference. A relay that serves downloads just within the timeout can
   raise that timeout in the same way.
-- Scenario 6 freezes the minority with SIGSTOP. Partitions between running replicas are tested in
+- The test of a frozen minority uses SIGSTOP. Partitions between running replicas are tested in
   `tests/storage/`.
-- Scenario 5 checks memory and progress, not step time.
+- The test of 100 simultaneous joins checks memory and progress, not step time.
 - Models of 0.3M and 1M parameters on 40 series wrapped around on about 2% of the steps after
   version 130. Each was repaired, but is logged as a "refusal" event.
 - `benchmarks/fault_latency.py` ran once, with 8 workers and 1M parameters, and every case saved

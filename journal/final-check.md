@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each part had been tested by its author. This check was made by someone who wrote none of the code.
+Each part had been tested only by itself, from the inside. This check starts from the documents.
 It lists the promises, reads the leader for safety faults, reviews the tests that were changed after
 a failure, and repeats the fault runs.
 
@@ -124,10 +124,10 @@ body that stalls while status polls succeed still waits 900 s, but a write needs
 | Test | Verdict | Change |
 | --- | --- | --- |
 | The attack with `audits = 0` | An existence claim, so one success in eight is enough, and the group of ten is deterministic. Its `audits = 1` case would have passed without any attack, and neither case checked P8. | It needs three exclusions, and only of colluders. |
-| Scenario 4's later join | Stricter than before, since the relay now dies in a snapshot. It could have died before the join. | It must be alive at the join. |
+| The later join in the test of a dying download source | Stricter than before, since the relay now dies in a snapshot. It could have died before the join. | It must be alive at the join. |
 | The relay pause | A longer pause is a harder fault. "Uses them again" was shown only by the end of a probation, which needs no traffic. | The relay must send a model's worth of bytes again. |
 | A wait per liar | Strict enough. P5 names no time, every liar must be excluded, and the history checker bounds a liar to 10 versions. | None |
-| Scenario 14 | Stricter than the original: 5% on three series in place of one. Removing the trend is sound, since one observation implies none. | None |
+| The irregular-series test | Stricter than the original: 5% on three series in place of one. Removing the trend is sound, since one observation implies none. | None |
 | The int16 gradient, 5% | Needed: switched ReLU slopes give a layer up to 3.3% of error (three batches). But it would accept a layer that is scaled by 3%. | Each layer's projection on the float32 gradient must be within 0.3% (measured: at most 0.18%). |
 
 ## The runs
@@ -138,7 +138,7 @@ has those.
 
 | Commit | Run | Result |
 | --- | --- | --- |
-| ff9a948 | The 213 long tests | 209 passed. Scenario 7 failed (below). One lacked GluonTS, and two were skipped without SeaweedFS. |
+| ff9a948 | The 213 long tests | 209 passed. The late-replacement test failed (below). One lacked GluonTS, and two were skipped without SeaweedFS. |
 | 47e194f | Simulation, 11,000 new seeds | One stuck job (below) |
 | ffa4cd3 | The 213 long tests, with GluonTS and SeaweedFS | All passed |
 | ffa4cd3 | The default tests | 1,211 passed, 1 skipped |
@@ -146,7 +146,7 @@ has those.
 
 | | Failure | Cause | Fix |
 | --- | --- | --- | --- |
-| Join time | Scenario 7's replacement was still `syncing` after 90 s and 800 versions. | While a relay withheld a download, the leader evicted the update, since it keeps 32. The worker ignored the leader's denial and went through five timeouts, 93 s in all. | A coordinator's denial ends the download, and the worker synchronizes again. |
+| Join time | The late replacement was still `syncing` after 90 s and 800 versions. | While a relay withheld a download, the leader evicted the update, since it keeps 32. The worker ignored the leader's denial and went through five timeouts, 93 s in all. | A coordinator's denial ends the download, and the worker synchronizes again. |
 | P4 | Seed 100472 was stuck after its only worker reported 80,000 s for a shard. | Timeouts derive from the upper quartile. That fleet was beyond its tolerance, but 1 liar of 4 and 2 of 7 did the same after 40 versions, and the next silent worker stopped the job. | A duration is at most the age of its plan. |
 
 Wrong guesses: the reading had accepted one sample per worker as protection for the timeouts. A cap

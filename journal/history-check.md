@@ -2,9 +2,9 @@
 
 ## Problem
 
-The promises were tested by the authors of each part, mostly from the inside and one fault at a
+The promises were tested part by part, mostly from the inside and one fault at a
 time. Nothing looked at what a reader and a worker actually see while several things fail. The
-checker was written without having written any of the code under test. All figures come from one
+checker was designed from the promises, not from the code under test. All figures come from one
 32-core machine that was shared, at load averages of 50 to 160, so the times are upper bounds.
 
 ## Design choices

@@ -160,7 +160,7 @@ samples case         system               steps/h  p50 s p99/p50  max s x roofli
    1024 slow_compute ddp-kernel              2442  1.388    1.39   1.96       4.54
 ```
 
-The host was contended in this round: the vCPUs waited 269 s for it, against 25 to 80 s in the other
+The host was contended in this series: the vCPUs waited 269 s for it, against 25 to 80 s in the other
 rounds. The same gradcode job ran at 2,420 to 2,569 steps per hour above.
 
 ## Zen 3: the demo

@@ -84,7 +84,7 @@ leader.
 | Follower | 9.8 GB (fitted) | 9.7 GB | 296 MB with etcd | 149 MB without |
 | Leader | 21.1 GB (fitted) | 21 GB | 709 MB with etcd | 609 MB without |
 
-## Koravel's night: a projection
+## A night at 200M parameters: a projection
 
 ```sh
 gradcode plan --workers 480 --sites 3 --worker-cores 4 --relay-cores 4 --coordinator-cores 32 \

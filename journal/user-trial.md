@@ -1,6 +1,6 @@
 # A new user's trial
 
-A model that had written none of the code followed the README and the pages it links, in a fresh
+The product was tried as a new user would: from the README and the pages it links, in a fresh
 clone with a fresh virtual environment and no etcd on `PATH`. Every figure is from a 32-core
 machine that other work kept at a load of 5 to 100. Figures are single runs unless several are
 listed.
@@ -72,7 +72,7 @@ restarted, `submit --resume --data NEW_URL --wait` saved five more versions in 5
 | `predict` refused PyTorch exports | `--run-model-code`, since loading one executes its file | |
 | No way to compare releases between machines | `gradcode --version` | |
 
-## Scenario 14's tolerance
+## The tolerance of the irregular-series test
 
 The forecast for a series with the single observation 5 had to be within 5%. After a change of the
 learning rate, the check had been widened to 100%. The cause was the table: its other series rose by
