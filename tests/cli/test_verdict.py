@@ -70,7 +70,7 @@ def test_progress_shows_figures_or_the_reason_for_waiting():
     assert format_progress(status) == "version 7/200 | Group 0 lacks 1 worker."
 
 
-def test_versions_that_late_dissent_proved_wrong_are_not_exportable():
+def test_versions_that_a_late_conflict_proved_wrong_are_not_exportable():
     job = msgspec.structs.replace(create_job(state="failed"), invalid_version=3)
     ledger = Ledger(job, create_record(4, 100))
     assert ledger.check_exportable(2) == 2

@@ -101,7 +101,7 @@ def test_other_codes_survive_liars_and_silent_workers(start_job, settings, worke
         pytest.param({"factor": math.inf}, "not finite", id="non_finite", marks=long),
     ],
 )
-def test_scenario_11_failing_model_ends_the_job_and_blames_nobody(start_job, irregularity, message):
+def test_failing_model_ends_the_job_and_blames_nobody(start_job, irregularity, message):
     job = start_job(workers=4, settings=SMALL_CODE, arguments={"version": 4, **irregularity})
     job.wait_until(lambda status: status.job.state == "failed")
     assert len(job.finish(expected_states=["failed"])) == 3
@@ -110,7 +110,7 @@ def test_scenario_11_failing_model_ends_the_job_and_blames_nobody(start_job, irr
 
 
 @long
-def test_scenario_11_traceback_of_a_pytorch_model_reaches_the_user(tmp_path):
+def test_traceback_of_a_pytorch_model_reaches_the_user(tmp_path):
     (tmp_path / "model.py").write_text(FAILING_MODEL)
     settings = SMALL_CODE | {"training.batch_size": 65, "coding.shards_per_group": 2}
     settings["model.factory"] = "model.py:create_training"
@@ -123,7 +123,7 @@ def test_scenario_11_traceback_of_a_pytorch_model_reaches_the_user(tmp_path):
 
 
 @long
-def test_scenario_12_spikes_and_a_zero_series_keep_the_loss_finite(start_job, tmp_path):
+def test_spikes_and_a_zero_series_keep_the_loss_finite(start_job, tmp_path):
     random, series_count, day_count = np.random.default_rng(12), 12, 200
     targets = 1e6 * (random.random((series_count, day_count)) < 0.01)
     targets[0] = 0

@@ -15,7 +15,7 @@ long = pytest.mark.long
     [signal.SIGKILL, pytest.param(signal.SIGTERM, marks=long)],
     ids=lambda number: number.name,
 )
-def test_scenario_1_leader_death_loses_no_version_and_no_worker(start_job, number):
+def test_leader_death_loses_no_version_and_no_worker(start_job, number):
     job = start_job(workers=4, settings=SMALL_CODE)
     old = job.wait_for_version(5)
     earlier_records = job.client.list_versions()
@@ -43,7 +43,7 @@ def test_repeated_leader_faults_with_a_liar(start_job, kind):
 
 
 @long
-def test_scenario_6_shuffled_start_and_a_frozen_minority_leave_one_history(start_job):
+def test_shuffled_start_and_a_frozen_minority_leave_one_history(start_job):
     job = start_job(workers=8, relays=1, settings=SMALL_CODE)
     job.wait_for_version(3)
     cluster = job.cluster
@@ -75,7 +75,7 @@ def test_scenario_6_shuffled_start_and_a_frozen_minority_leave_one_history(start
 
 
 @pytest.mark.long
-def test_scenario_8_everything_stops_and_resumes(start_job):
+def test_everything_stops_and_resumes(start_job):
     settings = SMALL_CODE | {"training.steps": 40, "storage.snapshot_interval": 8}
     job = start_job(workers=4, settings=settings)
     job.wait_for_version(20)

@@ -84,7 +84,7 @@ def test_replayed_messages_are_dropped_and_are_not_evidence(start_job):
 
 
 @pytest.mark.long
-def test_scenario_3_crashed_worker_rejoins_and_liar_does_not_even_after_failover(start_job):
+def test_crashed_worker_rejoins_and_liar_does_not_even_after_failover(start_job):
     crashed, liar = list_workers(0, 1)
     job = start_job(
         {"kind": "lie", "step": 1, "until_step": 30, "workers": [liar]},

@@ -33,7 +33,7 @@ def test_revoked_and_incompatible_workers_are_dismissed_but_not_called_liars(sta
 
 
 @long
-def test_scenario_5_100_workers_join_at_once(start_job):
+def test_100_workers_join_at_once(start_job):
     job = start_job(workers=16)
     leader = psutil.Process(job.cluster.get_pid(job.wait_for_version(10).leader))
     initial_bytes = leader.memory_info().rss
@@ -53,7 +53,7 @@ def test_scenario_5_100_workers_join_at_once(start_job):
 
 
 @long
-def test_scenario_7_late_replacement_downloads_no_history_and_shows_its_phase(start_job, tmp_path):
+def test_late_replacement_downloads_no_history_and_shows_its_phase(start_job, tmp_path):
     gate_file = tmp_path / "gate"
     job = start_job(
         {"kind": "faulty_relay", "step": 200, "count": 1, "behavior": "withhold_downloads"},
@@ -80,7 +80,7 @@ def test_scenario_7_late_replacement_downloads_no_history_and_shows_its_phase(st
 
 
 @long
-def test_scenario_10_model_larger_than_the_frame_limit_is_sent_in_chunks(start_job):
+def test_model_larger_than_the_frame_limit_is_sent_in_chunks(start_job):
     job = start_job(workers=4, settings=SMALL_CODE | {"model.parameters": 36_000_000})
     assert 4 * job.spec.inputs.parameter_count > 2 * FrameLimits().max_payload_size
     job.wait_for_version(2)
@@ -90,7 +90,7 @@ def test_scenario_10_model_larger_than_the_frame_limit_is_sent_in_chunks(start_j
 
 
 @pytest.mark.long
-def test_scenario_10_frame_that_claims_a_huge_length_closes_the_connection(start_job):
+def test_frame_that_claims_a_huge_length_closes_the_connection(start_job):
     job = start_job(workers=5, settings=SMALL_CODE)
     leader_name = job.wait_for_version(3).leader
     job.cluster.kill("worker-0")

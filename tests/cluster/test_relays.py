@@ -99,7 +99,7 @@ def test_lying_relay_with_lying_and_silent_workers(start_job):
 
 
 @long
-def test_scenario_4_download_continues_elsewhere_when_its_source_dies(start_job):
+def test_download_continues_elsewhere_when_its_source_dies(start_job):
     settings = SMALL_CODE | {"model.parameters": 1_000_000}
     job = start_job(create_fault("crash_in_download"), workers=4, relays=1, settings=settings)
     job.wait_for_version(RETAINED_UPDATE_COUNT + 2)  # From here on, a join needs a snapshot.

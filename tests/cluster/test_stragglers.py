@@ -84,7 +84,7 @@ def test_step_waits_and_says_why_while_too_many_workers_are_paused(start_job, se
 
 
 @pytest.mark.long
-def test_scenario_2_group_below_its_minimum_waits_for_new_workers(start_job):
+def test_group_below_its_minimum_waits_for_new_workers(start_job):
     job = start_job({"kind": "kill", "step": 3, "count": 3}, workers=4, settings=SMALL_CODE)
     reason = "group 0 has 1 workers and needs at least 2"
     status = job.wait_until(lambda status: reason in status.activity and status)
@@ -126,7 +126,7 @@ def test_periodic_preemptions_do_not_change_the_model(start_job):
 
 
 @pytest.mark.long
-def test_scenario_9_busy_workers_stay_members_beyond_the_failure_timeout(start_job):
+def test_busy_workers_stay_members_beyond_the_failure_timeout(start_job):
     arguments = {"version": 3, "sleep_seconds": 3}
     job = start_job(workers=4, settings=SMALL_CODE, arguments=arguments, failure_timeout=1.0)
     job.wait_until(lambda status: count_nodes(status, "gone") or status.saved_version >= 6)

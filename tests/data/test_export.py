@@ -36,7 +36,7 @@ def predict_rows(model, rows, *options, header=HEADER):
     return read_csv(output)
 
 
-def test_scenario_13_export_gives_the_same_forecasts_in_a_new_process(tmp_path):
+def test_export_gives_the_same_forecasts_in_a_new_process(tmp_path):
     spec = create_spec(tmp_path / "run", write_csv(tmp_path / "table.csv", build_rows()))
     weights = export_model(spec, tmp_path / "model")
     [(_, _, expected)] = open_task(spec).iterate_validation_forecasts(weights)
@@ -57,7 +57,7 @@ def test_scenario_13_export_gives_the_same_forecasts_in_a_new_process(tmp_path):
     np.testing.assert_array_equal(actual, expected.reshape(-1, 3))
 
 
-def test_scenario_14_irregular_series_are_trained_and_forecast(tmp_path):
+def test_irregular_series_are_trained_and_forecast(tmp_path):
     # No series has a trend, so the correct forecast of each is near its level.
     rows = [
         *[("gaps", get_date(day), 100 + day % 7) for day in [*range(0, 50, 3), 900, 901]],

@@ -206,7 +206,7 @@ def test_future_covariate_lowers_the_error(table, tmp_path):
     assert errors[1] < 0.95 * errors[0]
 
 
-def test_scenario_12_spikes_and_zero_series_give_a_finite_loss(tmp_path):
+def test_spikes_and_zero_series_give_a_finite_loss(tmp_path):
     generator = np.random.default_rng(0)
     rows = [
         (f"lane-{lane}", get_date(day), 10 ** generator.integers(0, 12) * (lane > 0) * is_spike)

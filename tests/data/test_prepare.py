@@ -1,4 +1,4 @@
-"""The rules for irregular history (scenario 14), frequencies, covariates and --append."""
+"""The rules for irregular history, frequencies, covariates and --append."""
 
 import json
 import random

@@ -52,7 +52,7 @@ class Ledger(Struct, frozen=True):
         return version or self.head.version
 
     def check_exportable(self, version: int | None) -> int:
-        """Like check_saved, but also refuse a version that late dissent has proved wrong."""
+        """Like check_saved, but also refuse a version that a late conflict has proved wrong."""
         job, version = self.get_job(), self.check_saved(version)
         if job.invalid_version is not None and version >= job.invalid_version:
             raise GradcodeError(

@@ -66,7 +66,7 @@ class JobRecord(Struct, frozen=True):
     inherited_exclusions: tuple[Exclusion, ...] = ()
     probe_digest: str = ""  # Set by the leader. A machine that computes another is incompatible.
     probe_checks: dict[str, str] = {}  # Likewise. A resume sets them anew.
-    invalid_version: int | None = None  # A saved version that late dissent proved wrong.
+    invalid_version: int | None = None  # A saved version that a late conflict proved wrong.
     data_loss_id: int = 0  # Set by the leader. A later recovery with data loss changes its own.
     # The gate also compares with the warm start. A model of revision 1 was trained on the holdout.
     has_previous_model: bool = False
