@@ -9,6 +9,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.monitoring.logs import configure_logging
 from gradcode.nodes.fork_server import exit_with_parent
 from gradcode.nodes.links import CoordinatorLinks
+from gradcode.nodes.probe import RELEASE_DIGEST
 from gradcode.nodes.runtime import NodeEnvironment, run_node, wait_for_tick
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.channels import DispatcherClientInput
@@ -41,7 +42,7 @@ class DispatcherNode:
     async def run(self) -> None:
         environment = self._environment = NodeEnvironment(self._credentials, self._send_frame, {})
         self._service = DispatcherService(environment)
-        hello = Hello(PROTOCOL_VERSION, dispatcher_index=self._index)
+        hello = Hello(PROTOCOL_VERSION, release=RELEASE_DIGEST, dispatcher_index=self._index)
         self._coordinators = CoordinatorLinks(self._credentials, hello, self._handle_order, ())
         accept_from(self._credentials, self._channel, DispatcherClientInput, self, CLIENT_LIMITS)
         while not environment.failure.done():

@@ -82,7 +82,7 @@ def describe_difference(expected: Mapping[str, str], actual: Mapping[str, str]) 
 
 
 def check_release(release: str) -> str | None:
-    """Return why a relay, which takes no probe, is incompatible with this process, if it is."""
+    """Return why a relay or a dispatcher, which take no probe, is incompatible, if it is."""
     return describe_difference({RELEASE_CHECK: RELEASE_DIGEST}, {RELEASE_CHECK: release})
 
 

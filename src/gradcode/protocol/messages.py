@@ -24,7 +24,7 @@ class Hello(Message, frozen=True):
     protocol_version: int
     host: str = ""  # Relays only: where workers connect. Empty selects the source address.
     port: int = 0  # With a worker's credentials, a port makes the session that of its relay.
-    release: str = ""  # Relays only: the digest of the source code. A worker's is in its Probe.
+    release: str = ""  # The digest of the source code. A worker's is in its Probe instead.
     dispatcher_index: int | None = None  # With a coordinator's, it is that of this child process.
 
 

@@ -122,6 +122,14 @@ def redact_source_paths(spec: JobSpec) -> JobSpec:
     return replace(spec, config=replace(config, model=model, data=data))
 
 
+def raise_signer_count(spec: JobSpec) -> JobSpec:
+    """Return spec without a coding.audits that gives fewer signers than coding.max_colluders."""
+    coding = replace(spec.config.coding, audits=None)
+    if coding.signer_count <= spec.config.coding.signer_count:
+        return spec
+    return replace(spec, config=replace(spec.config, coding=coding))
+
+
 def is_prime(number: int) -> bool:
     return number > 1 and all(number % divisor for divisor in range(2, isqrt(number) + 1))
 

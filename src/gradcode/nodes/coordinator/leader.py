@@ -36,6 +36,7 @@ from gradcode.protocol.messages import (
     Subscription,
     SyncRequest,
 )
+from gradcode.schema.job import raise_signer_count
 from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import ControlState, JobRecord, Readmission, VersionRecord
 from gradcode.schema.status import ClusterStatus, NodeStatus
@@ -121,7 +122,7 @@ class Leader:
             if self._core:
                 self._core.pipeline.end_job("running", "")  # It restarts with the new record.
                 await self._await_job_end(self._core)
-            self._check_versions_are_valid(spec.job_id)  # Dissent may have halted it meanwhile.
+            self._check_versions_are_valid(spec.job_id)  # A conflict may have halted it meanwhile.
             await self.events.flush_changes()  # These events belong to the previous job.
             data_loss_id = self._leadership.data_loss_id
             record = replace(record, data_loss_id=data_loss_id, submitted_at=time.time())
@@ -213,13 +214,15 @@ class Leader:
         peer, is_dispatcher = session.connection.peer, DISPATCHER_INFIX in session.name
         if peer.role == "coordinator" and not is_dispatcher:
             return
-        if self._core and is_dispatcher:
-            self._core.handle_dispatcher_join(peer.name, peer.site)
-        elif self._core and session.address and (difference := check_release(session.release)):
+        takes_no_probe = is_dispatcher or session.address is not None
+        if self._core and takes_no_probe and (difference := check_release(session.release)):
             message = f"{session.name}: {difference}"
             self.events.add_event("incompatible", self._get_saved_version(), message)
-            if not session.name.endswith(HOSTED_RELAY_SUFFIX):  # Its worker fails the probe.
+            # A child process stays idle, because its parent would restart it.
+            if not is_dispatcher and not session.name.endswith(HOSTED_RELAY_SUFFIX):
                 session.connection.send(Dismissal(f"incompatible: {difference}"))
+        elif self._core and is_dispatcher:
+            self._core.handle_dispatcher_join(peer.name, peer.site)
         elif self._core:
             self._core.handle_join(session.connection.peer, session.address)
         elif job is None or job.state != "running":
@@ -302,6 +305,8 @@ class Leader:
                 job = replace(job, state="failed", message=DATA_LOSS_MESSAGE)
                 await self._update_control(job=job)
             if job and job.state == "running":
+                if not job.probe_checks:  # Release 0.1.0 submitted it, with a count of its own.
+                    await self._update_control(job=replace(job, spec=raise_signer_count(job.spec)))
                 await self._start_job(is_takeover=True)
             else:
                 self._offer_job()

@@ -1,0 +1,60 @@
+"""What a leader does with the jobs and the processes of another release."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+from simulation.schedule import Schedule
+
+from gradcode.nodes.coordinator.leader import Leader
+from gradcode.nodes.coordinator.sessions import Session
+from gradcode.nodes.probe import RELEASE_DIGEST
+from gradcode.protocol.messages import DISPATCHER_INFIX
+from gradcode.schema.config import CodingConfig
+from gradcode.schema.records import ControlState, JobRecord
+
+
+def create_leader(record):
+    replica, leadership = Mock(get_local_head=lambda stream: None), AsyncMock(data_loss_id=0)
+    state = ControlState(b"secret", record)
+    return Leader(Mock(), replica, leadership, state, Mock(), Mock(), Mock())
+
+
+@pytest.mark.parametrize(
+    ("audit_count", "probe_checks", "expected_count"),
+    [(1, {}, 11), (20, {}, 23), (1, {"gradcode release": RELEASE_DIGEST}, 4)],
+    ids=["default_of_0.1.0", "larger_count_of_0.1.0", "set_in_this_release"],
+)
+def test_a_running_job_of_0_1_0_continues_with_at_least_the_default_count(
+    audit_count, probe_checks, expected_count
+):
+    spec = Schedule().create_spec()
+    spec = replace(spec, config=replace(spec.config, coding=CodingConfig(audits=audit_count)))
+    started_counts = []
+
+    async def take_over():
+        async def start_job(is_takeover):
+            started_counts.append(leader.control.saved.job.spec.config.coding.signer_count)
+
+        leader = create_leader(JobRecord(spec, 10, 8, probe_checks=probe_checks))
+        leader._start_job = start_job
+        await leader._take_over()
+
+    asyncio.run(take_over())
+    assert started_counts == [expected_count]
+
+
+@pytest.mark.parametrize("is_used", [True, False])
+def test_only_a_dispatcher_of_the_same_release_is_used(is_used):
+    async def join_dispatcher():
+        leader, connection = create_leader(None), Mock()
+        leader._core, leader.events = Mock(), Mock()
+        connection.peer.name = f"coordinator-1{DISPATCHER_INFIX}0"
+        connection.peer.role = "coordinator"
+        leader.handle_join(Session(connection, None, RELEASE_DIGEST if is_used else "other"))
+        assert leader._core.handle_dispatcher_join.called == is_used
+        assert leader.events.add_event.called != is_used
+        assert not leader._core.handle_join.called
+
+    asyncio.run(join_dispatcher())
