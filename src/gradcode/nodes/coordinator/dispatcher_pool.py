@@ -10,22 +10,12 @@ from collections.abc import Callable
 
 from gradcode.nodes.fork_server import SINGLE_THREAD_BLAS
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.leader.dispatchers import count_dispatchers
 from gradcode.schema.records import ControlState
 from gradcode.transport.connection import Listener
 
 logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.5
-# With fewer groups the leader's own dispatcher is idle most of the time, and saves a hop.
-MIN_GROUP_COUNT = 3
-GROUPS_PER_DISPATCHER = 3
-
-
-def count_dispatchers(group_count: int, coordinator_count: int, thread_count: int) -> int:
-    """Return the number of processes on each coordinator. They get at most half of its cores."""
-    if group_count < MIN_GROUP_COUNT:
-        return 0
-    count = -(-group_count // (coordinator_count * GROUPS_PER_DISPATCHER))
-    return min(count, max(1, thread_count // 2))
 
 
 class DispatcherPool:

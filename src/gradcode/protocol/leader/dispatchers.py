@@ -24,6 +24,17 @@ MIN_SLOW_SECONDS, MIN_LOST_SECONDS, MAX_LOST_SECONDS = 0.15, 0.5, 2.0
 MIN_AVOIDANCE_SECONDS, MAX_AVOIDANCE_SECONDS = 5.0, 120.0
 # A group waits this long for all of its nodes to connect, and then leaves out a few.
 ATTACH_SECONDS = 1.0
+# With fewer groups the leader's own dispatcher is idle most of the time, and saves a hop.
+MIN_GROUP_COUNT = 3
+GROUPS_PER_DISPATCHER = 3
+
+
+def count_dispatchers(group_count: int, coordinator_count: int, thread_count: int) -> int:
+    """Return the number of processes on each coordinator. They get at most half of its cores."""
+    if group_count < MIN_GROUP_COUNT:
+        return 0
+    count = -(-group_count // (coordinator_count * GROUPS_PER_DISPATCHER))
+    return min(count, max(1, thread_count // 2))
 
 
 @dataclass(eq=False)

@@ -38,6 +38,12 @@ class Placement:
     standby: list[Member]  # Workers that only follow the weights.
 
 
+def count_hosted_relays(parameter_count: int) -> int:
+    """Return the largest number of workers' relays that share the slices of a site."""
+    count = parameter_count // MAX_SLICE_LENGTH
+    return min(max(count, MIN_HOSTED_RELAY_COUNT), MAX_HOSTED_RELAY_COUNT)
+
+
 class Planner:
     def __init__(
         self, spec: JobSpec, fleet: Fleet, control: ControlWriter, advance: Callable[[], None]
@@ -123,8 +129,7 @@ class Planner:
         # The DIANA reference is kept by the leader, which must therefore see each group's sum.
         if config.compression.reference != "none":
             return ()
-        count = self._spec.inputs.parameter_count // MAX_SLICE_LENGTH
-        count = min(max(count, MIN_HOSTED_RELAY_COUNT), MAX_HOSTED_RELAY_COUNT)
+        count = count_hosted_relays(self._spec.inputs.parameter_count)
         is_per_site = config.coding.routing == "site"
         return tuple(self._fleet.select_relays(site if is_per_site else None, count, now))
 
