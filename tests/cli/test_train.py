@@ -122,6 +122,7 @@ def test_changed_job_is_not_resumed(job_file, copied_run, tmp_path, option, mess
     assert read_json(copied_run / "summary.json")["saved_version"] == STEP_COUNT
 
 
+@pytest.mark.long
 def test_finished_run_gives_the_same_results_again(job_file, copied_run):
     summary = read_json(copied_run / "summary.json")
     run_command(*list_arguments(job_file, copied_run, STEP_COUNT))

@@ -171,7 +171,7 @@ def run_bad_night(deployment, tmp_path):
     assert "The model may ship" in report and "store is unavailable" not in report
     assert "Excluded for lying (1): liar" in report
     assert re.search(r"Disconnected at some time \(\d\): .*worker-1, worker-2", report)
-    assert f"{leader} is unreachable" in report and "Leader changes: 1;" in report
+    assert f"{leader} is unreachable" in report and "Leader changes or restarts: 1;" in report
     assert (tmp_path / "night-2.log").read_text().count("finished:") == 1
     with (deployment.state / "forecast.csv").open() as file:
         assert set(deployment.new_ids) < {row[0] for row in csv.reader(file)}

@@ -141,4 +141,4 @@ def test_problems_count_leader_changes_and_ignore_inherited_exclusions():
     records = [replace(record, term=1 + record.version // 3) for record in create_records(4)]
     exclusions = create_status(16, 4, job_id="earlier").exclusions
     (problem,) = list_problems(create_live_status(4, exclusions=exclusions), History(records))
-    assert problem.startswith("Leader changes: 1;")
+    assert problem.startswith("Leader changes or restarts: 1;")

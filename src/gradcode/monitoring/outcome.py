@@ -89,7 +89,7 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
     ]
     if count := history.totals["leader_changes"]:
         longest = format_duration(history.compute_interval_quantiles().get(1.0))
-        problems.append(f"Leader changes: {count:,}; the longest step of the job took {longest}")
+        problems.append(f"Leader changes or restarts: {count:,}; the longest step took {longest}")
     if count := history.totals["refused_steps"]:
         problems.append(f"Refused and repeated steps: {count:,}")
     for kind, phrase in INCIDENT_PHRASES.items():
