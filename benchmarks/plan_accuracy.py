@@ -7,12 +7,11 @@ import tomllib
 from pathlib import Path
 
 CALIBRATION_DIRECTORY = Path(__file__).parent / "calibration"
-SHARED_OPTIONS = "--coordinator-cores 8 --relay-cores 2 --json"
 
 
 def predict_step_seconds(options: str, costs_file: Path) -> float:
     command = [sys.executable, "-m", "gradcode", "plan", f"--costs={costs_file}"]
-    output = subprocess.check_output([*command, *SHARED_OPTIONS.split(), *options.split()])
+    output = subprocess.check_output([*command, "--json", *options.split()])
     return json.loads(output)["step_time"]["seconds"]
 
 

@@ -1,4 +1,30 @@
-# Collusion risk and the cost model
+# The cost model
+
+The first section describes today's model. The others describe that of release 0.1.0, whose
+collusion risk, calibration runs and cost files are gone.
+
+## The model after verification became a count
+
+The old model added its phases and put one audit in the workers' idle time. Three things made it
+wrong: eleven copies saturate the workers, slices overlap the upload, the optimizer and the download,
+and neither reports nor bytes pass through the leader's one event loop. Its 15 calibration runs
+measured that design, so they were dropped, not refitted.
+
+`planning/workload.py` now counts copies, slices, relays and dispatchers with the protocol's own
+functions. One configuration has been measured (docs/planning.md), and three things were fitted to it:
+
+| Constant | Value | From |
+| --- | --- | --- |
+| `gradient_ns_per_sample` | 0.034 | 0.65 s for 272 samples on four cores, less the fixed 1.85 ns of a shard |
+| `transfer_ns_per_byte`, virtual machines | 8 | The step of 2.9 s. The earlier 5 ns gave 2.5 s. |
+| States of the leader and of a follower | 3.33, 2.5 | 11 and 6.2 GB |
+
+The fitted transfer cost is six times the default, which is the 1.3 CPU s/GB of bulk-streams.md. It
+stands for everything that stretches a shard from 0.65 s to 0.9-1.1 s while its machine encodes and
+relays; no profile shows that it is the network. A worker's upload is predicted at 0.25 s and takes
+0.45 s, probably because it shares the cores with an audit. The critical path, 2.3 s, is then close
+to the workers' 2.9 s, so this one run cannot tell which of the two limits the step.
+`optimizer_ns` fell from 5 to 3 (step-builder.md), and a dispatcher's RSS is 59 MB in the tests.
 
 ## Risk: enumeration, not sampling
 

@@ -66,6 +66,49 @@ def test_static_schedule_is_slower_and_needs_more_memory(run_plan):
     assert static["resources"]["worker_memory_bytes"] > adaptive["resources"]["worker_memory_bytes"]
 
 
+def test_every_signer_is_counted_and_limits_a_large_job(run_plan):
+    options = f"{LARGE_JOB} --worker-cores 4 --coordinator-cores 32 --json"
+    plan, unprotected = run_plan(options), run_plan(f"{options} --set coding.audits=0")
+    assert plan["workload"]["copies_per_worker"] == 11 * plan["placement"]["shard_count"] / 480
+    step_time = plan["step_time"]
+    assert step_time["seconds"] == step_time["busy_seconds"]["worker CPU"]
+    # Audits are not on the critical path, which is all that remains without them.
+    assert step_time["phases"] == unprotected["step_time"]["phases"]
+    path_seconds = sum(phase["seconds"] for phase in step_time["phases"].values())
+    assert unprotected["step_time"]["seconds"] == pytest.approx(path_seconds)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_fraction"),
+    [
+        ("--workers 16 --coordinator-cores 16", 1),
+        ("--workers 16 --coordinator-cores 16 --set coding.trusted_audits=false", 0),
+        ("--workers 8 --coordinator-cores 1 --set coding.trusted_audits=false", 1),
+        (LARGE_JOB, 0),
+    ],
+    ids=["idle_cores", "disabled", "too_few_signers", "large_fleet"],
+)
+def test_trusted_audits_follow_the_fleet(run_plan, options, expected_fraction):
+    plan = run_plan(f"{options} --json")
+    expected_count = expected_fraction * plan["placement"]["shard_count"]
+    assert plan["workload"]["trusted_count"] == expected_count
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_counts"),
+    [
+        ("", (192, 3)),
+        ("--set coding.routing=fleet", (64, 1)),
+        ("--relays 6", (6, 3)),
+        ("--relays 0", (0, 0)),
+        ("--set compression.reference=diana", (0, 0)),
+    ],
+)
+def test_workers_relay_by_default(run_plan, options, expected_counts):
+    workload = run_plan(f"{LARGE_JOB} {options} --json")["workload"]
+    assert (workload["relay_count"], workload["sum_count"]) == expected_counts
+
+
 def test_retention_bounds_the_disk(run_plan):
     def estimate_disk(options):
         return run_plan(f"{options} --json")["resources"]["coordinator_disk_bytes"]

@@ -10,7 +10,7 @@ import msgspec
 from gradcode.cli.options import Subparsers, add_command, add_job_options, load_settings, print_json
 from gradcode.errors import InputError
 from gradcode.planning.costs import COSTS, Costs
-from gradcode.planning.fleet import Fleet, choose_relay_count
+from gradcode.planning.fleet import Fleet
 from gradcode.planning.plan import create_plan, format_plan
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
@@ -19,7 +19,7 @@ DEFAULT_WORKER_COUNT = 16
 # Option: the field of Fleet, its inclusive range and the help text.
 FLEET_OPTIONS = {
     "--workers": ("worker_count", 1, 20_000, "number of workers"),
-    "--relays": ("relay_count", 0, 20_000, "number of relays (default: as `train` chooses)"),
+    "--relays": ("relay_count", 0, 20_000, "separate relays (default: workers relay; 0: none)"),
     "--sites": ("site_count", 1, 16, "number of sites"),
     "--worker-cores": ("worker_cores", 1, 1024, "cores per worker"),
     "--relay-cores": ("relay_cores", 1, 1024, "cores per relay"),
@@ -54,7 +54,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--json", action="store_true", help="print JSON")
 
 
-def _create_fleet(arguments: argparse.Namespace, parameter_count: int) -> Fleet:
+def _create_fleet(arguments: argparse.Namespace) -> Fleet:
     values = {}
     for option, (field, minimum, maximum, _) in FLEET_OPTIONS.items():
         value = values[field] = getattr(arguments, field)
@@ -63,9 +63,8 @@ def _create_fleet(arguments: argparse.Namespace, parameter_count: int) -> Fleet:
     worker_count, site_count = values["worker_count"], values["site_count"]
     if site_count > worker_count:
         raise InputError(f"--sites {site_count} exceeds --workers {worker_count}")
-    if values["relay_count"] is None:
-        values["relay_count"] = choose_relay_count(worker_count, site_count, parameter_count)
-    return Fleet(**values)
+    relay_count = values.pop("relay_count")
+    return Fleet(**values, relay_count=relay_count or 0, has_hosted_relays=relay_count is None)
 
 
 def _load_costs(path: Path | None) -> Costs:
@@ -88,7 +87,7 @@ def _describe_inputs(config: JobConfig) -> JobInputs:
 def run_plan(arguments: argparse.Namespace) -> int:
     config = load_settings(arguments).config
     costs, inputs = _load_costs(arguments.costs), _describe_inputs(config)
-    fleet = _create_fleet(arguments, inputs.parameter_count)
+    fleet = _create_fleet(arguments)
     spec = create_job_spec("plan", config, inputs, fleet.worker_count)
     plan = create_plan(spec, fleet, costs)
     if (arguments.colluders or 0) > plan.max_colluders:

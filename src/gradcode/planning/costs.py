@@ -1,6 +1,6 @@
 """Every constant of the time and memory models. docs/planning.md says how to measure them.
 
-The defaults describe a dedicated x86 core with AVX-512 VNNI and the int16 gradient.
+The defaults describe an x86 core with AVX-512 and model.precision = "mixed".
 journal/planning.md gives the source of each.
 """
 
@@ -9,19 +9,19 @@ from msgspec import Struct
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # Nanoseconds of one core per parameter.
-    gradient_ns_per_sample: float = 0.028  # With all cores busy.
-    gradient_ns_per_shard: float = 1.0  # Reading the weights and writing the gradient.
+    gradient_ns_per_sample: float = 0.034  # With all cores busy.
+    gradient_ns_per_shard: float = 1.0  # Reading the weights.
     quantize_ns: float = 0.85  # Per shard.
     fingerprint_ns: float = 0.2  # Per shard.
     encode_ns: float = 0.2  # Per shard.
     apply_update_ns: float = 0.4
     decode_ns: float = 0.12  # Per message.
-    sum_ns: float = 0.5  # Per site: pack a sum at its relays, or unpack and add it at the leader.
-    optimizer_ns: float = 5.0  # Includes the inverse rotation and the quantized update.
+    sum_ns: float = 0.5  # Per sum: pack it at its relays, or unpack and add it at the leader.
+    optimizer_ns: float = 3.0  # Includes the inverse rotation and the quantized update.
     save_ns: float = 2.5  # Packing and hashing.
 
-    # Nanoseconds of a node's event loop, which uses one core whatever the machine has.
-    transfer_ns_per_byte: float = 2.0
+    # Nanoseconds of one core, at each end of a connection.
+    transfer_ns_per_byte: float = 1.3
     frame_ns: float = 45_000
     signature_ns: float = 130_000
 
@@ -30,8 +30,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     optimizer_max_speedup: float = 12.0  # Memory bandwidth limits the leader's passes.
     # Time until the cut, divided by the time of a perfectly balanced schedule.
     schedule_overhead: float = 1.1
-    frames_per_worker: float = 6.0  # At the leader, besides one progress report per shard.
-    signatures_per_worker: float = 2.0  # Checked by the leader: the vouch and the audit.
+    frames_per_worker: float = 6.0  # At its dispatcher, on the critical path.
+    frames_per_copy: float = 3.0  # At the dispatcher: the task, its report and the attestation.
     round_trips_per_step: float = 3.0  # Between the leader and a worker.
     local_round_trip_seconds: float = 0.001
     commit_seconds: float = 0.02  # The etcd transaction and the fsync calls of one save.
@@ -40,23 +40,22 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     update_bytes: float = 0.516  # 4 bits, and a float32 scale per 256 values.
     site_sum_bytes: float = 1.2
     state_bytes: float = 12  # Weights, two optimizer moments and error feedback.
-    # Bits per value by which a packed sum exceeds log2(prime * sqrt(group_count)).
-    payload_extra_bits: float = -0.5
 
     # Bytes that a worker sends per step besides its coded message.
     control_bytes: float = 1500
-    vouch_bytes_per_parameter: float = 12 / 65536  # Per shard: a fingerprint and an energy.
+    summary_bytes_per_parameter: float = 12 / 65536  # Per shard: a fingerprint and an energy.
     framing_overhead: float = 1.003  # TLS records and padding, as a factor.
 
-    # Peak resident memory in multiples of the state: versions in flight, snapshots and buffers.
-    follower_state_count: float = 4.0
-    leader_state_count: float = 8.5
+    # Peak resident memory in multiples of the state.
+    follower_state_count: float = 2.5  # A version, its successor, and the weights of a validation.
+    leader_state_count: float = 3.33  # The saved version, two candidates, and a joiner's weights.
 
     # Resident bytes that do not depend on the model.
     worker_base_bytes: float = 25e6
     torch_base_bytes: float = 250e6
     relay_base_bytes: float = 25e6
     coordinator_base_bytes: float = 200e6  # Includes etcd.
+    dispatcher_bytes: float = 60e6
     leader_bytes_per_worker: float = 0.3e6
     etcd_disk_bytes: float = 200e6
 

@@ -18,7 +18,7 @@ class Fleet(Struct, frozen=True):
     """Each node has its own machine. Workers and relays are spread evenly over the sites."""
 
     worker_count: int
-    relay_count: int = 0
+    relay_count: int = 0  # On separate machines.
     site_count: int = 1
     worker_cores: int = 1
     relay_cores: int = 1
@@ -28,10 +28,11 @@ class Fleet(Struct, frozen=True):
     site_round_trip_milliseconds: float = 20.0
     straggler_fraction: float = 0.02
     straggler_factor: float = 5.0
+    has_hosted_relays: bool = False  # Workers also relay, unless there are separate relays.
 
 
 def choose_relay_count(worker_count: int, site_count: int, parameter_count: int) -> int:
-    """Return the default total number of relays, a multiple of site_count."""
+    """Return the number of separate relays that `train` starts, a multiple of site_count."""
     if worker_count < MIN_WORKERS_FOR_RELAYS:
         return 0
     site_worker_count = worker_count / site_count

@@ -5,15 +5,9 @@ from msgspec import Struct
 from gradcode.common.formatting import format_bytes, format_duration, format_number
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, list_group_sizes
-from gradcode.planning.resources import (
-    Resources,
-    compute_message_bytes,
-    compute_shards_per_worker,
-    estimate_resources,
-    get_audit_count,
-    get_copy_count,
-)
-from gradcode.planning.step_time import StepTime, predict_step_time
+from gradcode.planning.resources import Resources, estimate_resources
+from gradcode.planning.step_time import StepTime, predict_step_time, predict_workload
+from gradcode.planning.workload import Workload
 from gradcode.schema.job import CodeParameters, JobSpec, compute_required_bits
 
 
@@ -45,7 +39,8 @@ class Plan(Struct, frozen=True):
     max_liars: int
     max_colluders: int  # No coalition of this size can get a wrong step saved.
     audits: int
-    computed_copies: int  # Of the batch, including audits.
+    computed_copies: int  # Of a shard that the leader does not recompute, including audits.
+    workload: Workload
     bits: Bits
     resources: Resources
     step_time: StepTime
@@ -53,12 +48,11 @@ class Plan(Struct, frozen=True):
     total_seconds: float
 
 
-def _estimate_bits(spec: JobSpec, fleet: Fleet, costs: Costs) -> Bits:
+def _estimate_bits(spec: JobSpec, work: Workload, costs: Costs) -> Bits:
     parameter_count = spec.inputs.parameter_count
-    vouch_count = compute_shards_per_worker(spec, fleet)
     sent_bytes = (
-        compute_message_bytes(spec) * costs.framing_overhead
-        + vouch_count * costs.vouch_bytes_per_parameter * parameter_count
+        work.message_bytes * costs.framing_overhead
+        + work.critical_per_worker * costs.summary_bytes_per_parameter * parameter_count
         + costs.control_bytes
     )
     return Bits(
@@ -71,7 +65,8 @@ def _estimate_bits(spec: JobSpec, fleet: Fleet, costs: Costs) -> Bits:
 def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
     coding, training = spec.config.coding, spec.config.training
     group_sizes = list_group_sizes(spec.group_count, fleet)
-    step_time = predict_step_time(spec, fleet, costs)
+    work = predict_workload(spec, fleet, costs)
+    step_time = predict_step_time(spec, fleet, work, costs)
     return Plan(
         parameter_count=spec.inputs.parameter_count,
         batch_size=training.batch_size,
@@ -82,17 +77,18 @@ def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
             group_sizes,
             spec.shard_count,
             training.batch_size / spec.shard_count,
-            compute_shards_per_worker(spec, fleet),
+            work.critical_per_worker,
         ),
         schedule=coding.schedule,
         code=spec.code,
         max_stragglers=coding.max_stragglers,
         max_liars=coding.max_liars,
         max_colluders=coding.signer_count - 1,
-        audits=get_audit_count(spec, fleet),
-        computed_copies=get_copy_count(spec, fleet) + get_audit_count(spec, fleet),
-        bits=_estimate_bits(spec, fleet, costs),
-        resources=estimate_resources(spec, fleet, training.steps, costs),
+        audits=work.audit_count,
+        computed_copies=work.copy_count + work.audit_count,
+        workload=work,
+        bits=_estimate_bits(spec, work, costs),
+        resources=estimate_resources(spec, fleet, work, training.steps, costs),
         step_time=step_time,
         steps_per_hour=3600 / step_time.seconds,
         total_seconds=training.steps * step_time.seconds,
@@ -101,7 +97,8 @@ def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
 
 def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
     fleet, placement, code, bits = plan.fleet, plan.placement, plan.code, plan.bits
-    resources, step_time = plan.resources, plan.step_time
+    resources, step_time, work = plan.resources, plan.step_time, plan.workload
+    relay_kind = f"x {fleet.relay_cores}-core" if fleet.relay_count else "on workers"
     sizes = [size for site in placement.group_sizes for size in site]
     size_range = " to ".join(map(str, sorted({min(sizes), max(sizes)})))
     return {
@@ -113,7 +110,8 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
         "Fleet (one machine per node)": {
             "sites": str(fleet.site_count),
             "workers": f"{fleet.worker_count:,} x {fleet.worker_cores}-core",
-            "relays": f"{fleet.relay_count} x {fleet.relay_cores}-core",
+            "relays": f"{work.relay_count} {relay_kind}" if work.relay_count else "none",
+            "dispatchers": str(work.total_dispatcher_count or "the leader"),
             "coordinators": f"3 x {fleet.coordinator_cores}-core, "
             f"{fleet.disk_megabytes_per_second:g} MB/s disks",
             "links": f"{fleet.link_gbit_per_second:g} Gbit/s",
@@ -122,7 +120,8 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
         f"Placement ({placement.kind})": {
             "groups": f"{len(sizes)} of {size_range} workers",
             "shards": f"{placement.shard_count:,} of {placement.samples_per_shard:.0f} samples",
-            "shards per worker": f"{placement.shards_per_worker:.1f} per step, before the audit",
+            "shards per worker": f"{placement.shards_per_worker:.1f} before the cut, "
+            f"{work.copies_per_worker:.1f} with audits",
             "holders per shard (d)": str(min(code.holder_count, max(sizes))),
         },
         f"Code ({plan.schedule} schedule)": {
@@ -131,6 +130,7 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
             "prime (p)": str(code.prime),
             "stripes (m)": f"{code.stripe_count}, terminal message {code.terminal_stripe_count}",
             "copies computed": f"{plan.computed_copies - plan.audits} + {plan.audits} for audits",
+            "trusted audits": f"{work.trusted_count:,} of {placement.shard_count:,} shards",
         },
         "Bits per parameter per worker per step": {
             "mean": f"{bits.mean:.2f}",

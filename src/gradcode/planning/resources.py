@@ -1,7 +1,7 @@
 """The memory and disk space that each role needs."""
 
 import shutil
-from math import ceil, log2, sqrt
+from math import ceil
 from pathlib import Path
 
 import psutil
@@ -9,18 +9,22 @@ from msgspec import Struct
 
 from gradcode.common.formatting import format_bytes
 from gradcode.errors import InputError
+from gradcode.history.retention import MAX_SNAPSHOT_COUNT, estimate_payload_bytes
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
+from gradcode.planning.workload import Workload, measure_workload
+from gradcode.protocol.group.scheduler import MAX_RETAINED_BYTES, MIN_RETAINED_COUNT
+from gradcode.protocol.leader.recomputer import MAX_CACHED_BYTES
 from gradcode.schema.job import JobSpec
 
 # A step starts while the previous one is audited and saved.
 STEPS_IN_FLIGHT = 2
-# Two snapshots are kept while a third is written.
-MAX_SNAPSHOT_COUNT = 3
+WEIGHT_BUFFER_COUNT = 2
+RETAINED_UPDATE_COUNT = 10  # Of a large model, for workers that have fallen behind.
 
 
 class Resources(Struct, frozen=True):
-    """Bytes per node. Workers and relays write nothing to disk."""
+    """Bytes per node. A worker's relay is not included in the worker's figure."""
 
     worker_memory_bytes: int
     relay_memory_bytes: int
@@ -29,65 +33,48 @@ class Resources(Struct, frozen=True):
     coordinator_disk_bytes: int  # Without the dataset.
 
 
-def get_copy_count(spec: JobSpec, fleet: Fleet) -> int:
-    """Return how many holders compute each shard in a step without faults, before the audit."""
-    code = spec.code
-    copy_count = code.holder_count if spec.config.coding.schedule == "static" else code.copy_count
-    return min(copy_count, fleet.worker_count // spec.group_count)
+def _estimate_worker_bytes(spec: JobSpec, work: Workload, costs: Costs) -> float:
+    parameter_count = spec.inputs.parameter_count
+    shard_bytes = 2 * parameter_count
+    # Audits stop at the retention limit, but the shards of a coded message do not.
+    retained_count = min(
+        STEPS_IN_FLIGHT * ceil(work.copies_per_worker),
+        max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // shard_bytes),
+    )
+    shard_count = max(retained_count, STEPS_IN_FLIGHT * ceil(work.critical_per_worker))
+    shard_count += 1  # The one that is being computed.
+    # The forecaster's gradient is quantized as it is computed; a PyTorch model's is stored.
+    vector_count = WEIGHT_BUFFER_COUNT + (2 if spec.config.model.factory else 0)
+    stream_bytes = STEPS_IN_FLIGHT * (work.message_bytes + costs.update_bytes * parameter_count)
+    return vector_count * 4 * parameter_count + shard_count * shard_bytes + stream_bytes
 
 
-def get_audit_count(spec: JobSpec, fleet: Fleet) -> int:
-    """Return how many more workers compute each shard, if the coordinator recomputes none."""
-    signer_count = spec.config.coding.signer_count
-    if signer_count > fleet.worker_count:
-        return 0
-    return max(0, signer_count - get_copy_count(spec, fleet))
-
-
-def compute_shards_per_worker(spec: JobSpec, fleet: Fleet) -> float:
-    """Return the mean number of shards that a worker computes per step, before the audit."""
-    return spec.shard_count * get_copy_count(spec, fleet) / fleet.worker_count
-
-
-def compute_message_bytes(spec: JobSpec) -> float:
-    """Return the size of a worker's first coded message."""
-    return spec.inputs.parameter_count * spec.code.symbol_bits / spec.code.stripe_count / 8
-
-
-def _count_references(spec: JobSpec) -> int:
-    return spec.group_count if spec.config.compression.reference == "diana" else 0
-
-
-def estimate_payload_bytes(spec: JobSpec, costs: Costs = COSTS) -> float:
-    """Return the stored size of one version: the integer sum and, for DIANA, each group's sum."""
-    group_bits = log2(spec.code.prime) + costs.payload_extra_bits
-    total_bits = group_bits + log2(sqrt(spec.group_count))
-    return spec.inputs.parameter_count * (total_bits + _count_references(spec) * group_bits) / 8
-
-
-def estimate_resources(spec: JobSpec, fleet: Fleet, steps: int, costs: Costs = COSTS) -> Resources:
+def estimate_resources(
+    spec: JobSpec, fleet: Fleet, work: Workload, steps: int, costs: Costs = COSTS
+) -> Resources:
     """Return the peak use of each role while the job saves `steps` more versions."""
     config, parameter_count = spec.config, spec.inputs.parameter_count
-    vector_bytes = 4 * parameter_count
-    message_bytes, payload_bytes = compute_message_bytes(spec), estimate_payload_bytes(spec, costs)
-    state_bytes = costs.state_bytes * parameter_count + _count_references(spec) * vector_bytes
+    payload_bytes = estimate_payload_bytes(spec)
+    reference_count = spec.group_count if config.compression.reference == "diana" else 0
+    state_bytes = (costs.state_bytes + 4 * reference_count) * parameter_count
     framework_bytes = costs.torch_base_bytes if config.model.factory else 0
+    worker_bytes = _estimate_worker_bytes(spec, work, costs)
 
-    shards_per_worker = ceil(compute_shards_per_worker(spec, fleet))
-    # Weights, int16 shard gradients and the message of each step; a gradient and an audited shard.
-    step_bytes = vector_bytes + shards_per_worker * vector_bytes / 2 + message_bytes
-    worker_bytes = STEPS_IN_FLIGHT * step_bytes + 1.5 * vector_bytes
-
-    # Whoever decodes the messages keeps them until their step is verified.
-    received_bytes = STEPS_IN_FLIGHT * fleet.worker_count * message_bytes
-    relay_bytes = 0.0
-    if fleet.relay_count:
-        slice_bytes = (received_bytes + 3 * vector_bytes * fleet.site_count) / fleet.relay_count
-        relay_bytes = costs.relay_base_bytes + slice_bytes
-        received_bytes = STEPS_IN_FLIGHT * fleet.site_count * costs.site_sum_bytes * parameter_count
+    # Whoever decodes the messages keeps each group's sum until its step is verified.
+    received_bytes = work.sender_count * work.message_bytes
+    received_bytes += STEPS_IN_FLIGHT * spec.group_count * 2 * parameter_count
+    update_bytes, relay_bytes = costs.update_bytes * parameter_count, 0.0
+    if work.relay_count:
+        cached_bytes = work.sum_count * RETAINED_UPDATE_COUNT * update_bytes
+        relay_bytes = costs.relay_base_bytes + (received_bytes + cached_bytes) / work.relay_count
+        received_bytes = STEPS_IN_FLIGHT * work.sum_count * costs.site_sum_bytes * parameter_count
     base_bytes = costs.coordinator_base_bytes + framework_bytes
+    base_bytes += work.dispatcher_count * costs.dispatcher_bytes
     follower_bytes = base_bytes + costs.follower_state_count * state_bytes
     leader_bytes = base_bytes + costs.leader_state_count * state_bytes + received_bytes
+    leader_bytes += STEPS_IN_FLIGHT * payload_bytes + RETAINED_UPDATE_COUNT * update_bytes
+    recomputed_bytes = min(work.trusted_count * 2 * parameter_count, MAX_CACHED_BYTES)
+    leader_bytes += STEPS_IN_FLIGHT * recomputed_bytes
     leader_bytes += costs.leader_bytes_per_worker * fleet.worker_count
 
     storage = config.storage
@@ -110,7 +97,8 @@ def check_resources(
     spec: JobSpec, worker_count: int, relay_count: int, steps: int, directory: Path
 ) -> None:
     """Raise InputError if this machine cannot run all nodes for `steps` more versions."""
-    resources = estimate_resources(spec, Fleet(worker_count, relay_count), steps)
+    fleet = Fleet(worker_count, relay_count)
+    resources = estimate_resources(spec, fleet, measure_workload(spec, fleet), steps)
     memory_bytes = (
         worker_count * resources.worker_memory_bytes
         + relay_count * resources.relay_memory_bytes

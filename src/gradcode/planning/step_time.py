@@ -1,23 +1,25 @@
-"""A cost model of one step.
+"""A cost model of one step: the longer of its critical path and the busy time of any resource.
 
-The phases of a step follow each other. Within a phase, data is streamed, so the phase lasts as
-long as its slowest stage. Audits, fingerprints and the save overlap with the next step: they
-limit the step only if they saturate a resource.
+The critical path is the copies before the cut, then the upload, the optimizer and the download,
+which overlap slice by slice. Audits, fingerprints and the save overlap with the next step: they
+limit it only if they saturate a resource.
 """
 
+from collections import defaultdict
 from math import ceil
 
 from msgspec import Struct
 
+from gradcode.history.retention import estimate_payload_bytes
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
-from gradcode.planning.resources import (
-    compute_message_bytes,
-    compute_shards_per_worker,
-    estimate_payload_bytes,
-    get_audit_count,
-)
+from gradcode.planning.workload import Workload, measure_workload
+from gradcode.protocol.leader.audits import select_trusted_shards
+from gradcode.protocol.leader.recomputer import MAX_CACHED_BYTES
 from gradcode.schema.job import JobSpec
+from gradcode.transport.frames import MAX_INLINE_SIZE
+
+TRUSTED_CORE_FRACTION = 0.75  # Of the leader's cores, for its recomputations.
 
 
 class Duration(Struct, frozen=True):
@@ -28,140 +30,192 @@ class Duration(Struct, frozen=True):
 class StepTime(Struct, frozen=True):
     seconds: float
     limiting_resource: str
-    phases: dict[str, Duration]  # The critical path, in order.
+    phases: dict[str, Duration]  # The critical path, in order, without the overlapped parts.
     busy_seconds: dict[str, float]  # Per step, including the work that overlaps with the next.
 
 
-def _select_slowest(seconds_by_resource: dict[str, float], extra_seconds: float = 0) -> Duration:
+def _select_slowest(seconds_by_resource: dict[str, float]) -> Duration:
     resource = max(seconds_by_resource, key=seconds_by_resource.__getitem__)
-    return Duration(seconds_by_resource[resource] + extra_seconds, resource)
+    return Duration(seconds_by_resource[resource], resource)
 
 
 class _StepModel:
-    def __init__(self, spec: JobSpec, fleet: Fleet, costs: Costs) -> None:
-        self.spec, self.fleet, self.costs = spec, fleet, costs
+    """Names that end in _cpu are seconds of one core."""
+
+    def __init__(self, spec: JobSpec, fleet: Fleet, work: Workload, costs: Costs) -> None:
+        self.spec, self.fleet, self.work, self.costs = spec, fleet, work, costs
         self.parameter_count = spec.inputs.parameter_count
         self.worker_speed = self.compute_speed(fleet.worker_cores)
+        self.relay_speed = self.compute_speed(
+            fleet.relay_cores if fleet.relay_count else fleet.worker_cores
+        )
         self.leader_speed = min(
             self.compute_speed(fleet.coordinator_cores), costs.optimizer_max_speedup
         )
-        self.shards_per_worker = compute_shards_per_worker(spec, fleet)
+        # A straggler still contributes, at its own speed.
+        self.mean_speed = 1 - fleet.straggler_fraction * (1 - 1 / fleet.straggler_factor)
         sample_count = spec.config.training.batch_size / spec.shard_count
         gradient_ns = costs.gradient_ns_per_sample * sample_count + costs.gradient_ns_per_shard
-        self.shard_seconds = self.time_pass(gradient_ns + costs.quantize_ns, self.worker_speed)
-        self.encode_seconds = self.time_pass(
-            costs.encode_ns * self.shards_per_worker, self.worker_speed
+        self.shard_cpu = self.time_pass(gradient_ns + costs.quantize_ns)
+        self.copy_cpu = self.shard_cpu + self.time_pass(costs.fingerprint_ns)
+        self.update_bytes = costs.update_bytes * self.parameter_count
+        self.sum_bytes = costs.site_sum_bytes * self.parameter_count * work.sum_count
+        # A worker sends one message and receives one update, each as a frame per slice.
+        frames_cpu = work.slice_count * costs.frame_ns * 1e-9
+        signatures_cpu = work.slice_count * costs.signature_ns * 1e-9
+        self.message_cpu = self.time_bytes(work.message_bytes) + frames_cpu + signatures_cpu
+        self.update_cpu = self.time_bytes(self.update_bytes) + frames_cpu
+        self.encode_cpu = self.time_pass(costs.encode_ns) * max(1, work.critical_per_worker)
+        # Of all relays together, or of the leader if there are none.
+        self.gather_cpu = work.sender_count * (self.message_cpu + self.time_pass(costs.decode_ns))
+        self.scatter_cpu = fleet.worker_count * self.update_cpu
+        # Of the leader, and of all relays together.
+        self.sum_cpu = self.time_bytes(self.sum_bytes) + work.sum_count * (
+            self.time_pass(costs.sum_ns) + frames_cpu + signatures_cpu
         )
-        self.apply_seconds = self.time_pass(costs.apply_update_ns, self.worker_speed)
-        # Under the adaptive schedule a straggler still contributes, at its own speed.
-        self.mean_speed = 1 - fleet.straggler_fraction * (1 - 1 / fleet.straggler_factor)
+        self.publish_cpu = work.sum_count * self.update_cpu
 
     def compute_speed(self, core_count: int) -> float:
         return 1 + (core_count - 1) * self.costs.thread_efficiency
 
-    def time_pass(self, ns_per_parameter: float, speed: float = 1) -> float:
-        """Return the seconds of one pass over the parameters."""
-        return ns_per_parameter * 1e-9 * self.parameter_count / speed
+    def time_pass(self, ns_per_parameter: float) -> float:
+        return ns_per_parameter * 1e-9 * self.parameter_count
 
-    def time_transfer(self, role: str, byte_count: float) -> dict[str, float]:
-        return {
-            f"{role} link": byte_count * 8e-9 / self.fleet.link_gbit_per_second,
-            f"{role} event loop": byte_count * self.costs.transfer_ns_per_byte * 1e-9,
-        }
+    def time_bytes(self, byte_count: float) -> float:
+        return byte_count * self.costs.transfer_ns_per_byte * 1e-9
 
-    def time_download(self) -> dict[str, float]:
-        fleet, update_bytes = self.fleet, self.costs.update_bytes * self.parameter_count
-        if not fleet.relay_count:
-            return self.time_transfer("leader", update_bytes * fleet.worker_count)
-        return (
-            self.time_transfer("leader", update_bytes * fleet.site_count)
-            | self.time_transfer("relay", update_bytes * fleet.worker_count / fleet.relay_count)
-            | self.time_transfer("worker", update_bytes)
-        )
+    def time_link(self, byte_count: float) -> float:
+        return byte_count * 8e-9 / self.fleet.link_gbit_per_second
 
-    def time_compute(self) -> float:
-        if self.spec.config.coding.schedule == "static":
-            return ceil(self.shards_per_worker) * self.shard_seconds
-        shard_count = max(ceil(self.shards_per_worker), self.shards_per_worker / self.mean_speed)
-        return shard_count * self.shard_seconds * self.costs.schedule_overhead
+    def time_fan(self, role: str, byte_count: float, cpu: float) -> dict[str, float]:
+        """Return the times of a node that exchanges byte_count with many workers."""
+        work, speed = self.work, self.leader_speed if role == "leader" else self.relay_speed
+        stages = {f"{role} link": self.time_link(byte_count), f"{role} CPU": cpu / speed}
+        if work.message_bytes / work.slice_count <= MAX_INLINE_SIZE:  # No thread takes the TLS.
+            stages[f"{role} event loop"] = self.time_bytes(byte_count)
+        return stages
 
     def time_upload(self) -> dict[str, float]:
-        fleet, costs, message_bytes = self.fleet, self.costs, compute_message_bytes(self.spec)
-        decode_ns = costs.decode_ns * fleet.worker_count
-        if not fleet.relay_count:
-            return self.time_transfer("leader", message_bytes * fleet.worker_count) | {
-                "leader CPU": self.time_pass(decode_ns, self.leader_speed)
-            }
-        sum_ns = costs.sum_ns * fleet.site_count
-        relay_speed = self.compute_speed(fleet.relay_cores) * fleet.relay_count
-        sum_bytes = costs.site_sum_bytes * self.parameter_count * fleet.site_count
-        stages = self.time_transfer("relay", message_bytes * fleet.worker_count / fleet.relay_count)
-        # A relay's event loop shares the relay's cores with the decoder.
-        stages["relay CPU"] = self.time_pass(decode_ns + sum_ns, relay_speed)
-        stages["relay CPU"] += stages["relay event loop"] / fleet.relay_cores
-        return (
-            stages
-            | self.time_transfer("worker", message_bytes)
-            | self.time_transfer("leader", sum_bytes)
-            | {"leader CPU": self.time_pass(sum_ns, self.leader_speed)}
-        )
+        work = self.work
+        byte_count = work.sender_count * work.message_bytes
+        stages = {
+            "worker link": self.time_link(work.message_bytes),
+            "worker CPU": (self.encode_cpu + self.message_cpu) / self.worker_speed,
+        }
+        if not work.relay_count:
+            return stages | self.time_fan("leader", byte_count, self.gather_cpu)
+        relay_cpu = (self.gather_cpu + self.sum_cpu) / work.relay_count
+        stages |= self.time_fan("relay", byte_count / work.relay_count, relay_cpu)
+        return stages | self.time_fan("leader", self.sum_bytes, self.sum_cpu)
+
+    def time_download(self) -> dict[str, float]:
+        work, byte_count = self.work, self.fleet.worker_count * self.update_bytes
+        worker_cpu = self.update_cpu + self.time_pass(self.costs.apply_update_ns)
+        stages = {
+            "worker link": self.time_link(self.update_bytes),
+            "worker CPU": worker_cpu / self.worker_speed,
+        }
+        if not work.relay_count:
+            return stages | self.time_fan("leader", byte_count, self.scatter_cpu)
+        relay_cpu = (self.scatter_cpu + self.publish_cpu) / work.relay_count
+        stages |= self.time_fan("relay", byte_count / work.relay_count, relay_cpu)
+        published_bytes = work.sum_count * self.update_bytes
+        return stages | self.time_fan("leader", published_bytes, self.publish_cpu)
+
+    def time_compute(self) -> float:
+        shard_count = float(ceil(self.work.critical_per_worker))
+        if self.spec.config.coding.schedule == "adaptive":
+            shard_count = max(shard_count, self.work.critical_per_worker / self.mean_speed)
+            shard_count *= self.costs.schedule_overhead
+        return shard_count * self.shard_cpu / self.worker_speed
+
+    def time_dispatch(self, ns_per_worker: float) -> Duration:
+        count = self.work.total_dispatcher_count
+        group_share = ceil(self.spec.group_count / (count or 1)) / self.spec.group_count
+        seconds = group_share * self.fleet.worker_count * ns_per_worker * 1e-9
+        return Duration(seconds, "dispatcher" if count else "leader event loop")
 
     def time_phases(self) -> dict[str, Duration]:
         fleet, costs = self.fleet, self.costs
         round_trip_seconds = costs.local_round_trip_seconds
         if fleet.site_count > 1:
             round_trip_seconds = fleet.site_round_trip_milliseconds / 1000
-        control_seconds = fleet.worker_count * costs.frames_per_worker * costs.frame_ns * 1e-9
-        optimizer_seconds = self.time_pass(costs.optimizer_ns, self.leader_speed)
-        return {
-            "download": _select_slowest(self.time_download(), self.apply_seconds),
-            "compute": Duration(self.time_compute() + self.encode_seconds, "worker CPU"),
+        optimizer_seconds = self.time_pass(costs.optimizer_ns) / self.leader_speed
+        streamed = {
             "upload": _select_slowest(self.time_upload()),
             "optimizer": Duration(optimizer_seconds, "leader CPU"),
-            "control": Duration(control_seconds, "leader event loop"),
+            "download": _select_slowest(self.time_download()),
+        }
+        # The slowest of these phases hides all but one wave of the others.
+        slowest = max(streamed.values(), key=lambda phase: phase.seconds)
+        for name, phase in streamed.items():
+            if phase is not slowest:
+                streamed[name] = Duration(phase.seconds / self.work.wave_count, phase.resource)
+        return {
+            "compute": Duration(self.time_compute(), "worker CPU"),
+            **streamed,
+            "control": self.time_dispatch(costs.frames_per_worker * costs.frame_ns),
             "round trips": Duration(costs.round_trips_per_step * round_trip_seconds, "latency"),
         }
 
-    def time_resources(self, phases: dict[str, Duration]) -> dict[str, float]:
-        spec, fleet, costs = self.spec, self.fleet, self.costs
-        audit_count = get_audit_count(spec, fleet) * spec.shard_count / fleet.worker_count
-        shard_seconds = self.shard_seconds + self.time_pass(costs.fingerprint_ns, self.worker_speed)
-        worker_seconds = (self.shards_per_worker + audit_count) * shard_seconds / self.mean_speed
+    def time_resources(self) -> dict[str, float]:
+        spec, fleet, work, costs = self.spec, self.fleet, self.work, self.costs
+        upload, download = self.time_upload(), self.time_download()
+        busy = defaultdict(float, upload)
+        for resource, seconds in download.items():
+            is_duplex = resource.endswith("link")
+            busy[resource] = max(busy[resource], seconds) if is_duplex else busy[resource] + seconds
+        busy["worker CPU"] += work.copies_per_worker * self.copy_cpu / self.worker_speed
+        if work.relay_count and not fleet.relay_count:  # Other workers take over their audits.
+            busy["worker CPU"] += busy.pop("relay CPU") * work.relay_count / fleet.worker_count
+        busy["worker CPU"] /= self.mean_speed
 
-        payload_bytes = estimate_payload_bytes(spec, costs)
+        payload_bytes = estimate_payload_bytes(spec)
+        replicated_bytes = payload_bytes * (COORDINATOR_COUNT - 1)
+        leader_cpu = self.time_pass(costs.optimizer_ns + costs.save_ns + costs.fingerprint_ns)
+        busy["leader CPU"] += (leader_cpu + self.time_bytes(replicated_bytes)) / self.leader_speed
+        busy["leader CPU"] += work.trusted_count * self.copy_cpu / fleet.coordinator_cores
+        busy["leader link"] = max(
+            upload["leader link"], download["leader link"] + self.time_link(replicated_bytes)
+        )
+        # The leader counts each attestation, whose signature the dispatcher has checked.
+        copy_count = work.copies_per_worker * fleet.worker_count
+        busy["leader event loop"] += copy_count * costs.frame_ns * 1e-9
+        copy_ns = costs.frames_per_copy * costs.frame_ns + costs.signature_ns
+        dispatch = self.time_dispatch(
+            costs.frames_per_worker * costs.frame_ns + work.copies_per_worker * copy_ns
+        )
+        busy[dispatch.resource] += dispatch.seconds
+
         snapshot_bytes = costs.state_bytes * self.parameter_count
         written_bytes = payload_bytes + snapshot_bytes / spec.config.storage.snapshot_interval
         disk_seconds = written_bytes / fleet.disk_megabytes_per_second / 1e6
-
-        download, upload = self.time_download(), self.time_upload()
-        replication = self.time_transfer("leader", payload_bytes * (COORDINATOR_COUNT - 1))
-        control_ns = (
-            self.shards_per_worker * costs.frame_ns
-            + costs.signatures_per_worker * costs.signature_ns
-        )
-        loop_seconds = phases["control"].seconds + fleet.worker_count * control_ns * 1e-9
-        loop_seconds += sum(part["leader event loop"] for part in (download, upload, replication))
-        leader_seconds = phases["optimizer"].seconds + upload["leader CPU"]
-        leader_seconds += self.time_pass(costs.save_ns + costs.fingerprint_ns, self.leader_speed)
-        return {
-            "worker CPU": worker_seconds + self.encode_seconds + self.apply_seconds,
-            "leader CPU": leader_seconds + loop_seconds / fleet.coordinator_cores,
-            "leader event loop": loop_seconds,
-            "leader link": max(
-                upload["leader link"], download["leader link"] + replication["leader link"]
-            ),
-            "coordinator disk": disk_seconds + costs.commit_seconds,
-        }
+        busy["coordinator disk"] = disk_seconds + costs.commit_seconds
+        return dict(sorted(busy.items()))
 
 
-def predict_step_time(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> StepTime:
+def predict_step_time(
+    spec: JobSpec, fleet: Fleet, work: Workload, costs: Costs = COSTS
+) -> StepTime:
     """Return the interval between saved versions in the steady state."""
-    model = _StepModel(spec, fleet, costs)
-    phases = model.time_phases()
-    busy_seconds = model.time_resources(phases)
+    model = _StepModel(spec, fleet, work, costs)
+    phases, busy_seconds = model.time_phases(), model.time_resources()
     path_seconds: dict[str, float] = {}
     for phase in phases.values():
         path_seconds[phase.resource] = path_seconds.get(phase.resource, 0) + phase.seconds
     critical_path = Duration(sum(path_seconds.values()), _select_slowest(path_seconds).resource)
     limit = max(critical_path, _select_slowest(busy_seconds), key=lambda item: item.seconds)
     return StepTime(limit.seconds, limit.resource, phases, busy_seconds)
+
+
+def predict_workload(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Workload:
+    """Return the workload with as many trusted audits as fit in the step that they shorten."""
+    untrusted = measure_workload(spec, fleet)
+    shard_cpu = _StepModel(spec, fleet, untrusted, costs).shard_cpu
+    max_count = min(spec.shard_count, MAX_CACHED_BYTES // (2 * spec.inputs.parameter_count))
+    for count in range(len(select_trusted_shards(spec, max_count)), 0, -1):
+        work = measure_workload(spec, fleet, count)
+        seconds = predict_step_time(spec, fleet, work, costs).seconds
+        if count * shard_cpu <= TRUSTED_CORE_FRACTION * fleet.coordinator_cores * seconds:
+            return work if select_trusted_shards(spec, count) else untrusted
+    return untrusted
