@@ -55,8 +55,8 @@ class EvidenceLog:
         self._coalition = coalition
         self.contradictions: dict[object, Contradiction] = {}
         self.lost_count = 0  # Contradictions that a crash has erased before they were durable.
-        # By key and shard, the signers of each digest. None stands for the leader's own.
-        self._signers: defaultdict[tuple[bytes, int], defaultdict[bytes | None, set[str]]]
+        # By leader, key and shard, the signers of each digest. None stands for the leader's own.
+        self._signers: defaultdict[tuple, defaultdict[bytes | None, set[str]]]
         self._signers = defaultdict(partial(defaultdict, set))
         self._observed_steps: set[bytes] = set()
 
@@ -123,7 +123,7 @@ class EvidenceLog:
             step.collection.reject_sum = observe_rejection
 
     def _record_digest(self, leader, key: bytes, shard: int, digest: bytes | None, name) -> None:
-        signers = self._signers[key, shard]
+        signers = self._signers[leader, key, shard]
         signers[digest].add(name)
         for other, names in signers.items() if len(signers) > 1 else ():
             for signer in names if (key, shard, other) in self._coalition.false_digests else ():
