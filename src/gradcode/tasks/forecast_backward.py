@@ -15,8 +15,8 @@ from gradcode.schema.task import FloatArray, GradientPart
 NamedParts = Iterator[tuple[str, GradientPart]]
 
 
-def get_forward_precision(precision: Precision) -> ProductPrecision:
-    """Return the precision of the forward pass and of the output layer's backward products."""
+def get_dense_precision(precision: Precision) -> ProductPrecision:
+    """Return the precision of every product but the blocks' backward products in "mixed"."""
     return "int16" if precision == "int16" else "float32"
 
 
@@ -36,16 +36,13 @@ class BackwardPass:
     ) -> None:
         self._matrices, self._activations, self._precision = matrices, activations, precision
         self._get_gradient, self._workspace = get_gradient, workspace
-        self._multiply = partial(
-            compute_layer, precision="float32" if precision == "float32" else "int16"
-        )
+        self._multiply = partial(compute_layer, precision=get_dense_precision(precision))
 
     def propagate_output(self, slopes: FloatArray) -> NamedParts:
-        multiply = partial(compute_layer, precision=get_forward_precision(self._precision))
         state = self._activations.pop()
-        yield "output", multiply(state.T, slopes, self._get_gradient("output"))
+        yield "output", self._multiply(state.T, slopes, self._get_gradient("output"))
         # Here and below, a state's gradient overwrites the state after its last use.
-        self._state_gradient = multiply(slopes, self._matrices["output"].T, state)
+        self._state_gradient = self._multiply(slopes, self._matrices["output"].T, state)
 
     def propagate_block(self, block: int, multiplier: float) -> NamedParts:
         up, down = f"block{block}.up", f"block{block}.down"

@@ -20,7 +20,7 @@ from gradcode.common.hashing import derive_seed
 from gradcode.schema.config import QUANTILES, Precision
 from gradcode.schema.job import Region
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
-from gradcode.tasks.forecast_backward import BackwardPass, get_forward_precision
+from gradcode.tasks.forecast_backward import BackwardPass, get_dense_precision
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
 WIDTH_MULTIPLE = 32
@@ -133,7 +133,7 @@ class Network:
         inputs = np.concatenate([batch.features, embeddings], axis=1)
         inputs *= self.input_multiplier
         activations = [inputs]
-        multiply = partial(compute_layer, precision=get_forward_precision(precision))
+        multiply = partial(compute_layer, precision=get_dense_precision(precision))
 
         def get_output(name: str) -> FloatArray:
             return self._workspace.get_array(f"{name} output", (len(inputs), self.shapes[name][1]))
