@@ -197,13 +197,16 @@ def test_default_job_beats_seasonal_naive(tmp_path, parameters, shard_count):
     assert 0.7 <= metrics["validation_coverage"] <= 0.9
 
 
+@pytest.mark.long
 def test_future_covariate_lowers_the_error(table, tmp_path):
+    """The gain of one seed varies from 5 to 8%, and moves with any change of rounding."""
     specs = [
-        create_spec(tmp_path, table, training={"learning_rate": 5e-3}, **columns)
+        create_spec(tmp_path, table, seed=seed, training={"learning_rate": 5e-3}, **columns)
         for columns in ({}, COVARIATES)
+        for seed in range(3)
     ]
     errors = [open_task(s).evaluate(train_weights(s, 300))["validation_wape"] for s in specs]
-    assert errors[1] < 0.95 * errors[0]
+    assert sum(errors[3:]) < 0.95 * sum(errors[:3])
 
 
 def test_spikes_and_zero_series_give_a_finite_loss(tmp_path):
