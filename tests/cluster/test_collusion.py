@@ -14,7 +14,7 @@ long = pytest.mark.long
 
 
 def start_attack(start_job, attack, **options):
-    """Return the job and the colluders. With 32 workers, every auditor is from the other group."""
+    """Return the job and the colluders. With 32 workers, there are two groups."""
     fault = {"kind": "collude", "step": START_VERSION, "count": 10, **attack}
     job = start_job(fault, **{"workers": 32} | options)
     status = job.wait_for_version(1)
@@ -87,14 +87,22 @@ def test_only_the_audit_stops_a_group_of_ten_colluders(start_job, audit_count):
 
 
 @long
-@pytest.mark.parametrize("attack", [{"placement": "one_group"}, COVERED], ids=["all", "covered"])
-def test_ten_colluders_among_sixteen_get_through_without_audits(start_job, attack):
+def test_ten_colluders_that_supply_every_signer_get_through_a_count_of_eight(start_job):
+    settings = {"coding.max_colluders": 7, "training.batch_size": 8192}
+    job, colluders = start_attack(
+        start_job, {"placement": "one_group"}, workers=10, settings=settings
+    )
+    assert is_forgery_saved(job, colluders)
+
+
+@long
+def test_ten_colluders_among_sixteen_get_through_without_audits(start_job):
     """An attack is lost if an honest holder finishes first or replaces a late colluder.
 
     Each coalition has one try, so the test gives eight coalitions one each.
     """
     settings = {"coding.audits": 0, "training.batch_size": 8192}
-    jobs = (start_attack(start_job, attack, name=f"run-{n}", settings=settings) for n in range(8))
+    jobs = (start_attack(start_job, COVERED, name=f"run-{n}", settings=settings) for n in range(8))
     assert any(is_forgery_saved(job, colluders) for job, colluders in jobs)
 
 
