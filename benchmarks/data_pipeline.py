@@ -2,7 +2,8 @@
 
     python benchmarks/data_pipeline.py [--format csv] [SERIES_COUNT]...
 
-Each series has 730 days. The model has the default size and its initial weights.
+Memory is that of the main process. Each series has 730 days.
+The model has the default size and its initial weights.
 """
 
 import argparse

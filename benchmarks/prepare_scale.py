@@ -56,7 +56,7 @@ def measure_size(directory):
 
 
 def run_prepare(*arguments):
-    """Return the wall seconds, the CPU seconds and the peak memory in GB."""
+    """Return the wall seconds, the CPU seconds and the peak memory in GB of the largest process."""
     start = time.perf_counter()
     command = [sys.executable, "-m", "gradcode", "prepare", *map(str, arguments)]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
@@ -81,7 +81,7 @@ def main():
         size, ratios, durations = measure_size(location), [], []
         print(
             f"{table.name}: {measure_size(table) / 1e9:.2f} GB to {size / 1e9:.2f} GB in "
-            f"{seconds:.2f} s, {cpu_seconds:.0f} CPU s, {gigabytes:.1f} GB of memory"
+            f"{seconds:.2f} s, {cpu_seconds:.0f} CPU s, {gigabytes:.1f} GB in one process"
         )
         for index in range(arguments.appends):
             lane_count = arguments.series + (index + 1) * arguments.series // 1000

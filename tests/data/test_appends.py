@@ -61,7 +61,7 @@ def create_random_rows(generator, has_duplicates):
     kind, rows = generator.choice(["daily", "business", "weekly"]), []
     length = generator.choice([40, 320])
     for _ in range(generator.randint(2, 9)):
-        name, hub = f"{generator.randrange(10**6):06}", generator.choice(["north", "south"])
+        name, hub = f"{generator.randrange(10**6):05}", generator.choice(["north", "south"])
         scale, first = generator.choice([1, 1000, 0.25, -0.1]), generator.randrange(length // 4)
         days = [day for day in range(first, length) if kind != "business" or day % 7 < 5]
         if kind == "weekly":

@@ -20,7 +20,7 @@ import pytest
 from data.data_fixtures import create_spec, export_model, open_task, read_csv, run_command
 
 from gradcode.data.blobs import open_input_reader
-from gradcode.data.dataset import find_dataset
+from gradcode.data.dataset import find_dataset, read_pointer
 from gradcode.errors import InputError
 
 pytestmark = [
@@ -135,7 +135,7 @@ def test_training_reads_blocks_lazily_and_matches_local_data(proxy, tmp_path):
         proxy.get_count, start = 0, time.perf_counter()
         batch = task.load_batch(version, 0)
         durations.append(time.perf_counter() - start)
-        assert proxy.get_count <= 16  # Four headers and their blocks, of about 800 blobs.
+        assert proxy.get_count <= 64  # Four draws, each of up to 13 blocks and their group.
         np.testing.assert_array_equal(batch.features, local_task.load_batch(version, 0).features)
     print(f"load_batch: median {np.median(durations):.3f} s, max {max(durations):.3f} s")
 
@@ -155,7 +155,7 @@ def test_append_prune_and_damage(proxy, tmp_path):
         run_command("prepare", "s3://freight/history.csv", location, *options)
     digests = find_dataset(location).list_blobs()
     names = [path.rpartition("/")[2] for path in filesystem.ls(f"{location}/blobs", refresh=True)]
-    assert sorted(names) == sorted(digests)
+    assert sorted(names) == sorted([*digests, *read_pointer(location).time_summary])
 
     read_blob = open_input_reader(create_spec(tmp_path, location).inputs)
     filesystem.pipe_file(f"{location}/blobs/{digests[-1]}", b"changed")

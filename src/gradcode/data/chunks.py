@@ -69,9 +69,13 @@ def hash_ids(ids: pa.Array) -> IntegerArray:
     data = np.frombuffer(ids.buffers()[2], np.uint8)[offsets[0] : offsets[-1]]
     starts, lengths = offsets[:-1] - offsets[0], np.diff(offsets)
     weights = mix_bits(np.arange(1, lengths.max() + 1, dtype=np.uint64)) | np.uint64(1)
-    terms = weights.take(np.arange(len(data)) - starts.repeat(lengths))
-    terms *= data
-    return (mix_bits(np.add.reduceat(terms, starts)) >> np.uint64(1)).astype(np.int64)
+    if lengths.min() == len(weights):  # Ids of one length need no index per byte.
+        sums = np.einsum("ij,j", data.reshape(len(ids), -1), weights)
+    else:
+        terms = weights.take(np.arange(len(data), dtype=np.int32) - starts.repeat(lengths))
+        terms *= data
+        sums = np.add.reduceat(terms, starts)
+    return (mix_bits(sums) >> np.uint64(1)).astype(np.int64)
 
 
 def _encode_column(column: pa.Array) -> tuple[pa.Array, Codes]:
