@@ -1,4 +1,6 @@
-# The dataset format and prepare
+# Dataset format 1 and prepare
+
+dataset-format-2.md describes the format that replaced this one.
 
 All timings are from a shared 32-core AMD EPYC machine, often at a load above 20.
 

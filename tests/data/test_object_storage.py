@@ -128,6 +128,8 @@ def test_training_reads_blocks_lazily_and_matches_local_data(proxy, tmp_path):
     proxy.get_count = 0
     spec = create_spec(tmp_path / "remote", "s3://freight/dataset", **options)
     assert spec.inputs.manifest == local_spec.inputs.manifest
+    assert proxy.get_count <= 64  # A sample of the panels gives the size of the table.
+    proxy.get_count = 0
     task, local_task = open_task(spec), open_task(local_spec)
     assert proxy.get_count <= 4
     durations = []

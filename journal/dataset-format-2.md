@@ -1,0 +1,79 @@
+# Dataset format 2, and a parallel prepare
+
+Unless stated, timings are from a shared 32-core AMD EPYC machine at a load of 20 to 150.
+
+## Problem
+
+Format 1 (dataset-format.md) had four faults at scale. `prepare` ran on one core and spilled the
+whole table to `TMPDIR`. The manifest capped a dataset at 8.4M series. A day of 1.3 MB rewrote a
+256-day block of every panel, 81 times its size. And an append differed from one `prepare`: it
+replaced sums, put new series last, and kept the first encoding of the covariates.
+
+## Layout
+
+The aim was a layout that is a function of the content, so that appends give the digest of one
+`prepare`, and in which a new day or a new series changes little. Only the last row of each table
+was built.
+
+| Order of series | Why not |
+| --- | --- |
+| By arrival, or a base with delta segments | The digest depends on the appends. |
+| By id, in fixed panels | One new id shifts every later panel. |
+| By first date, then id | One backfilled series does the same. |
+| **By id; a group starts where the id's hash is a multiple of 512** | A new series changes one group. Blocks hold only the series that had begun, so its old blocks stay. |
+
+| Time axis | Times a value is written | Short blocks to read |
+| --- | --- | --- |
+| One block per day, never merged | 1 | one per day |
+| Spans of 256, 16, 1 | 3 | 15 |
+| One growing block per level of 256, 32, 4 | 11.5 | 3 |
+| **Spans of 256, 64, 16, 4, with a phase per group** | 4.75 | 5 |
+
+The phase spreads the merges over the days. Integers are stored in 1 or 2 bytes, which needs no
+decompressor in the workers: the 72M-row synthetic table takes 154 MB in 1,913 blobs, against 398 MB.
+An appended day writes 1.45 times its Parquet size on average over 20 days, and at most 2.53. With
+few groups the merges cannot be spread, and a merge day exceeds 5.
+
+The cost is in small datasets: 205 windows take 0.26 ms of CPU in place of 0.18 ms. From 100,000
+series they take 0.6 to 1.0 ms in place of 6 ms, because a shard's blocks now fit in the cache.
+
+Sums are float64, and future columns keep counts, so that the order of the appends does not show.
+The list of summed files is outside the manifest. Files are identified by their rows and their name:
+rows alone would drop a second, identical late shipment, and the name alone every `today.csv`. Equal
+rows under another name could be either, and are an error.
+
+## No temporary copy
+
+The first pass keeps only the group boundaries, the distinct times and each split's ranges. The
+second reads the splits that overlap a tile. Tiles of series alone would read a date-ordered 3 TB
+once per tile, so tiles of dates are applied like appends, and delete the short blocks that they
+replace. A table in random order is still read once per tile.
+
+## Threads were the wrong guess
+
+NumPy and pyarrow release the GIL, so the first version used threads. On an idle 32-core AMD EPYC
+(family 25), 72M rows, three runs:
+
+| | Seconds |
+| --- | --- |
+| Release 0.1.0 | 15.9, 17.4, 17.2 |
+| Threads, 1 core | 6.3, 5.1, 5.1 |
+| Threads, 8 cores | 4.0, 3.3, 3.5 |
+| Threads, 32 cores | 5.0, 5.0, 4.3 |
+| The same with the system allocator for pyarrow; with glibc's trimming off | 4.0 to 4.5; 3.9 to 4.0 |
+
+The run made about 170,000 voluntary context switches: handing the GIL over costs as much as the
+calls. Larger batches and fewer calls per block, both included above, did not change that. These
+followed, each measured on the shared machine, once or twice:
+
+| Change | Effect |
+| --- | --- |
+| Forked processes, with sorted chunks in shared memory | The scan takes 0.6 s in place of 1.2 to 3.5 s. |
+| One `syncfs` in place of a sync per blob | The writers take 0.5 to 0.9 s in place of 1.1 s; into tmpfs, 0.3 s. ext4 without a journal syncs the directory for each new file. |
+| 16 processes in place of 32 at this size | Forking takes 0.1 s per pass in place of 0.25 s. |
+| Not importing pandas, which pyarrow does if it is installed | 2 s less without bytecode caches. |
+| A fast path for hashing ids of one length | 825 to 730 CPU seconds on a 5 GB table by date, and the same wall time. |
+
+Together, alternately: 24.1, 20.4 and 22.1 s before; 2.1, 2.4 and 2.4 s after. This version was not
+timed on an idle machine, where the ratio may be lower. Tables by date remain slow, at 68 MB/s against
+307 MB/s by series: Parquet builds a dictionary of ids for each row group, and each is hashed and sorted.
