@@ -1,5 +1,6 @@
 """A dispatcher process: a child of a coordinator, which passes it the nodes' connections."""
 
+import asyncio
 import socket
 import sys
 from functools import partial
@@ -8,7 +9,7 @@ from pathlib import Path
 from gradcode.common.hashing import Buffer
 from gradcode.monitoring.logs import configure_logging
 from gradcode.nodes.fork_server import exit_with_parent
-from gradcode.nodes.links import CoordinatorLinks
+from gradcode.nodes.links import HEARTBEAT_SECONDS, MAX_SILENT_HEARTBEATS, CoordinatorLinks
 from gradcode.nodes.probe import RELEASE_DIGEST
 from gradcode.nodes.runtime import NodeEnvironment, run_node, wait_for_tick
 from gradcode.pki.credentials import Credentials
@@ -30,6 +31,8 @@ from gradcode.transport.connection import Connection, FrameLimits, accept_from
 
 CLIENT_LIMITS = FrameLimits(256 << 10, max_payload_size=16 << 20, max_frames_per_second=2000)
 MAX_CLIENT_QUEUE_BYTES = 16 << 20
+CHECKS_PER_HEARTBEAT = 4
+SILENT_CHECK_COUNT = 7  # A client is silent after this many checks without a frame.
 
 
 class DispatcherNode:
@@ -38,6 +41,7 @@ class DispatcherNode:
         self._connections: dict[str, Connection] = {}
         self._clients: dict[Connection, tuple[str, bool]] = {}  # The name, and if it is a relay's.
         self._new_connections: dict[str, list[Connection]] = {}  # Those without a Hello so far.
+        self._silent_checks: dict[Connection, int] = {}
 
     async def run(self) -> None:
         environment = self._environment = NodeEnvironment(self._credentials, self._send_frame, {})
@@ -45,10 +49,23 @@ class DispatcherNode:
         hello = Hello(PROTOCOL_VERSION, release=RELEASE_DIGEST, dispatcher_index=self._index)
         self._coordinators = CoordinatorLinks(self._credentials, hello, self._handle_order, ())
         accept_from(self._credentials, self._channel, DispatcherClientInput, self, CLIENT_LIMITS)
-        while not environment.failure.done():
+        watcher = asyncio.create_task(self._watch_clients())
+        while not (environment.failure.done() or watcher.done()):
             await wait_for_tick(self._service.tick_seconds)
             self._service.handle_tick()
-        await environment.failure
+        await (watcher if watcher.done() else environment.failure)
+
+    async def _watch_clients(self) -> None:
+        """Counting, unlike a clock, does not blame the clients for this process's own pause."""
+        while True:
+            await asyncio.sleep(HEARTBEAT_SECONDS / CHECKS_PER_HEARTBEAT)
+            counts = {client: self._silent_checks.get(client, 0) + 1 for client in self._clients}
+            self._silent_checks = counts
+            silent = [client for client, count in counts.items() if count >= SILENT_CHECK_COUNT]
+            self._service.set_silent_names(frozenset(self._clients[c][0] for c in silent))
+            for client in silent:
+                if counts[client] > MAX_SILENT_HEARTBEATS * CHECKS_PER_HEARTBEAT:
+                    client.close()
 
     def handle_open(self, connection: Connection) -> None:
         connection.max_queued_bytes = MAX_CLIENT_QUEUE_BYTES
@@ -72,6 +89,7 @@ class DispatcherNode:
         wire_size: int,
     ) -> None:
         client = self._clients.get(connection)
+        self._silent_checks.pop(connection, None)
         if isinstance(message, Heartbeat):
             connection.send(message)
         elif isinstance(message, Hello):

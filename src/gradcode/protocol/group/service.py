@@ -22,6 +22,7 @@ class DispatcherService:
         self._environment = environment
         self._dispatcher: Dispatcher | None = None
         self._attached: dict[str, None] = {}
+        self._silent_names: frozenset[str] = frozenset()
         self._is_changed = False
 
     @property
@@ -52,6 +53,11 @@ class DispatcherService:
             self._is_changed = True
             self._remove_workers([name])
 
+    def set_silent_names(self, names: frozenset[str]) -> None:
+        """Report these nodes as not attached, although their connections are open."""
+        self._is_changed |= names != self._silent_names
+        self._silent_names = names
+
     def handle_message(
         self, name: str, message: DispatcherInput, payload: Buffer, wire_size: int
     ) -> None:
@@ -68,6 +74,7 @@ class DispatcherService:
                 self._dispatcher.handle_order(Departure(name))
 
     def _send_status(self, pinged_at: float | None) -> None:
-        attached = tuple(self._attached) if self._is_changed else None
+        names = (name for name in self._attached if name not in self._silent_names)
+        attached = tuple(names) if self._is_changed else None
         self._is_changed = False
         self._environment.send(LEADER, DispatcherStatus(pinged_at, attached))

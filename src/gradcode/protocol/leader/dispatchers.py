@@ -24,6 +24,8 @@ MIN_SLOW_SECONDS, MIN_LOST_SECONDS, MAX_LOST_SECONDS = 0.15, 0.5, 2.0
 MIN_AVOIDANCE_SECONDS, MAX_AVOIDANCE_SECONDS = 5.0, 120.0
 # A group waits this long for all of its nodes to connect, and then leaves out a few.
 ATTACH_SECONDS = 1.0
+# A dispatcher that has not reached most workers of a group for this long is avoided.
+UNREACHED_SECONDS = 3.0
 # With fewer groups the leader's own dispatcher is idle most of the time, and saves a hop.
 MIN_GROUP_COUNT = 3
 GROUPS_PER_DISPATCHER = 3
@@ -48,6 +50,16 @@ class RemoteDispatcher:
     avoided_until: float = 0.0
     avoidance_seconds: float = MIN_AVOIDANCE_SECONDS
 
+    def reaches_majority(self, placed: GroupPlacement) -> bool:
+        members = [member for member in placed.members if member.is_connected]
+        return 2 * sum(member.name in self.attached for member in members) >= len(members)
+
+    def extend_avoidance(self, now: float) -> None:
+        """Avoid the dispatcher from now on, for twice as long as the previous time."""
+        if self.avoided_until < now + PING_SECONDS:
+            self.avoided_until = now + self.avoidance_seconds
+            self.avoidance_seconds = min(2 * self.avoidance_seconds, MAX_AVOIDANCE_SECONDS)
+
 
 class Dispatchers:
     def __init__(self, environment: Environment, spec: JobSpec) -> None:
@@ -59,7 +71,8 @@ class Dispatchers:
         self._assigned: dict[int, RemoteDispatcher] = {}  # By group.
         self._directed_at: dict[Member, dict[str, float]] = {}
         self._inputs: object = None
-        self._names: list[str] = []
+        self._groups: tuple[GroupPlacement, ...] = ()
+        self._names: list[str] = []  # For each of _groups.
         self._status_count = 0
 
     def add_dispatcher(self, name: str, site: str) -> None:
@@ -78,6 +91,7 @@ class Dispatchers:
         if message.attached is not None:
             dispatcher.attached = frozenset(message.attached)
             self._status_count += 1
+            self._check_reach(dispatcher)
         if message.pinged_at == dispatcher.pinged_at:
             dispatcher.is_awaited = False
             dispatcher.round_trips.add_sample(self._environment.get_time() - message.pinged_at)
@@ -92,13 +106,8 @@ class Dispatchers:
             is_lost = dispatcher.is_awaited and age > lost_seconds
             if is_lost:
                 self.lost_names.add(dispatcher.name)
-            if (is_lost or dispatcher.round_trips.median > slow_seconds) and (
-                dispatcher.avoided_until < now + PING_SECONDS
-            ):
-                dispatcher.avoided_until = now + dispatcher.avoidance_seconds
-                dispatcher.avoidance_seconds = min(
-                    2 * dispatcher.avoidance_seconds, MAX_AVOIDANCE_SECONDS
-                )
+            if is_lost or dispatcher.round_trips.median > slow_seconds:
+                dispatcher.extend_avoidance(now)
             if not dispatcher.is_awaited and age > PING_SECONDS:
                 dispatcher.pinged_at, dispatcher.is_awaited = now, True
                 self._environment.send(dispatcher.name, Ping(now))
@@ -108,7 +117,7 @@ class Dispatchers:
         usable = [d for _, d in sorted(self.remote.items()) if d.avoided_until <= now]
         inputs = (placement, usable, self._status_count)
         if inputs != self._inputs or (usable and LEADER in self._names):
-            self._inputs = inputs
+            self._inputs, self._groups = inputs, tuple(placement.groups)
             self._assign_groups(placement, usable)
             self._directed_at = {m: at for m, at in self._directed_at.items() if m.is_connected}
             self._names = [
@@ -122,6 +131,13 @@ class Dispatchers:
             self.local.handle_order(order)
         else:
             self._environment.send(name, order)
+
+    def _check_reach(self, dispatcher: RemoteDispatcher) -> None:
+        """Give up a dispatcher that answers the leader, but has lost most workers of a group."""
+        for placed, name in zip(self._groups, self._names, strict=True):
+            if name == dispatcher.name and not dispatcher.reaches_majority(placed):
+                self.lost_names.add(name)
+                dispatcher.extend_avoidance(self._environment.get_time())
 
     def _assign_groups(self, placement: Placement, usable: list[RemoteDispatcher]) -> None:
         """Keep a group where it is while that is as good, since a move needs new connections."""
@@ -149,6 +165,11 @@ class Dispatchers:
             absent = [member for member in members if member.name not in dispatcher.attached]
             is_usable &= len(absent) <= tolerance
             is_usable &= all(now - times[member] > ATTACH_SECONDS for member in absent)
+        if not dispatcher.reaches_majority(placed) and all(
+            now - self._direct(member, dispatcher.name, now) > UNREACHED_SECONDS
+            for member in placed.members
+        ):
+            dispatcher.extend_avoidance(now)
         return dispatcher.name if is_usable else LEADER
 
     def _direct(self, member: Member, name: str, now: float) -> float:
