@@ -191,6 +191,12 @@ def test_ambiguous_field_order_is_an_error(tmp_path, text):
         prepare_rows(tmp_path, [("a", text, 1)])
 
 
+def test_days_without_a_year_are_not_read_as_month_labels(tmp_path):
+    rows = [("a", get_date(day).strftime("%b-%d"), 1) for day in range(60)]
+    with pytest.raises(InputError, match=r"line 2.*day without a year.*data\.time_format"):
+        prepare_rows(tmp_path, rows)
+
+
 MONTHS = [date(2022 + month // 12, month % 12 + 1, 1) for month in range(24)]
 
 

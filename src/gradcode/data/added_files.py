@@ -73,6 +73,6 @@ def find_repeated_files(
     if repeated_indices:
         first_name, count = names[min(repeated_indices)], len(repeated_indices)
         logger.info(
-            "Skipped %d files that the dataset already sums, such as %s.", count, first_name
+            "Skipped the files that the dataset already sums: %d, such as %s.", count, first_name
         )
     return repeated_indices

@@ -29,6 +29,11 @@ _CLOCK = re.compile(
     r"(?:(Z|UTC|GMT)|(?:UTC|GMT)?([+-])(\d\d):?(\d\d)?)?",
     re.IGNORECASE,
 )
+_MONTH_AND_NUMBER = re.compile(r"[A-Za-z]+\W+\d\d")
+_NO_YEAR = (
+    'may be a day without a year; add the year, or set data.time_format, such as "%b-%y", if the '
+    "number is a year"
+)
 _WEEKDAY = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]* ")
 _QUARTER = re.compile(r"(?P<year>\d{4}) ?q(?P<number>[1-4])|q(?P<n>[1-4]) ?(?P<y>\d{4}|\d\d)")
 # A date's fields, joined by spaces, and their strptime format under each of FIELD_ORDERS.
@@ -135,6 +140,14 @@ def _convert_typed_times(column: pa.Array) -> IntegerArray:
     return pack_timestamps(times, times - convert_to_seconds(column) if has_zone else None)
 
 
+def _may_lack_years(texts: list[str]) -> bool:
+    """Return whether labels such as Jan-22 run through the days of a month."""
+    if not all(map(_MONTH_AND_NUMBER.fullmatch, texts)):
+        return False
+    numbers = [int(text[-2:]) for text in texts]
+    return 1 <= min(numbers) <= 4 and 26 <= max(numbers) <= 31
+
+
 def parse_times(
     column: pa.Array, time_format: str | None, orders: Collection[str]
 ) -> dict[str, IntegerArray]:
@@ -142,10 +155,11 @@ def parse_times(
     is_typed = pa.types.is_timestamp(column.type) or pa.types.is_date(column.type)
     if is_typed and time_format != "integer":
         return dict.fromkeys(orders, _convert_typed_times(column))
+    texts = [text or "" for text in convert_to_text(column).to_pylist()]
+    if time_format is None and _may_lack_years(texts):
+        raise ValueAtIndexError(0, _NO_YEAR)
     try:
-        rows = [
-            _parse_time(text or "", time_format) for text in convert_to_text(column).to_pylist()
-        ]
+        rows = [_parse_time(text, time_format) for text in texts]
     except re.error as error:
         raise InputError(f"data.time_format = {time_format!r} is invalid: {error}") from error
     readings, invalid_index = {}, 0
