@@ -41,7 +41,7 @@ PROCESS_TYPES = {
     "relay": ("relay", RelayProcess),
     "dispatcher": ("coordinator", DispatcherProcess),
 }
-RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace")
+RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace", "wrong_merge")
 
 
 class Simulation:
@@ -199,10 +199,9 @@ class Simulation:
     def _drop_connections(self, client: ClientProcess, detection_seconds: float) -> None:
         client.disconnect(detection_seconds)
         self._close_dispatcher_connections(client, detection_seconds)
-        for worker in self.clients.values():
-            if isinstance(worker, WorkerProcess):
-                for connection in worker.relay_connections.values():
-                    connection.is_closed |= client in (worker, connection.server)
+        for other in self.clients.values():
+            for connection in other.relay_connections.values():
+                connection.is_closed |= client in (other, connection.server)
 
     def _close_dispatcher_connections(self, client: ClientProcess, seconds: float) -> None:
         connections = [*client.dispatcher_connections.values()]

@@ -38,6 +38,10 @@ def mutate_value(value: Any, random: Random) -> Any:
             return replace(value, **{name: mutate_value(getattr(value, name), random)})
         case (bytes(), int(), str()):  # An arrival of a Receipt has a fixed length.
             return _mutate_item(value, random)
+        case dict() if any(isinstance(item, Struct) for item in value.values()):
+            name = random.choice(list(value))
+            mutated = value | {name: mutate_value(value[name], random)}
+            return random.choice(({}, value | {random.choice(STRINGS): value[name]}, mutated))
         case dict():
             return {random.choice(STRINGS): random.choice(STRINGS)}
         case ():
@@ -57,6 +61,7 @@ def _create_unrequested_message(step_id: bytes, random: Random) -> Message:
     kind = random.choice(get_args(messages.ErrorReport.__annotations__["kind"]))
     part = messages.Part(step_id, step_id, index, b"")
     digest = messages.PartDigest("worker-0", step_id, index, step_id, b"")
+    slice_sum = messages.SliceSum(step_id, index, (0,), (digest,), b"", b"")
     return random.choice(
         (
             messages.Probe("job", "probe", 1.0, ""),
@@ -66,7 +71,9 @@ def _create_unrequested_message(step_id: bytes, random: Random) -> Message:
             part,
             messages.Attestation(step_id, step_id[:8], (index,), (step_id,), b""),
             messages.Receipt(step_id, ((step_id, index, "worker-0"),)),
-            messages.SliceSum(step_id, index, (0,), (digest,), b""),
+            slice_sum,
+            messages.MergedSum(step_id, index, {"relay-0": slice_sum}, b"", b""),
+            messages.MergeFailure(step_id, index, ("relay-0", "relay-1")),
             messages.TraceReply(step_id, index, (messages.TracedGroup(0, b"", (digest,)),), b""),
             messages.TracedSum(step_id, index, 0),
         )
@@ -90,8 +97,9 @@ def sign_frame(message: Message, payload: bytes, process: Process) -> Frame:
             statement = statements.encode_error_statement(
                 message.step_id, message.shard, message.kind
             )
-        case messages.SliceSum():
-            statement = statements.encode_sum_statement(message, digest)
+        case messages.SliceSum() | messages.MergedSum():
+            message = replace(message, digest=digest) if payload else message
+            statement = statements.encode_sum_statement(message)
         case messages.TraceReply() if (cell := (message.step_id, message.slice_index)) in traces:
             statement = statements.encode_trace_statement(traces[cell], message.groups)
         case _:

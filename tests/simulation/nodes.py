@@ -26,6 +26,7 @@ from gradcode.protocol.messages import (
     RelayAddress,
     RelayDirectory,
     RelayOrder,
+    SliceSum,
     UpdateManifest,
     WorkerOrder,
 )
@@ -171,6 +172,7 @@ class ClientProcess(Process):
         super().__init__(simulation, identity)
         self.connection: Connection | None = None
         self.dispatcher_connections: dict[str, Connection | None] = {}
+        self.relay_connections: dict[str, Connection] = {}
         self.filters: list[FrameFilter] = []
         self.mutation_rate = 0.0  # The probability of one more mutated copy before a frame.
 
@@ -204,6 +206,12 @@ class ClientProcess(Process):
     def find_connection(self, name: str) -> Connection | None:
         return self.connection if name == LEADER else self.dispatcher_connections.get(name)
 
+    def connect_relay(self, name: str) -> Connection:
+        connection, relay = self.relay_connections.get(name), self.simulation.clients[name]
+        if connection is None or connection.is_closed or connection.server is not relay:
+            connection = self.relay_connections[name] = Connection(self, relay)
+        return connection
+
     def set_dispatchers(self, names) -> None:
         if not self.dispatcher_connections and names:
             self.call_later(0, self._connect_dispatchers)
@@ -233,7 +241,6 @@ class WorkerProcess(ClientProcess):
         super().__init__(simulation, identity)
         self.channel: Channel = simulation.channel
         self.core = simulation.create_worker_core(self)
-        self.relay_connections: dict[str, Connection] = {}
         self._directories: tuple[tuple[RelayAddress, ...], ...] = ((), ())
         self._is_downloading = False
 
@@ -251,10 +258,7 @@ class WorkerProcess(ClientProcess):
     def find_connection(self, name: str) -> Connection | None:
         if not any(relay.name == name for relays in self._directories for relay in relays):
             return super().find_connection(name)
-        connection, relay = self.relay_connections.get(name), self.simulation.clients[name]
-        if connection is None or connection.is_closed or connection.server is not relay:
-            connection = self.relay_connections[name] = Connection(self, relay)
-        return connection
+        return self.connect_relay(name)
 
     def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
         match message:
@@ -298,8 +302,13 @@ class RelayProcess(ClientProcess):
     def is_parallel(self, executor: Executor) -> bool:
         return True
 
+    def find_connection(self, name: str) -> Connection | None:
+        is_relay = isinstance(self.simulation.clients.get(name), RelayProcess)
+        return self.connect_relay(name) if is_relay else super().find_connection(name)
+
     def handle_frame(self, sender: Process, message: Message, payload: Buffer) -> None:
-        if sender.identity.role == "worker" and not isinstance(message, Part):
+        allowed_type = {"worker": Part, "relay": SliceSum}.get(sender.identity.role, Message)
+        if not isinstance(message, allowed_type):
             return
         match message:
             case JobOffer():
@@ -309,6 +318,8 @@ class RelayProcess(ClientProcess):
                 self.set_dispatchers(message.names)
             case Dismissal():
                 self.simulation.crash_client(self, 0)
+            case SliceSum() if self.core:
+                self.core.merger.handle_input(sender.identity, message, payload)
             case Part() if self.core:
                 self.core.handle_part(sender.identity, message, payload)
             case _ if self.core and isinstance(message, RelayOrder):

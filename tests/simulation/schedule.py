@@ -41,6 +41,7 @@ WITHHELD_TYPES = {
     "relay": ("Receipt", "SliceSum", "TraceReply", "TracedSum"),
 }
 BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (6, 61), (13, 4093), (24, 251))
+MERGED_SHARE = 0.25  # Of the schedules.
 # Idle; beyond the first prime's range; beyond the range of a repair.
 AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
 
@@ -225,7 +226,39 @@ def draw_schedule(seed: int) -> Schedule:
         behaviors=tuple(_draw_behavior(schedule, random) for _ in range(behavior_count)),
         liar_compute_factor=random.choice((1, 1, 0.01)),
     )
-    return _draw_dispatch(schedule, random)
+    schedule = _draw_dispatch(schedule, random)
+    return _draw_merges(schedule, random) if random.random() < MERGED_SHARE else schedule
+
+
+def _draw_merges(schedule: Schedule, random: Random) -> Schedule:
+    """Select routing = "merged", on a fleet that has sums to merge, and add faults of relays."""
+    site_count = random.choice((2, 3))
+    schedule = replace(
+        schedule,
+        coding=msgspec.structs.replace(schedule.coding, routing="merged"),
+        site_count=site_count,
+        group_count=max(schedule.group_count, site_count),
+        relay_count=max(schedule.relay_count, random.choice((2, site_count, 2 * site_count))),
+    )
+    faults = tuple(
+        replace(
+            _draw_fault(schedule, random),
+            names=(random.choice(schedule.relay_names),),
+            message_type=random.choice(("SliceSum", "MergedSum", "MergeFailure")),
+        )
+        for _ in range(random.choice((0, 1, 2)))
+    )
+    behaviors = tuple(
+        RelayFault(
+            step=random.randrange(schedule.step_count),
+            relays=tuple(random.sample(schedule.relay_names, random.choice((1, 1, 2)))),
+            behavior=random.choice((*get_args(fault_file.MergeBehavior), "wrong_sum")),
+        )
+        for _ in range(random.choice((0, 1, 2)))
+    )
+    return replace(
+        schedule, faults=schedule.faults + faults, behaviors=schedule.behaviors + behaviors
+    )
 
 
 def _draw_dispatch(schedule: Schedule, random: Random) -> Schedule:

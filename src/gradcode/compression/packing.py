@@ -1,5 +1,7 @@
 """Lossless packing of int32 vectors, with one bit width per block of 256 values."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -37,6 +39,14 @@ def unpack_integers(data: Buffer, length: int) -> NDArray[np.int32]:
         if kernels.unpack_integers(data, values):
             return values
     raise ValueError(f"data is not a packed vector of {length} integers")
+
+
+def add_packed_integers(vectors: Sequence[Buffer], length: int) -> NDArray[np.int32]:
+    """Return the sum of packed vectors of length values each, modulo 2**32."""
+    total = unpack_integers(vectors[0], length)
+    for vector in vectors[1:]:
+        total += unpack_integers(vector, length)
+    return total
 
 
 def locate_segments(data: Buffer, layout: Layout, segments: range | None = None) -> NDArray:

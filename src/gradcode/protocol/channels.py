@@ -17,6 +17,7 @@ from gradcode.protocol.messages import (
     RelayDirectory,
     RelayOrder,
     Round,
+    SliceSum,
     StatusReply,
     StatusRequest,
     StepMessage,
@@ -55,6 +56,6 @@ CoordinatorOutput = (
     | DispatchOrder
     | Ping
 )
-RelayInput = Part | BlobRequest | Subscription
+RelayInput = Part | SliceSum | BlobRequest | Subscription
 DispatcherClientInput = Hello | Heartbeat | DispatcherInput
 DispatcherOutput = Heartbeat | Round | WorkerOrder

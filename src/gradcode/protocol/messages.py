@@ -249,6 +249,13 @@ class Release(Message, frozen=True):
 # Relays
 
 
+class MergeOrder(Struct, frozen=True, array_like=True):
+    """The root adds the sums of its children to its own, and sends the leader the result."""
+
+    root: RelayAddress
+    children: tuple[str, ...]  # Empty unless the recipient is the root.
+
+
 class RelayPlan(Message, frozen=True):
     """A second plan for the same step adds slices."""
 
@@ -257,6 +264,7 @@ class RelayPlan(Message, frozen=True):
     groups_by_slice: dict[int, tuple[int, ...]]
     live_steps: tuple[bytes, ...]
     version: int
+    merges: dict[int, MergeOrder] = {}  # By slice.
 
 
 class Denylist(Message, frozen=True):
@@ -290,13 +298,39 @@ class PartDigest(Struct, frozen=True, array_like=True):
 
 
 class SliceSum(Message, frozen=True):
-    """Payload: the packed integer sum of groups."""
+    """Payload: the packed integer sum of groups. The leader gets none if it went to a root."""
 
     step_id: bytes
     slice_index: int
     groups: tuple[int, ...]
     suspect_parts: tuple[PartDigest, ...]  # The inputs of groups whose parity showed an error.
+    digest: bytes  # Of the packed sum.
     signature: bytes
+
+
+class MergedSum(Message, frozen=True):
+    """Payload: the packed sum of the payloads of inputs."""
+
+    step_id: bytes
+    slice_index: int
+    inputs: dict[str, SliceSum]  # By relay, in the order of their arrival at the root.
+    digest: bytes  # Of the payload.
+    signature: bytes
+
+
+class SumRequest(Message, frozen=True):
+    """Cancels the merge of a slice. The relay sends its own sum to the leader."""
+
+    step_id: bytes
+    slice_index: int
+
+
+class MergeFailure(Message, frozen=True):
+    """A root's reply to a SumRequest, if it was still waiting for inputs."""
+
+    step_id: bytes
+    slice_index: int
+    missing_children: tuple[str, ...]
 
 
 class Trace(Message, frozen=True):
@@ -334,7 +368,8 @@ class TracedSum(Message, frozen=True):
 # What a dispatcher exchanges with workers and relays.
 DispatcherInput = Ready | Progress | ErrorReport | Attestation | Receipt
 WorkerOrder = Plan | Assign | Encode | AttestationRequest | Release
-RelayOrder = RelayPlan | Round | Withdraw | Trace
+RelayOrder = RelayPlan | Round | Withdraw | Trace | SumRequest
 # What reaches the leader itself.
-SumMessage = Part | SliceSum | TraceReply | TracedSum
+RelayReply = SliceSum | MergedSum | MergeFailure | TraceReply | TracedSum
+SumMessage = Part | RelayReply
 StepMessage = DispatcherInput | SumMessage

@@ -3,7 +3,7 @@
 import msgspec
 
 from gradcode.common.hashing import compute_short_digest
-from gradcode.protocol.messages import SliceSum, Trace, TracedGroup
+from gradcode.protocol.messages import MergedSum, SliceSum, Trace, TracedGroup
 
 
 def encode_part_statement(round_id: bytes, slice_index: int, digest: bytes) -> bytes:
@@ -20,9 +20,9 @@ def encode_error_statement(step_id: bytes, shard: int, kind: str) -> bytes:
     return msgspec.msgpack.encode(("error", step_id, shard, kind))
 
 
-def encode_sum_statement(message: SliceSum, digest: bytes) -> bytes:
+def encode_sum_statement(message: SliceSum | MergedSum) -> bytes:
     unsigned = msgspec.structs.replace(message, signature=b"")
-    return msgspec.msgpack.encode(("sum", unsigned, digest))
+    return msgspec.msgpack.encode(("sum", unsigned))
 
 
 def encode_trace_statement(trace: Trace, groups: tuple[TracedGroup, ...]) -> bytes:

@@ -76,7 +76,9 @@ class CodingConfig(Section, frozen=True):
     # Which relays add a slice: one per site, or one for the whole fleet. "fleet" sends the leader
     # one vector in place of one per site, but sends most messages between sites; select it where
     # those links are as fast as the ones within a site (journal/sum-routing.md).
-    routing: Literal["site", "fleet"] = "site"
+    # "merged" also sends it one vector, and only sums between sites, but adds a hop to each step;
+    # select it where the leader's bandwidth limits a step.
+    routing: Literal["site", "fleet", "merged"] = "site"
 
     @property
     def signer_count(self) -> int:

@@ -41,6 +41,7 @@ RelayBehavior = Literal[
     "corrupt_downloads",
     "crash_in_download",
 ]
+MergeBehavior = Literal["wrong_merge", "withhold_merge", "withhold_merge_input"]
 
 
 class Fault(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="kind"):
@@ -144,7 +145,7 @@ class Incompatible(NodeFault, frozen=True, tag="incompatible"):
 
 
 class RelayFault(NodeFault, frozen=True, kw_only=True, tag="faulty_relay"):
-    behavior: RelayBehavior
+    behavior: RelayBehavior | MergeBehavior
     delay_s: Seconds = 1.0  # Of behavior "slow".
 
     def get_role(self) -> Role:

@@ -7,6 +7,8 @@ from gradcode.common.hashing import Buffer
 from gradcode.protocol.decoder import IntegerArray
 from gradcode.protocol.environment import Environment, Executor, Result
 from gradcode.protocol.messages import (
+    LEADER,
+    MergedSum,
     Message,
     Receipt,
     RelayOrder,
@@ -16,7 +18,8 @@ from gradcode.protocol.messages import (
     TracedSum,
     TraceReply,
 )
-from gradcode.protocol.relay.core import RelayCore
+from gradcode.protocol.relay.core import Frame, RelayCore
+from gradcode.protocol.relay.merger import SignedSum
 from gradcode.schema.job import JobSpec
 from gradcode.testing.effects import Timer
 from gradcode.testing.faults import FaultFile, RelayFault
@@ -27,6 +30,7 @@ WITHHELD_TYPES: dict[str, tuple[type[Message], ...]] = {
     "withhold_sum": (SliceSum,),
     "wrong_sum_without_trace": (TraceReply, TracedSum),
     "false_receipts": (SliceSum,),
+    "withhold_merge": (MergedSum,),
 }
 
 
@@ -82,12 +86,17 @@ class FaultyRelayCore(RelayCore):
             self._send(message.dispatcher, Receipt(message.step_id, tuple(arrivals)))
         super().handle_message(message)
 
-    def create_sum(self, header: SliceSum, total: IntegerArray) -> tuple[Message, Buffer]:
+    def create_sum(self, header: SliceSum, total: IntegerArray) -> SignedSum:
         if self.behavior == "add_prime":
             total[0] += self.spec.code.prime
         elif self.behavior.startswith("wrong_sum"):
             total[-1] += 1
         return super().create_sum(header, total)
+
+    def create_merged_sum(self, header: MergedSum, total: IntegerArray) -> Frame:
+        if self.behavior == "wrong_merge":
+            total[-1] += 1
+        return super().create_merged_sum(header, total)
 
     def serve_blob(self, send: Callable[[Buffer], None], data: Buffer) -> None:
         """Pass to send whatever a worker gets for its download of data."""
@@ -97,6 +106,9 @@ class FaultyRelayCore(RelayCore):
             self._deliver(partial(send, data))
 
     def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        is_merge_input = isinstance(message, SliceSum) and name != LEADER
+        if is_merge_input and self.behavior == "withhold_merge_input":
+            return
         if not isinstance(message, WITHHELD_TYPES.get(self.behavior, ())):
             self._deliver(partial(self._send, name, message, payload))
 

@@ -2,7 +2,9 @@
 
 from dataclasses import dataclass, replace
 from random import Random
-from typing import Literal
+from typing import Literal, get_args
+
+import msgspec
 
 from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.schema.job import JOB_REVISION
@@ -24,7 +26,14 @@ DELAYED_TYPES = (
     *("AttestationRequest", "Attestation", "Release", "Trace", "TraceReply", "ErrorReport"),
     *("RelayPlan", "GroupPlan", "KeyOrder", "AuditOrder", "Reroute", "Reports", "Dismissal"),
 )
+MERGE_TYPES = ("SliceSum", "MergedSum", "SumRequest", "MergeFailure")
 MAX_CRASH_COUNT = 3
+
+
+# What relays do with routing = "merged". A root that "forges" adds the tactic's error, and one that
+# "frames" also names an input that its child has not signed. A child that "equivocates" sends the
+# root another sum than it announces; one that "swaps" answers a SumRequest with another sum.
+MergeTactic = Literal["", "forges", "frames", "equivocates", "swaps", "ignores_requests"]
 
 
 @dataclass(frozen=True)
@@ -46,6 +55,7 @@ class Attack:
     first_version: int = 1  # The coalition follows the protocol in earlier ones.
     delay_rules: tuple[DelayRule, ...] = ()
     delay_seconds: float = 5.0  # Of a frame that a tactic delays.
+    merge_tactics: tuple[MergeTactic, ...] = ("",)  # Relay i follows item i modulo their count.
     seconds: float = 20.0  # After this time, no frame is delayed or withheld and no node crashes.
 
 
@@ -97,7 +107,7 @@ def draw_attack(seed: int, colluder_count: int = 10, max_colluders: int = 10) ->
     if name == "hidden_overflow":
         schedule = replace(schedule, amplitudes={(2, 0): max(AMPLITUDES)})
     rate, unit = random.choice((0, 0.05, 0.2, 0.6)), schedule.shard_seconds
-    return Attack(
+    attack = Attack(
         schedule,
         tuple(mutate_tactic(tactic, rate, random) for tactic in 2 * ATTACKS[name]),
         name,
@@ -110,4 +120,17 @@ def draw_attack(seed: int, colluder_count: int = 10, max_colluders: int = 10) ->
         ),
         delay_seconds=unit * random.choice((2, 10, 40)),
         seconds=unit * random.choice((15, 30, 60)),
+    )
+    can_merge = schedule.site_count > 1 and schedule.relay_count > 0
+    return _draw_merges(attack, random) if can_merge and random.random() < 0.6 else attack
+
+
+def _draw_merges(attack: Attack, random: Random) -> Attack:
+    coding = msgspec.structs.replace(attack.schedule.coding, routing="merged")
+    rule = DelayRule(random.choice(MERGE_TYPES), random.choice((0, 0.3, 1)), attack.delay_seconds)
+    return replace(
+        attack,
+        schedule=replace(attack.schedule, coding=coding),
+        delay_rules=(*attack.delay_rules, rule),
+        merge_tactics=tuple(random.choices(get_args(MergeTactic), k=random.choice((1, 2, 3)))),
     )

@@ -50,7 +50,8 @@ class ForgerySimulation(Simulation):
         return super().create_worker_core(process)
 
     def create_relay_core(self, process: RelayProcess) -> ColludingRelay:
-        return ColludingRelay(process, self.coalition)
+        tactics, index = self.attack.merge_tactics, self.schedule.relay_names.index(process.name)
+        return ColludingRelay(process, self.coalition, tactics[index % len(tactics)])
 
     def reach_phase(self, phase, version: int) -> None:
         if phase == "save":

@@ -8,40 +8,56 @@ from msgspec.structs import replace
 
 from gradcode.coding import lift_residues
 from gradcode.common.hashing import Buffer, compute_short_digest
-from gradcode.compression.packing import pack_integers
+from gradcode.compression.packing import pack_integers, unpack_integers
 from gradcode.pki.credentials import Identity
 from gradcode.protocol.messages import (
+    LEADER,
+    MergedSum,
+    Message,
     Part,
     PartDigest,
     Receipt,
     RelayOrder,
     Round,
     SliceSum,
+    SumRequest,
     Trace,
     TracedGroup,
     TracedSum,
     TraceReply,
 )
 from gradcode.protocol.relay.core import Frame, GroupSum, RelayCore
+from gradcode.protocol.signed_sums import sign_sum
 from gradcode.protocol.statements import encode_trace_statement
+from simulation.adversary.attack import MergeTactic
 from simulation.adversary.coalition import Coalition, Plot
 from simulation.adversary.worker import ColludingWorker
 from simulation.nodes import RelayProcess
 
 
 class ColludingRelay(RelayCore):
-    def __init__(self, process: RelayProcess, coalition: Coalition) -> None:
+    def __init__(
+        self, process: RelayProcess, coalition: Coalition, merge_tactic: MergeTactic = ""
+    ) -> None:
         super().__init__(process, coalition.simulation.spec)
         self._name, self._coalition = process.name, coalition
         self._victims: defaultdict[bytes, set[str]] = defaultdict(set)  # By round_id.
         self._errors: dict[tuple[bytes, int], np.ndarray] = {}  # By step_id and slice.
+        self._merge_tactic = merge_tactic
+        if merge_tactic in ("equivocates", "swaps"):
+            self._send, process.send = process.send, self._send_frame
 
     def handle_message(self, message: RelayOrder) -> None:
         if isinstance(message, Round) and self._get_fault(message.step_id) == "false_receipts":
             slices = range(self._coalition.get_plot(message.step_id).plan.slice_count)
             arrivals = tuple((message.round_id, i, n) for i in slices for n in message.workers)
             self.environment.send(message.dispatcher, Receipt(message.step_id, arrivals))
-        super().handle_message(message)
+        if not (
+            isinstance(message, SumRequest)
+            and self._merge_tactic == "ignores_requests"
+            and self._coalition.is_withholding
+        ):
+            super().handle_message(message)
 
     def handle_part(self, sender: Identity, header: Part, payload: Buffer) -> None:
         fault = self._get_fault(header.step_id)
@@ -71,6 +87,32 @@ class ColludingRelay(RelayCore):
         if state and self._get_fault(header.step_id) == "false_parity":
             header = replace(header, suspect_parts=state.sums[header.groups[0]].parts)
         return super().create_sum(header, total + error)
+
+    def create_merged_sum(self, header: MergedSum, total: np.ndarray) -> Frame:
+        if self._merge_tactic not in ("forges", "frames"):
+            return super().create_merged_sum(header, total)
+        coalition, plot = self._coalition, self._coalition.get_plot(header.step_id)
+        segments = self._layout.split_slices(plot.plan.slice_count)[header.slice_index]
+        error = self._layout.gather_segments(coalition.create_error(plot), segments)
+        error = error + coalition.create_collision(plot, len(total))
+        if error.any():
+            coalition.simulation.liar_names.add(self._name)
+        if self._merge_tactic == "frames":
+            child = next(name for name in header.inputs if name != self._name)
+            forged, _ = sign_sum(header.inputs[child], error, self.environment.sign)
+            header = replace(header, inputs=header.inputs | {child: forged})
+        return super().create_merged_sum(header, total + error)
+
+    def _send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
+        """Sign a second sum, for the root or for the leader, of a slice that is merged."""
+        is_target = (name == LEADER) == (self._merge_tactic == "swaps")
+        if isinstance(message, SliceSum) and len(payload) and is_target:
+            state = self.merger._get_state(message)
+            if state and state.own_sum:
+                values = unpack_integers(payload, self._layout.get_length(state.segments))
+                message, payload = sign_sum(message, values + 1, self.environment.sign)
+                self._coalition.simulation.liar_names.add(self._name)
+        self._send(name, message, payload)
 
     def _get_fault(self, step_id: bytes) -> str:
         coalition = self._coalition

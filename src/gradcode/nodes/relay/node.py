@@ -5,6 +5,8 @@ import time
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_core_count
 from gradcode.errors import GradcodeError
@@ -12,11 +14,13 @@ from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.nodes.probe import RELEASE_DIGEST
+from gradcode.nodes.relay.root_links import RootLinks
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.channels import RelayInput
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
+    HOSTED_RELAY_SUFFIX,
     PROTOCOL_VERSION,
     Blob,
     BlobRequest,
@@ -25,7 +29,10 @@ from gradcode.protocol.messages import (
     Hello,
     JobOffer,
     Message,
+    Part,
     RelayOrder,
+    RelayPlan,
+    SliceSum,
     Subscription,
     UpdateChunk,
 )
@@ -42,6 +49,7 @@ REQUEST_RETRY_SECONDS = 1.0
 DOWNLOAD_EXPIRY_SECONDS = 30.0
 MAX_PENDING_DOWNLOADS = 4 * MAX_REQUEST_DIGESTS  # For each worker.
 MAX_DECODER_THREADS = 4
+MAX_UNUSED_CONNECTIONS = 2  # For each identity: those of a worker and of its hosted relay.
 
 
 @dataclass
@@ -68,6 +76,9 @@ class Relay:
         self._chunk_feed = ChunkFeed(self._send_chunk)
         self._downloads: dict[str, PendingDownload] = {}
         self._workers: dict[str, Connection] = {}
+        self._children: dict[str, Connection] = {}  # The relays that send their sums here.
+        self._unused: dict[str, list[Connection]] = {}  # Without a frame so far.
+        self._root_links = RootLinks(credentials)
         self._awaited: dict[Connection, set[str]] = {}
         self._denied_names: frozenset[str] = frozenset()
         self._readmission_count = 0
@@ -101,40 +112,72 @@ class Relay:
         finally:
             listener.close()
             self._coordinators.close()
+            self._root_links.close()
             for connection in self._awaited:
                 connection.close()
             self._environment.close()
 
     def handle_open(self, connection: Connection) -> None:
         peer = connection.peer
-        if peer.role != "worker" or peer.name in self._denied_names:
+        if peer.role not in ("worker", "relay") or peer.name in self._denied_names:
             connection.close()
             return
-        if previous := self._workers.get(peer.name):
-            previous.close()
         connection.max_queued_bytes = MAX_WORKER_QUEUE_BYTES
-        self._workers[peer.name], self._awaited[connection] = connection, set()
+        self._awaited[connection] = set()
+        unused = self._unused.setdefault(peer.name, [])
+        unused.append(connection)
+        if len(unused) > MAX_UNUSED_CONNECTIONS:
+            unused.pop(0).close()
 
     def handle_close(self, connection: Connection) -> None:
         for digest in self._awaited.pop(connection, ()):
             self._downloads[digest].waiters.discard(connection)
             if not self._downloads[digest].waiters:
                 del self._downloads[digest]
-        if self._workers.get(connection.peer.name) is connection:
-            del self._workers[connection.peer.name]
+        self._remove_unused(connection)
+        for connections in (self._workers, self._children):
+            if connections.get(connection.peer.name) is connection:
+                del connections[connection.peer.name]
 
     def handle_frame(
         self, connection: Connection, message: RelayInput, payload: Buffer, wire_size: int
     ) -> None:
-        if isinstance(message, BlobRequest):
+        if self._remove_unused(connection):
+            self._register_connection(connection, isinstance(message, SliceSum))
+        if isinstance(message, SliceSum) != (connection.peer.role == "relay"):
+            connection.close(f"a {connection.peer.role} may not send {type(message).__name__}")
+        elif isinstance(message, BlobRequest):
             self._serve_blobs(connection, message)
         elif isinstance(message, Subscription):
             self._chunk_feed.add_subscription(connection.peer.name, message.parent_id)
-        elif self._core:
+        elif self._core and isinstance(message, Part):
             self._core.handle_part(connection.peer, message, payload)
+        elif self._core and isinstance(message, SliceSum):
+            self._core.merger.handle_input(connection.peer, message, payload)
+
+    def _remove_unused(self, connection: Connection) -> bool:
+        unused = self._unused.get(connection.peer.name, [])
+        if is_unused := connection in unused:
+            unused.remove(connection)
+            if not unused:
+                del self._unused[connection.peer.name]
+        return is_unused
+
+    def _register_connection(self, connection: Connection, is_child: bool) -> None:
+        """Only the first frame distinguishes a hosted relay from its worker."""
+        if is_child and connection.peer.role == "worker":
+            name = connection.peer.name + HOSTED_RELAY_SUFFIX
+            connection.peer = replace(connection.peer, name=name, role="relay")
+        connections = self._children if connection.peer.role == "relay" else self._workers
+        if previous := connections.get(connection.peer.name):
+            previous.close()
+        connections[connection.peer.name] = connection
 
     def _send_frame(self, name: str, message: Message, payload: Buffer) -> None:
-        self._coordinators.send_frame(name, message, payload)
+        if link := self._root_links.by_name.get(name):
+            link.send(message, payload)
+        else:
+            self._coordinators.send_frame(name, message, payload)
 
     def _send_chunk(self, name: str, header: UpdateChunk, chunk: Buffer) -> None:
         if connection := self._workers.get(name):
@@ -155,6 +198,8 @@ class Relay:
     def _handle_leader_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:
             case _ if self._core and isinstance(message, RelayOrder):
+                if isinstance(message, RelayPlan):
+                    self._root_links.handle_plan(message)
                 self._core.handle_message(message)
             case UpdateChunk():
                 self._chunk_feed.add_chunk(message, payload)
@@ -166,13 +211,15 @@ class Relay:
                 if self._core:
                     self._core.request_receipts = partial(self._schedule_receipts, self._core)
                 self._chunk_feed.clear_chunks()
+                self._root_links.close()
             case Denylist() if message.readmission_count >= self._readmission_count:
                 if message.readmission_count > self._readmission_count:
                     self._denied_names = frozenset()
                 self._readmission_count = message.readmission_count
                 self._denied_names |= set(message.names)
-                for worker in self._denied_names & self._workers.keys():
-                    self._workers[worker].close()
+                for connection in self._awaited:
+                    if connection.peer.name in self._denied_names:
+                        connection.close()
             case Dismissal():
                 self._environment.fail(GradcodeError(f"this relay is {message.reason}"))
 

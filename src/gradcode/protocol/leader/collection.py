@@ -12,7 +12,7 @@ from gradcode.protocol.decoder import Inputs, IntegerArray, SliceDecoder, decode
 from gradcode.protocol.dispatch_messages import GroupReport, RepairOrder
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.partial_sums import PartialSums
-from gradcode.protocol.leader.relay_sums import PartialSum, RelayTask
+from gradcode.protocol.leader.relay_sums import Merge, PartialSum, RelayTask
 from gradcode.protocol.leader.relay_tasks import RelayTasks
 from gradcode.protocol.messages import PartDigest, Round
 from gradcode.training.numerics import TrainingState
@@ -69,6 +69,9 @@ class Collection:
     ) -> None:
         """Replace a sum that fails its fingerprints: trace it, repair it or recompute it."""
         self.sums.remove_sum(rejected)
+        if isinstance(rejected.source, Merge):
+            self.relays.merges.reject_sum(rejected.source)
+            return
         if isinstance(rejected.source, RelayTask):
             self.relays.start_trace(rejected, claims, now)
             return

@@ -22,10 +22,8 @@ from gradcode.protocol.messages import (
     Receipt,
     RelayAddress,
     RelayDirectory,
-    SliceSum,
+    RelayReply,
     StepMessage,
-    TracedSum,
-    TraceReply,
 )
 from gradcode.schema.job import redact_job_spec
 from gradcode.schema.status import NodeStatus
@@ -138,13 +136,10 @@ class LeaderCore:
             self._handle_probe(member, message)
         elif not member.is_compatible:
             return
-        elif isinstance(message, SliceSum | TraceReply | TracedSum):
+        elif isinstance(message, RelayReply):
             if member.address and (step := pipeline.steps_by_id.get(message.step_id)):
-                relays, now = step.collection.relays, self._environment.get_time()
-                if isinstance(message, SliceSum):
-                    relays.handle_sum(member, message, payload, now)
-                else:
-                    relays.handle_trace_message(member, message, payload, now)
+                now = self._environment.get_time()
+                step.collection.relays.handle_reply(member, message, payload, now)
         elif isinstance(message, Receipt) != (member.address is not None):
             return
         elif isinstance(message, Part):

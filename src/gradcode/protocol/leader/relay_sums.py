@@ -1,4 +1,4 @@
-"""The leader's reading of a relay's signed sum, and of its trace."""
+"""The leader's reading of a relay's signed sum, of its trace, and of a root's merged sum."""
 
 from dataclasses import dataclass, field
 from typing import Literal
@@ -6,16 +6,25 @@ from typing import Literal
 import numpy as np
 
 from gradcode.common.hashing import Buffer, compute_short_digest
-from gradcode.compression.layout import Layout
-from gradcode.compression.packing import locate_segments, unpack_integers
-from gradcode.pki.credentials import Identity, verify_signature
+from gradcode.compression.packing import add_packed_integers, pack_integers, unpack_integers
+from gradcode.pki.credentials import verify_signature
 from gradcode.protocol.decoder import IntegerArray
 from gradcode.protocol.leader.disputes import FaultProof
 from gradcode.protocol.leader.fleet import Member
-from gradcode.protocol.messages import SliceSum, Trace, TraceReply
+from gradcode.protocol.messages import MergedSum, SliceSum, Trace, TraceReply
 from gradcode.protocol.statements import encode_sum_statement, encode_trace_statement
 from gradcode.training.optimizer import Term
 from gradcode.verification.summary import Claims
+
+MIN_REPLY_TIMEOUT_SECONDS = 1.0  # Of a Trace and of a SumRequest.
+# A wrong sum without a usable trace proves nothing, but costs up to ten steps. The probation that
+# this penalty starts lasts a hundred times as long.
+UNEXPLAINED_SUM_PENALTY = 10
+# In a merged slice, a header without its payload makes a task "announced". It is "merged" once the
+# root's sum is accepted, and "requested" once the leader needs the payload.
+TaskState = Literal[
+    "collecting", "announced", "merged", "requested", "reading", "delivered", "tracing", "abandoned"
+]
 
 
 @dataclass(eq=False)
@@ -25,7 +34,7 @@ class PartialSum:
     slice_index: int
     groups: tuple[int, ...]
     values: Term
-    source: "RelayTask | Literal['decoded', 'repaired', 'recomputed']"
+    source: "RelayTask | Merge | Literal['decoded', 'repaired', 'recomputed']"
 
     def unpack_values(self, length: int) -> IntegerArray:
         values = self.values
@@ -50,10 +59,26 @@ class RelayTask:
     slice_index: int
     groups: list[int] = field(default_factory=list)
     is_replacement: bool = False
-    state: Literal["collecting", "reading", "delivered", "tracing", "abandoned"] = "collecting"
+    state: TaskState = "collecting"
     delivered_at: float | None = None
-    sum_statement: tuple[bytes, bytes] = (b"", b"")  # With its signature.
+    requested_at: float = 0.0
+    header: SliceSum | None = None
     trace: OpenTrace | None = None
+
+
+@dataclass(eq=False)
+class Merge:
+    """The tasks of one slice, whose sums root adds."""
+
+    slice_index: int
+    root: Member
+    tasks: dict[str, RelayTask]  # By relay.
+    state: Literal["waiting", "reading", "accepted", "direct"] = "waiting"
+    announced_at: float | None = None  # When the last header of tasks arrived.
+    finished_at: float | None = None  # When frame arrived or timed out.
+    is_late: bool = False
+    frame: tuple[MergedSum, Buffer] | None = None
+    input_payloads: dict[str, Buffer] = field(default_factory=dict)  # By relay, in a dispute.
 
 
 @dataclass(frozen=True)
@@ -63,18 +88,17 @@ class TraceResult:
     proof: FaultProof | None
 
 
-def read_sum_statement(
-    signer: Identity, header: SliceSum, payload: Buffer, layout: Layout, segments: range
-) -> bytes | None:
-    """Return the signed statement, or None unless the sum is signed and well-formed."""
-    statement = encode_sum_statement(header, compute_short_digest(payload))
-    if not verify_signature(signer.public_key, header.signature, statement):
+def prove_false_merge(merge: Merge, length: int) -> FaultProof | None:
+    """Compare the root's sum with its inputs, whose payloads have the digests that it signed."""
+    assert merge.frame is not None
+    header, payload = merge.frame
+    expected = add_packed_integers(list(merge.input_payloads.values()), length)
+    if np.array_equal(unpack_integers(payload, length), expected):
         return None
-    try:
-        locate_segments(payload, layout, segments)
-    except ValueError:
-        return None
-    return statement
+    reason = f"signed a merged sum of slice {merge.slice_index} that is not the sum of its inputs"
+    details = {"expected_digest": compute_short_digest(pack_integers(expected))}
+    statement = encode_sum_statement(header)
+    return FaultProof(merge.root.identity, reason, statement, header.signature, details)
 
 
 def read_trace(
@@ -82,7 +106,7 @@ def read_trace(
 ) -> TraceResult | None:
     """Subtract the groups that the relay calls wrong. Return None if its reply is malformed."""
     reply, payloads, signer = trace.reply, trace.payloads, task.relay.identity
-    assert reply is not None
+    assert reply is not None and task.header is not None
     statement = encode_trace_statement(trace.request, reply.groups)
     if not verify_signature(signer.public_key, reply.signature, statement) or any(
         compute_short_digest(payloads[traced.group]) != traced.digest for traced in reply.groups
@@ -108,7 +132,8 @@ def read_trace(
     proof = FaultProof(
         signer,
         f"signed a sum of slice {task.slice_index} that its signed trace contradicts",
-        *task.sum_statement,
+        encode_sum_statement(task.header),
+        task.header.signature,
         {"trace_statement": statement, "trace_signature": reply.signature, "trace": trace.request},
     )
     return TraceResult(wrong_sums, remainder, proof)

@@ -10,40 +10,45 @@ from gradcode.protocol.dispatch_messages import Reroute
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.disputes import FaultProof, RelayClaim
 from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.leader.merges import Merges
 from gradcode.protocol.leader.partial_sums import PartialSums
 from gradcode.protocol.leader.relay_sums import (
+    MIN_REPLY_TIMEOUT_SECONDS,
+    UNEXPLAINED_SUM_PENALTY,
     OpenTrace,
     PartialSum,
     RelayTask,
     TraceResult,
-    read_sum_statement,
     read_trace,
 )
 from gradcode.protocol.messages import (
     LEADER,
+    MergedSum,
+    MergeFailure,
+    MergeOrder,
     RelayPlan,
+    RelayReply,
     SliceSum,
     Trace,
     TracedSum,
     TraceReply,
     Withdraw,
 )
+from gradcode.protocol.signed_sums import is_sum_valid
 from gradcode.protocol.statements import encode_trace_statement
 from gradcode.protocol.timing import compute_timeout
 from gradcode.verification.summary import Claims
 
-MIN_TRACE_TIMEOUT_SECONDS = 1.0
-# A wrong sum without a usable trace proves nothing, but costs up to ten steps. The probation that
-# this penalty starts lasts a hundred times as long.
-UNEXPLAINED_SUM_PENALTY = 10
 # A relay that finishes this long after the median of its peers gets a penalty.
 LAG_STEP_FRACTION, MIN_LAG_SECONDS = 0.25, 0.05
+SUMMED_STATES = ("announced", "merged", "requested", "reading", "delivered")
 
 
 class RelayTasks:
     def __init__(self, attempt: Attempt, sums: PartialSums, advance: Callable[[], None]) -> None:
         self._attempt, self._sums, self._advance = attempt, sums, advance
         self.proofs: list[FaultProof] = []
+        self.merges = Merges(attempt, sums, self.proofs, advance)
         self.accusers: dict[int, str] = {}  # By group, the relay that reported a parity error.
         self.decodable_at: dict[int, float] = {}  # By group.
         self._tasks: dict[tuple[str, int], RelayTask] = {}
@@ -54,7 +59,7 @@ class RelayTasks:
 
     @property
     def is_tracing(self) -> bool:
-        return any(task.trace for task in self._open_tasks)
+        return self.merges.has_disputes or any(task.trace for task in self._open_tasks)
 
     def start(self, idle_relays: Iterable[Member]) -> None:
         """idle_relays have no task in this attempt, but can forget earlier ones."""
@@ -67,12 +72,14 @@ class RelayTasks:
                 task = self._tasks.setdefault((relay.name, index), RelayTask(relay, index))
                 task.groups += groups
         self._open_tasks = dict.fromkeys(self._tasks.values())
+        if self._attempt.spec.config.coding.routing == "merged":
+            self.merges.start(self._open_tasks)
         self._send_plans(self._open_tasks, idle_relays)
 
     def hedge(self, now: float) -> None:
         timings = self._attempt.fleet.timings
         sum_timeout = timings.relay.get_timeout(3) + timings.latencies.part
-        trace_timeout = max(compute_timeout(timings.latencies.part, 4), MIN_TRACE_TIMEOUT_SECONDS)
+        trace_timeout = max(compute_timeout(timings.latencies.part, 4), MIN_REPLY_TIMEOUT_SECONDS)
         oldest_at = min(self.decodable_at.values(), default=now)
 
         is_congested = self._is_congested(sum_timeout, now)
@@ -84,10 +91,13 @@ class RelayTasks:
                 return False
             return now - self._get_decodable_time(task, now) > sum_timeout
 
+        unanswered = self.merges.hedge(now)
         late = [
             task
             for task in self._open_tasks
-            if is_late(task) or (task.state != "reading" and not task.relay.is_connected)
+            if is_late(task)
+            or task in unanswered
+            or (task.state not in ("reading", "merged") and not task.relay.is_connected)
         ]
         self._abandon_tasks(late, now, "its sum was late")
 
@@ -99,13 +109,15 @@ class RelayTasks:
             now,
             "parts did not reach it in time",
         )
-        if slices := tuple(t.slice_index for t in tasks if t.state in ("reading", "delivered")):
+        if slices := tuple(t.slice_index for t in tasks if t.state in SUMMED_STATES):
             self._attempt.send_to_group(group, Withdraw(self._attempt.plan.step_id, group, slices))
 
     def withdraw_group(self, group: int, slices: Collection[int]) -> None:
         """Tell the relays and the dispatcher that the leader has these sums."""
         attempt, step_id = self._attempt, self._attempt.plan.step_id
         attempt.send_to_group(group, Withdraw(step_id, group, tuple(slices)))
+        for index in slices:
+            self.merges.fall_back(index)
         for task in list(self._open_tasks):
             if task.state == "collecting" and task.slice_index in slices and group in task.groups:
                 withdrawal = Withdraw(step_id, group, (task.slice_index,))
@@ -114,19 +126,35 @@ class RelayTasks:
                     task.state = "abandoned"
                     del self._open_tasks[task]
 
-    def handle_sum(self, relay: Member, header: SliceSum, payload: Buffer, now: float) -> None:
+    def handle_reply(self, relay: Member, message: RelayReply, payload: Buffer, now: float) -> None:
+        if isinstance(message, SliceSum):
+            self._handle_sum(relay, message, payload, now)
+        elif isinstance(message, MergedSum | MergeFailure):
+            self.merges.handle_message(relay, message, payload, now)
+        else:
+            self._handle_trace_message(relay, message, payload, now)
+
+    def _handle_sum(self, relay: Member, header: SliceSum, payload: Buffer, now: float) -> None:
         attempt, task = self._attempt, self._tasks.get((relay.name, header.slice_index))
-        if task is None or task.state != "collecting":
+        if task is None:
             return
-        groups = set(header.groups)
-        if not groups or len(groups) < len(header.groups) or not groups <= set(task.groups):
+        if task.state == "collecting":
+            groups = set(header.groups)
+            if not groups or len(groups) < len(header.groups) or not groups <= set(task.groups):
+                return
+            if not len(payload) and not self.merges.has_task(task):
+                return
+            task.header, task.delivered_at = header, now
+            self._delivery_times.append(now)
+            if not len(payload):
+                self.merges.handle_header(task, header, now)
+                return
+        elif task.state != "requested" or header != task.header or not len(payload):
             return
-        task.state, task.delivered_at = "reading", now
-        self._delivery_times.append(now)
+        task.state = "reading"
+        self.merges.fall_back(task.slice_index)
         segments = attempt.slices[task.slice_index]
-        read = partial(
-            read_sum_statement, relay.identity, header, payload, attempt.layout, segments
-        )
+        read = partial(is_sum_valid, relay.identity, header, payload, attempt.layout, segments)
         attempt.environment.submit("coding", read, partial(self._accept_sum, task, header, payload))
 
     def start_trace(self, rejected: PartialSum, claims: Claims, now: float) -> None:
@@ -140,7 +168,7 @@ class RelayTasks:
         attempt.event_counts["traces"] += 1
         attempt.environment.send(task.relay.name, request)
 
-    def handle_trace_message(
+    def _handle_trace_message(
         self, relay: Member, message: TraceReply | TracedSum, payload: Buffer, now: float
     ) -> None:
         attempt, task = self._attempt, self._tasks.get((relay.name, message.slice_index))
@@ -171,6 +199,7 @@ class RelayTasks:
                 if task.relay not in peers or task.delivered_at > peers[task.relay][0]:
                     peers[task.relay] = (task.delivered_at, task)
         max_lag = max(LAG_STEP_FRACTION * fleet.timings.latencies.step, MIN_LAG_SECONDS)
+        self.merges.record_timings(max_lag)
         for peers in finished.values():
             typical_at = median_low(time for time, _ in peers.values())
             for relay, (time, task) in peers.items():
@@ -194,23 +223,29 @@ class RelayTasks:
     def _send_plans(self, tasks: Iterable[RelayTask], idle_relays: Iterable[Member] = ()) -> None:
         plan = self._attempt.plan
         orders: dict[str, dict[int, tuple[int, ...]]] = {relay.name: {} for relay in idle_relays}
+        merges: defaultdict[str, dict[int, MergeOrder]] = defaultdict(dict)
         for task in tasks:
             orders.setdefault(task.relay.name, {})[task.slice_index] = tuple(task.groups)
+            if self.merges.has_task(task):
+                merges[task.relay.name][task.slice_index] = self.merges.create_order(task)
         for name, slices in orders.items():
-            order = RelayPlan(plan.step_id, plan.slice_count, slices, plan.live_steps, plan.version)
+            order = RelayPlan(
+                plan.step_id, plan.slice_count, slices, plan.live_steps, plan.version, merges[name]
+            )
             self._attempt.environment.send(name, order)
 
     def _accept_sum(
-        self, task: RelayTask, header: SliceSum, payload: Buffer, statement: bytes | None
+        self, task: RelayTask, header: SliceSum, payload: Buffer, is_valid: bool
     ) -> None:
         missing = self._list_missing_groups(task)
-        if statement is None or not set(missing) <= set(header.groups):
+        if not is_valid or not set(missing) <= set(header.groups):
             self._abandon_tasks(
                 [task], self._attempt.environment.get_time(), "its reply was invalid"
             )
         else:
-            task.state, task.sum_statement = "delivered", (statement, header.signature)
+            task.state = "delivered"
             del self._open_tasks[task]
+            self.merges.handle_direct_sum(task, payload)
             if missing:
                 self._sums.add_sum(PartialSum(task.slice_index, header.groups, payload, task))
                 self._record_suspect_parts(task, header)
@@ -278,6 +313,7 @@ class RelayTasks:
         for task in tasks:
             task.state, task.trace = "abandoned", None
             del self._open_tasks[task]
+            self.merges.handle_abandoned_task(task, now)
             groups = self._list_missing_groups(task)
             if groups and (relay_ := self._select_replacement(task)):
                 replacement = RelayTask(relay_, task.slice_index, groups, is_replacement=True)
@@ -295,7 +331,11 @@ class RelayTasks:
         """Return a relay that has worked in this attempt, or any if this one is simply gone."""
         if task.is_replacement:
             return None
-        delivered = {other.relay for other in self._tasks.values() if other.state == "delivered"}
+        delivered = {
+            other.relay
+            for other in self._tasks.values()
+            if other.state in ("announced", "merged", "delivered")
+        }
         candidates = [
             relay
             for relay in self._attempt.groups[task.groups[0]].relays

@@ -21,6 +21,8 @@ class Timings:
         }
         # From the last input to a sum. Each relay gives one sample a step.
         self.relay = LatencyTracker(128, 2, transfer_seconds)
+        # From the last header of a slice to its merged sum. The median root gives one a step.
+        self.merge = LatencyTracker(9, 1, transfer_seconds)
         self.probe = LatencyTracker(1024)  # Stands in for shards until a step has measured them.
         self._has_shard_sample = False
         self.refresh()
@@ -30,7 +32,7 @@ class Timings:
         self.by_kind[kind].add_sample(max(seconds, MIN_SAMPLE_SECONDS))
 
     def refresh(self) -> None:
-        for tracker in (*self.by_kind.values(), self.relay, self.probe):
+        for tracker in (*self.by_kind.values(), self.relay, self.merge, self.probe):
             tracker.refresh()
         medians = {kind: tracker.median for kind, tracker in self.by_kind.items()}
         if not self._has_shard_sample:

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 
 from gradcode.coding import lift_residues
 from gradcode.common.hashing import Buffer, compute_short_digest
@@ -24,6 +23,7 @@ from gradcode.protocol.environment import Environment
 from gradcode.protocol.inbox import PartInbox
 from gradcode.protocol.messages import (
     LEADER,
+    MergedSum,
     Message,
     Part,
     PartDigest,
@@ -31,13 +31,16 @@ from gradcode.protocol.messages import (
     RelayPlan,
     Round,
     SliceSum,
+    SumRequest,
     Trace,
     TracedGroup,
     TracedSum,
     TraceReply,
     Withdraw,
 )
-from gradcode.protocol.statements import encode_sum_statement, encode_trace_statement
+from gradcode.protocol.relay.merger import SignedSum, SumMerger
+from gradcode.protocol.signed_sums import sign_sum
+from gradcode.protocol.statements import encode_trace_statement
 from gradcode.schema.job import JobSpec
 from gradcode.verification.fingerprint import compute_fingerprints
 
@@ -62,13 +65,14 @@ class SliceState:
 
 
 class RelayCore:
-    """gradcode.testing overrides create_sum."""
+    """gradcode.testing overrides create_sum and create_merged_sum."""
 
     def __init__(self, environment: Environment, spec: JobSpec) -> None:
         self.environment = environment
         self.spec = spec
         self._layout = Layout(spec.inputs.regions)
         self._inbox = PartInbox(environment, spec, self._layout, self._accept_part)
+        self.merger = SumMerger(environment, self._layout, self.create_merged_sum)
         self._steps: dict[bytes, defaultdict[int, SliceState]] = {}
         self.request_receipts: Callable[[], None] = self.send_receipts  # A node may batch them.
 
@@ -77,6 +81,8 @@ class RelayCore:
             self._handle_plan(message)
         elif isinstance(message, Round):
             self._inbox.handle_round(message)
+        elif isinstance(message, SumRequest):
+            self.merger.handle_request(message)
         elif (slices := self._steps.get(message.step_id)) is None:
             return
         elif isinstance(message, Withdraw):
@@ -95,12 +101,14 @@ class RelayCore:
         for dispatcher, receipt in self._inbox.take_receipts():
             self.environment.send(dispatcher, receipt)
 
-    def create_sum(self, header: SliceSum, total: IntegerArray) -> Frame:
-        payload = pack_integers(total)
-        statement = encode_sum_statement(header, compute_short_digest(payload))
-        return replace(header, signature=self.environment.sign(statement)), payload
+    def create_sum(self, header: SliceSum, total: IntegerArray) -> SignedSum:
+        return sign_sum(header, total, self.environment.sign)
+
+    def create_merged_sum(self, header: MergedSum, total: IntegerArray) -> Frame:
+        return sign_sum(header, total, self.environment.sign)
 
     def _handle_plan(self, plan: RelayPlan) -> None:
+        self.merger.handle_plan(plan)
         self._steps = {key: step for key, step in self._steps.items() if key in plan.live_steps}
         slices = self._steps.setdefault(plan.step_id, defaultdict(SliceState))
         self._inbox.open_step(plan.step_id, plan.slice_count, plan.live_steps)
@@ -142,15 +150,16 @@ class RelayCore:
         groups, state.groups = tuple(sorted(state.groups)), set()
         sums = [state.sums[group] for group in groups]
         suspect_parts = (p for s in sums if s.decoded.has_parity_errors for p in s.parts)
-        header = SliceSum(step_id, index, groups, tuple(suspect_parts), b"")
-        self.environment.submit("coding", partial(self._add_sums, header, sums), self._send_frames)
+        header = SliceSum(step_id, index, groups, tuple(suspect_parts), b"", b"")
+        add_sums = partial(self._add_sums, header, sums)
+        self.environment.submit("coding", add_sums, lambda frame: self.merger.send_sum(*frame))
 
-    def _add_sums(self, header: SliceSum, sums: Sequence[GroupSum]) -> list[Frame]:
+    def _add_sums(self, header: SliceSum, sums: Sequence[GroupSum]) -> SignedSum:
         total = None
         for group_sum in sums:
             total = lift_residues(group_sum.decoded.residues, self.spec.code.prime, add_to=total)
         assert total is not None
-        return [self.create_sum(header, total)]
+        return self.create_sum(header, total)
 
     def _trace(self, trace: Trace, segments: range, sums: Mapping[int, GroupSum]) -> list[Frame]:
         groups, frames = [], list[Frame]()
