@@ -1,6 +1,7 @@
 """coding.routing = "merged" on real processes."""
 
 import signal
+from statistics import mean
 
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals
@@ -20,7 +21,7 @@ def start_merged_job(start_job, behavior=None, relays=(), settings=(), **options
 
 def measure_received_bytes(job):
     job.wait_for_version(25)
-    return min(record.metrics.ingress_bytes for record in job.finish()[15:])
+    return mean(record.metrics.ingress_bytes for record in job.finish()[15:])
 
 
 @pytest.mark.parametrize(
@@ -32,7 +33,6 @@ def test_coordinators_receive_one_vector_less_than_with_site_routing(start_job, 
         settings = {"coding.routing": routing, "model.parameters": 500_000}
         job = start_merged_job(start_job, settings=settings, name=routing, **options)
         received_bytes[routing] = measure_received_bytes(job)
-    print(received_bytes)
     assert received_bytes["site"] - received_bytes["merged"] > job.spec.inputs.parameter_count / 4
 
 

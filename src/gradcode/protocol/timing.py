@@ -1,6 +1,7 @@
 """Observed latencies, from which every hedge takes its timeout."""
 
 from collections import deque
+from collections.abc import Sequence
 
 from msgspec import Struct
 
@@ -11,6 +12,16 @@ MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.05
 
 def compute_timeout(median_seconds: float, factor: float) -> float:
     return factor * median_seconds + TIMER_SLACK_SECONDS
+
+
+def is_queue_draining(
+    arrival_times: Sequence[float], expected_count: int, timeout: float, now: float
+) -> bool:
+    """Return whether sums may only be queued at the leader. The last quarter has no say."""
+    times = arrival_times[: expected_count * 3 // 4]
+    if len(times) < expected_count * 3 // 4:
+        return bool(times) and now - times[-1] < timeout
+    return bool(times) and now - times[-1] < (times[-1] - times[0]) / 2
 
 
 class LatencyTracker:

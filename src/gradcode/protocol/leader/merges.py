@@ -25,6 +25,7 @@ from gradcode.protocol.leader.relay_sums import (
 )
 from gradcode.protocol.messages import MergedSum, MergeFailure, MergeOrder, SliceSum, SumRequest
 from gradcode.protocol.signed_sums import is_header_signed, is_sum_valid
+from gradcode.protocol.timing import is_queue_draining
 
 # The leader cannot tell which end of a link is at fault, so both get this penalty. A faulty relay
 # is an end of more failing links than any of its peers.
@@ -49,6 +50,8 @@ class Merges:
         self._attempt, self._sums, self._proofs, self._advance = attempt, sums, proofs, advance
         self._merges: dict[int, Merge] = {}  # By slice.
         self._disputed: set[Merge] = set()  # Rejected, and not yet compared with their inputs.
+        self._request_count = 0
+        self._reply_times: list[float] = []
         self._penalized_links: set[tuple[str, str]] = set()  # The root and the penalized relay.
 
     @property
@@ -115,12 +118,15 @@ class Merges:
                 late_tasks += [
                     task
                     for task in merge.tasks.values()
-                    if task.state == "requested" and now - task.requested_at > reply_timeout
+                    if task.state == "requested"
+                    and now - task.requested_at > reply_timeout
+                    and not is_queue_draining(self._reply_times, self._request_count, timeout, now)
                 ]
             elif (
                 merge.state == "waiting"
                 and merge.announced_at is not None
                 and now - merge.announced_at > timeout
+                and not self._are_other_roots_queued(merge.root, timeout, now)
             ):
                 merge.is_late, merge.finished_at = True, now
                 self._penalize_link(merge, merge.root.name, LINK_PENALTY, "its merged sum was late")
@@ -142,7 +148,9 @@ class Merges:
     def handle_direct_sum(self, task: RelayTask, payload: Buffer) -> None:
         """Call with a valid payload of task.header."""
         attempt, merge = self._attempt, self._merges.get(task.slice_index)
-        if merge not in self._disputed or merge is None:
+        if merge and not task.is_replacement:
+            self._reply_times.append(attempt.environment.get_time())
+        if merge is None or merge not in self._disputed:
             return
         merge.input_payloads[task.relay.name] = payload
         if len(merge.input_payloads) < len(merge.tasks):
@@ -184,9 +192,15 @@ class Merges:
                     reason = "a merged sum that waited for it was later than the others"
                     self._penalize_link(merge, name, LINK_PENALTY, reason)
 
+    def _are_other_roots_queued(self, root: Member, timeout: float, now: float) -> bool:
+        others = [m for m in self._merges.values() if m.root is not root and m.state != "direct"]
+        times = sorted(merge.finished_at for merge in others if merge.finished_at is not None)
+        return is_queue_draining(times, len(others), timeout, now)
+
     def _request_sums(self, merge: Merge) -> None:
         attempt = self._attempt
         merge.state = "direct"
+        self._request_count += len(merge.tasks)
         attempt.event_counts["unmerged_slices"] += 1
         for name, task in merge.tasks.items():
             if task.state in ("announced", "merged"):

@@ -36,7 +36,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.protocol.signed_sums import is_sum_valid
 from gradcode.protocol.statements import encode_trace_statement
-from gradcode.protocol.timing import compute_timeout
+from gradcode.protocol.timing import compute_timeout, is_queue_draining
 from gradcode.verification.summary import Claims
 
 # A relay that finishes this long after the median of its peers gets a penalty.
@@ -82,7 +82,7 @@ class RelayTasks:
         trace_timeout = max(compute_timeout(timings.latencies.part, 4), MIN_REPLY_TIMEOUT_SECONDS)
         oldest_at = min(self.decodable_at.values(), default=now)
 
-        is_congested = self._is_congested(sum_timeout, now)
+        is_congested = is_queue_draining(self._delivery_times, len(self._tasks), sum_timeout, now)
 
         def is_late(task: RelayTask) -> bool:
             if task.trace:
@@ -206,13 +206,6 @@ class RelayTasks:
                 fleet.timings.relay.add_sample(max(0.0, time - self._get_decodable_time(task, now)))
                 if time - typical_at > max_lag and relay not in self._failed_relays:
                     fleet.add_penalty(relay.name, now, 1, "its sums were later than its peers'")
-
-    def _is_congested(self, timeout: float, now: float) -> bool:
-        """Return whether sums may only be queued at the leader. The last quarter has no say."""
-        times = self._delivery_times[: len(self._tasks) * 3 // 4]
-        if len(times) < len(self._tasks) * 3 // 4:
-            return bool(times) and now - times[-1] < timeout
-        return bool(times) and now - times[-1] < (times[-1] - times[0]) / 2
 
     def _get_decodable_time(self, task: RelayTask, default: float) -> float:
         return max(self.decodable_at.get(group, default) for group in task.groups)

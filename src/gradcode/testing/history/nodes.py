@@ -32,7 +32,13 @@ DEFAULT_MAX_BYTES = 120 << 10  # 480 workers stay within 64 MiB.
 REMEMBERED_STEP_COUNT = 64
 # Every other frame without a step_id is charged to the latest plan.
 SESSION_MESSAGES = (messages.Hello, messages.Heartbeat, messages.Probe, messages.JobOffer)
-LYING_RELAY_BEHAVIORS = ("add_prime", "wrong_sum", "wrong_sum_without_trace", "false_receipts")
+LYING_RELAY_BEHAVIORS = (
+    "add_prime",
+    "wrong_sum",
+    "wrong_sum_without_trace",
+    "wrong_merge",
+    "false_receipts",
+)
 
 
 class RecordedStep:
