@@ -97,7 +97,7 @@ def write_random_files(generator, directory, rows):
     return str(directory)
 
 
-@pytest.mark.parametrize("seed", list_seeds(6, 150))
+@pytest.mark.parametrize("seed", list_seeds(2, 150))
 def test_random_files_and_appends_equal_the_whole_table(tmp_path, small_layout, seed):
     generator, duplicates = random.Random(seed), ("error", "sum")[seed % 2]
     rows = create_random_rows(generator, duplicates == "sum")

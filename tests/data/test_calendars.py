@@ -83,7 +83,7 @@ def list_forecast_dates(forecasts):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(3), *(pytest.param(n, marks=pytest.mark.long) for n in range(3, 40))]
+    "seed", [0, *(pytest.param(n, marks=pytest.mark.long) for n in range(1, 40))]
 )
 @pytest.mark.parametrize(
     "kind",
