@@ -61,14 +61,18 @@ def send_parts_three_times():
     wrap_function(WorkerCore, "send_frame", send_copies)
 
 
-def convict_every_signer():
-    prove_false_attestations = verifier.prove_false_attestations
+def exclude_one_honest_signer():
+    """A single false exclusion leaves enough workers for the job to continue."""
+    prove_false_attestations, victims = verifier.prove_false_attestations, []
 
-    def prove_all_attestations(attestations, shard, digest):
-        has_liar = any(prove_false_attestations(attestations, shard, digest))
-        return prove_false_attestations(attestations, shard, b"" if has_liar else digest)
+    def prove_extra_attestation(attestations, shard, digest):
+        proofs = list(prove_false_attestations(attestations, shard, digest))
+        if proofs and not victims:
+            victims.extend([item for item in attestations if item.get_digest(shard) == digest][:1])
+            proofs += prove_false_attestations(victims, shard, b"")
+        return proofs
 
-    verifier.prove_false_attestations = prove_all_attestations
+    verifier.prove_false_attestations = prove_extra_attestation
 
 
 def convict_nobody():

@@ -45,7 +45,7 @@ def pause_follower(run, pause_count=5):
                 (bugs.skip_fingerprint_check, ["P3", "P7"]),
                 (bugs.convict_nobody, ["P5"]),
                 (bugs.send_parts_three_times, ["P6"]),
-                (bugs.convict_every_signer, ["P8"]),
+                (bugs.exclude_one_honest_signer, ["P8"]),
                 (bugs.skip_audit, ["P9"]),
             ]
         ),
