@@ -99,6 +99,7 @@ def test_trusted_audits_follow_the_fleet(run_plan, options, expected_fraction):
     [
         ("", (192, 3)),
         ("--set coding.routing=fleet", (64, 1)),
+        ("--set coding.routing=merged", (192, 1)),
         ("--relays 6", (6, 3)),
         ("--relays 0", (0, 0)),
         ("--set compression.reference=diana", (0, 0)),

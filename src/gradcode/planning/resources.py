@@ -65,7 +65,7 @@ def estimate_resources(
     received_bytes += STEPS_IN_FLIGHT * spec.group_count * 2 * parameter_count
     update_bytes, relay_bytes = costs.update_bytes * parameter_count, 0.0
     if work.relay_count:
-        cached_bytes = work.sum_count * RETAINED_UPDATE_COUNT * update_bytes
+        cached_bytes = work.relay_set_count * RETAINED_UPDATE_COUNT * update_bytes
         relay_bytes = costs.relay_base_bytes + (received_bytes + cached_bytes) / work.relay_count
         received_bytes = STEPS_IN_FLIGHT * work.sum_count * costs.site_sum_bytes * parameter_count
     base_bytes = costs.coordinator_base_bytes + framework_bytes

@@ -69,11 +69,10 @@ class _StepModel:
         # Of all relays together, or of the leader if there are none.
         self.gather_cpu = work.sender_count * (self.message_cpu + self.time_pass(costs.decode_ns))
         self.scatter_cpu = fleet.worker_count * self.update_cpu
-        # Of the leader, and of all relays together.
-        self.sum_cpu = self.time_bytes(self.sum_bytes) + work.sum_count * (
-            self.time_pass(costs.sum_ns) + frames_cpu + signatures_cpu
-        )
-        self.publish_cpu = work.sum_count * self.update_cpu
+        # Of either end of one full-length sum.
+        self.sum_cpu = self.time_bytes(costs.site_sum_bytes * self.parameter_count)
+        self.sum_cpu += self.time_pass(costs.sum_ns) + frames_cpu + signatures_cpu
+        self.publish_cpu = work.relay_set_count * self.update_cpu  # Of either end.
 
     def compute_speed(self, core_count: int) -> float:
         return 1 + (core_count - 1) * self.costs.thread_efficiency
@@ -104,9 +103,11 @@ class _StepModel:
         }
         if not work.relay_count:
             return stages | self.time_fan("leader", byte_count, self.gather_cpu)
-        relay_cpu = (self.gather_cpu + self.sum_cpu) / work.relay_count
+        # A merged sum is also received by its root.
+        end_count = 2 * work.relay_set_count - work.sum_count
+        relay_cpu = (self.gather_cpu + end_count * self.sum_cpu) / work.relay_count
         stages |= self.time_fan("relay", byte_count / work.relay_count, relay_cpu)
-        return stages | self.time_fan("leader", self.sum_bytes, self.sum_cpu)
+        return stages | self.time_fan("leader", self.sum_bytes, work.sum_count * self.sum_cpu)
 
     def time_download(self) -> dict[str, float]:
         work, byte_count = self.work, self.fleet.worker_count * self.update_bytes
@@ -119,7 +120,7 @@ class _StepModel:
             return stages | self.time_fan("leader", byte_count, self.scatter_cpu)
         relay_cpu = (self.scatter_cpu + self.publish_cpu) / work.relay_count
         stages |= self.time_fan("relay", byte_count / work.relay_count, relay_cpu)
-        published_bytes = work.sum_count * self.update_bytes
+        published_bytes = work.relay_set_count * self.update_bytes
         return stages | self.time_fan("leader", published_bytes, self.publish_cpu)
 
     def time_compute(self) -> float:
@@ -140,6 +141,8 @@ class _StepModel:
         round_trip_seconds = costs.local_round_trip_seconds
         if fleet.site_count > 1:
             round_trip_seconds = fleet.site_round_trip_milliseconds / 1000
+        is_merged = self.work.sum_count < self.work.relay_set_count  # One more hop between sites.
+        round_trip_count = costs.round_trips_per_step + 0.5 * is_merged
         optimizer_seconds = self.time_pass(costs.optimizer_ns) / self.leader_speed
         streamed = {
             "upload": _select_slowest(self.time_upload()),
@@ -155,7 +158,7 @@ class _StepModel:
             "compute": Duration(self.time_compute(), "worker CPU"),
             **streamed,
             "control": self.time_dispatch(costs.frames_per_worker * costs.frame_ns),
-            "round trips": Duration(costs.round_trips_per_step * round_trip_seconds, "latency"),
+            "round trips": Duration(round_trip_count * round_trip_seconds, "latency"),
         }
 
     def time_resources(self) -> dict[str, float]:

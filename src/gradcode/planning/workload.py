@@ -20,13 +20,15 @@ class Workload(Struct, frozen=True):
     message_bytes: float
     slice_count: int
     relay_count: int  # Those in use, separate or on workers.
+    relay_set_count: int  # Each set decodes all slices of its groups, and passes on the update.
     sum_count: int  # The full-length sums that relays send to the leader.
     dispatcher_count: int  # On each coordinator. With none, the leader dispatches.
 
     @property
     def wave_count(self) -> int:
         """The slices that each relay handles in turn, which is the depth of the streaming."""
-        return self.slice_count // (self.relay_count // self.sum_count if self.sum_count else 1)
+        set_size = self.relay_count // self.relay_set_count if self.relay_count else 1
+        return self.slice_count // set_size
 
     @property
     def total_dispatcher_count(self) -> int:
@@ -34,12 +36,12 @@ class Workload(Struct, frozen=True):
 
 
 def _count_relays(spec: JobSpec, fleet: Fleet) -> tuple[int, int]:
-    """Return the number of relay sets, each of which sends one sum, and the size of a set."""
+    """Return the number of relay sets and the size of a set."""
     config = spec.config
     if config.compression.reference != "none" or not (fleet.relay_count or fleet.has_hosted_relays):
         return 0, 0
-    set_count = min(fleet.site_count, spec.group_count) if config.coding.routing == "site" else 1
-    pool_count = fleet.site_count if config.coding.routing == "site" else 1
+    pool_count = 1 if config.coding.routing == "fleet" else fleet.site_count
+    set_count = min(pool_count, spec.group_count)
     if fleet.relay_count:
         return min(set_count, fleet.relay_count), max(1, fleet.relay_count // pool_count)
     limit = count_hosted_relays(spec.inputs.parameter_count)
@@ -56,7 +58,7 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
         audit_count, trusted_count = 0, spec.shard_count
     critical_count = spec.shard_count * copy_count
     total_count = critical_count + (spec.shard_count - trusted_count) * audit_count
-    sum_count, set_size = _count_relays(spec, fleet)
+    set_count, set_size = _count_relays(spec, fleet)
     wave_count = ceil(spec.inputs.parameter_count / MAX_SLICE_LENGTH / (set_size or 1))
     return Workload(
         copy_count=copy_count,
@@ -67,8 +69,9 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
         sender_count=min(critical_count, worker_count),
         message_bytes=spec.inputs.parameter_count * code.symbol_bits / code.stripe_count / 8,
         slice_count=wave_count * (set_size or 1),
-        relay_count=sum_count * set_size,
-        sum_count=sum_count,
+        relay_count=set_count * set_size,
+        relay_set_count=set_count,
+        sum_count=min(set_count, 1) if coding.routing == "merged" else set_count,
         dispatcher_count=count_dispatchers(
             spec.group_count, COORDINATOR_COUNT, fleet.coordinator_cores
         ),
