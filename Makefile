@@ -9,7 +9,7 @@ MINIMUM_VENV := build/minimum-venv
 MINIMUM_TESTS := tests/data tests/deploy tests/transport tests/cli/test_deployment.py \
 	tests/monitoring/test_server.py tests/monitoring/test_report.py tests/numerics/test_training.py
 
-.PHONY: demo test test-long test-minimum simulate search-forgery lint compare-peers install
+.PHONY: demo test test-long test-minimum simulate search-forgery search-slowdown lint compare-peers install
 
 demo: install
 	rm -rf runs/demo
@@ -37,6 +37,9 @@ simulate: install
 
 search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
+
+search-slowdown: install
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary.search
 
 lint: .venv/.dev-installed
 	$(BIN)/ruff check .

@@ -1,4 +1,4 @@
-"""The known slow schedules. `python -m simulation.adversary.search` looks for slower ones."""
+"""The known slow schedules. `make search-slowdown` looks for slower ones."""
 
 import pytest
 from protocol.protocol_fixtures import count_recoveries, list_events

@@ -1,0 +1,128 @@
+# Adversaries that search for a forgery and for the slowest schedule
+
+## Problem
+
+The random schedules draw faults that do not react to the run. They passed while ten colluders could
+forge a step under the secret draw, because that attack had to watch the protocol and choose its
+moment. The count of signers needed an opponent that does, and so did the timeouts.
+
+    make search-forgery                          # 20,000 schedules
+    PYTHONPATH=tests python -m simulation.adversary 354                      # one seed's frames
+    PYTHONPATH=tests python -m simulation.adversary 0 1000 --colluders 11    # must fail
+    make search-slowdown
+
+The code is in `tests/simulation/adversary/`. It was written after the verification, from its source.
+
+## The search for a forgery
+
+The adversary picks ten workers after it has seen the first placement. They compute and answer in no
+time. It also runs every relay, delays any frame, cuts off dispatchers and honest workers, and
+crashes the leader up to three times, at a phase of its choice. Each attempt gets a tactic; 13
+attacks are cycles of tactics, and a seed redraws up to 60% of their fields. After 15 to 60 shard
+durations it stops delaying and withholding, but goes on lying. `trusted_audits` is off in 90% of
+the schedules.
+
+Once a key has been sent to anyone, the adversary adds errors that this key cannot detect to
+rerouted sums, traces and repairs. Wagner's algorithm finds one among the 2,048 values of a block.
+With `draw_key` patched to reuse the first key, relays forge that way without one false attestation.
+
+The checker compares every saved number, scale, gradient, payload, digest and loss with
+`compute_step`. A node counts as honest unless the coalition recorded a false statement of it, so a
+colluder that has not lied yet must not be excluded either.
+
+| Run | Schedules | Forged | Other violations |
+| --- | --- | --- | --- |
+| Ten colluders, 11 signers | 20,000 | 0 | 0 |
+| Eleven colluders, 11 signers | 1,000 | 273 | 0 |
+| Ten colluders, 10 signers | 1,000 | 269 | 0 |
+
+The 20,000 had 12 workers (6,102), 16 (8,506), 24 (3,113), 48 (1,913), 160 (275) and 480 (91). They
+contain 3,850 failovers, 33,821 refusals, 16,806 corrections and 149,847 exclusions. A schedule takes
+about 0.3 s of one core.
+
+### Contradicted signers
+
+A false statement counts as contradicted once one leader has read it together with another digest
+of the shard, its own recomputation, or a group sum that is wrong modulo the prime. A false error
+report counts once its parent is saved.
+
+The first 1,700 seeds had three missed exclusions (354, 1350 and 1698). The leader takes a group's
+wrong sum for a wraparound and orders a repair; a refusal during that repair dropped the signed
+parts. A refused attempt now disputes every group with an open repair.
+
+These windows remain, and the checker exempts exactly them:
+
+| Window | Why it stays |
+| --- | --- |
+| The leader crashes within two writes of the contradiction: the one in progress and its own. | Nothing is durable sooner. |
+| The leader crashes during the repair of a wrong group sum. | Closing it costs a write for every honest wraparound. |
+| The attempt ends before a relay's trace has located the group. | No signer is known yet. |
+| The statement arrives after the job has ended, or after its attempt has left the last three or four. | It is not read. |
+
+With crashes aimed at the first two, 10,791 of about 160,000 contradicted statements were lost.
+
+One wrong guess was the checker's. It first combined an attestation that one leader had read with a
+recomputation by the next, which never had that attestation (seeds 627, 2919 and 3002).
+
+## The search for the slowest schedule
+
+Four holders of one shard in every group are faulty: all four delay frames, and two also lie. One
+relay of the four at each site does both. The parameters are a delay for each message type, a
+ratchet, a period, whether nodes or groups take turns, and a tactic. The search keeps the five
+slowest strategies and mutates them, 14 runs a generation.
+
+A shard takes 40 ms, a download 40 ms, an upload 20 ms and a frame between sites 10 ms, which gives
+a clean step of 0.17 s. The profile for 200M parameters gives 3.9 s. Bandwidth is not simulated, nor
+are downloads through relays, so the loss of an honest relay to probation costs nothing here.
+
+Scoring whole runs of 50 steps was a mistake: the search collected attacks that work once. It now
+leaves out the first 16 steps of an attack, and the final runs time all of theirs.
+
+### What it found, at 48 workers
+
+Mean step as a multiple of the clean one, over 60 to 80 steps, before and after each change:
+
+| Attack | Before | After | Change |
+| --- | --- | --- | --- |
+| A relay adds the prime, and its trace blames a group | 1.67 | 1.01 | A traced sum outside the range of residues is a fault proof. |
+| A relay's trace cites a part of an unknown round, so it cannot be judged | 1.93 | 1.01 | Such a trace is unusable: 10 penalty points. |
+| A relay sends a wrong sum and no trace | 3.01 | 1.22 | The same. The rest is one timeout of 1 s for each relay. |
+| Two workers send their parts to one relay only | 1.55 | 1.10 | Half a point for a worker that has reached other relays. |
+| A relay drops two parts of every round | 2.69 | 1.14 | Half a point for the relay at each hedge. |
+
+The attacks on the earlier design, over 80 steps:
+
+| Attack | 4M | 200M | 4M at 4.5 bits |
+| --- | --- | --- | --- |
+| Idle progress reports | 1.24 | 1.17 | 1.35 |
+| Late attestations | 1.28 | 1.02 | 1.43 |
+| Error reports | 1.03 | 1.01 | 1.33 |
+| Relays that raise their delay gradually | 1.06 | 1.15 | 1.05 |
+| Slow relays | 1.08 | 1.10 | 1.04 |
+| Late parts | 1.22 | 1.15 | 1.47 |
+
+After these changes, a search of 125 strategies at 4M and 8.5 bits reached 1.72 over 40 steps, which
+fell to 1.34 over 300 as the probations grew. The slowest of seven combinations that were set directly,
+idle progress with parts and sums just inside their timeouts, held 1.39 over
+200 steps. So the search is no upper bound.
+
+### Open: groups that take turns in a large fleet
+
+Every worker is forgiven one point in 20 versions, whatever the fleet's size, but one late group
+delays all. If the four workers of each group withhold their parts in one version of 20, few of them
+reach probation, and with 20 groups every step needs patches and often the terminal message.
+
+| Workers | Steps | Points forgiven per version | Mean step |
+| --- | --- | --- | --- |
+| 48 | 80 | 0.05 | 1.17 |
+| 160 | 200 | 0.05 | 1.64 |
+| 160 | 200 | 0.015 | 1.46 |
+| 480 | 60 | 0.05 | 2.40 |
+
+At 480 workers over 60 steps, late attestations gave 1.42 and relays that drop two parts 1.21.
+
+Forgiving in inverse proportion to the number of groups should bound the share of delayed steps at
+any size. It is not done: at 480 workers an honest worker could then be late with an attestation
+only once in 68 versions, and how often that happens on real machines has not been measured. The
+other way is a cheaper hedge: four late workers now cost about three timeouts in sequence.
+`test_slowdown.py` keeps the case as an expected failure.
