@@ -1,13 +1,15 @@
 """Checks a finished simulation against the promises of docs/guarantees.md."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from gradcode.common.hashing import compute_digest, compute_short_digest
+from gradcode.protocol.messages import Plan
 from gradcode.training.chain import Checkpoint, advance_checkpoint, compute_step
 from gradcode.training.shard import ShardResult
+from gradcode.verification.check import SignedAttestation
 from gradcode.verification.summary import summarize_shard
 from simulation.cluster import Simulation
 from simulation.history import Commit
@@ -48,11 +50,16 @@ def _replay(simulation: Simulation) -> Iterator[tuple[Commit, Checkpoint, bool]]
         parent = child
 
 
-def _classify_signers(simulation: Simulation, commit: Commit, parent: Checkpoint) -> Signers:
-    job, plan = simulation.job, commit.plan
+def _classify_signers(
+    simulation: Simulation,
+    plan: Plan,
+    attestations: Iterable[SignedAttestation],
+    parent: Checkpoint,
+) -> Signers:
+    job = simulation.job
     weights, scales = simulation.weights[parent.weights_id], np.frombuffer(plan.scales, np.float32)
     signers: Signers = defaultdict(lambda: (set(), set()))
-    for attestation in commit.attestations:
+    for attestation in attestations:
         key, name = attestation.key, attestation.signer.name
         for shard, digest in zip(attestation.shards, attestation.digests, strict=True):
             is_false = False
@@ -65,6 +72,16 @@ def _classify_signers(simulation: Simulation, commit: Commit, parent: Checkpoint
     return signers
 
 
+def _classify_scale_signers(simulation: Simulation, saved: Plan, parent: Checkpoint) -> Signers:
+    """Cover the attempts from whose verified sums the scales of saved may have been refined."""
+    signers: Signers = {}
+    for plan in simulation.history.plans.values():
+        if plan.parent_id == saved.parent_id and plan.scales != saved.scales:
+            attestations = (a for a in simulation.history.attestations if a.step_id == plan.step_id)
+            signers |= _classify_signers(simulation, plan, attestations, parent)
+    return signers
+
+
 def _check_versions(simulation: Simulation) -> Iterator[str]:
     coding, commits = simulation.spec.config.coding, simulation.history.commits
     versions = [commit.record.version for commit in commits]
@@ -72,12 +89,14 @@ def _check_versions(simulation: Simulation) -> Iterator[str]:
         yield f"P2: the saved versions are {versions}"
     for commit, parent, is_true in _replay(simulation):
         version = commit.record.version
-        signers = _classify_signers(simulation, commit, parent)
+        signers = _classify_signers(simulation, commit.plan, commit.attestations, parent)
         for (_, shard), (truthful, lying) in signers.items():
             if truthful and (missed := lying - commit.excluded_names):
                 yield f"P5: {sorted(missed)} lied about shard {shard} of version {version}"
         count = max(coding.max_liars, coding.max_colluders) + 1
         count = count if coding.audits is None else coding.max_liars + 1 + coding.audits
+        if not is_true:
+            signers |= _classify_scale_signers(simulation, commit.plan, parent)
         is_outvoted = any(not true and len(lying) >= count for true, lying in signers.values())
         if not is_true and not is_outvoted:
             yield f"P3, P7, P9: version {version} is wrong, and no {count} workers signed a lie"
