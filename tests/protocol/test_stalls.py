@@ -1,5 +1,7 @@
 """A single worker or relay cannot keep the leader from saving versions."""
 
+from dataclasses import replace as replace_fields
+
 from msgspec.structs import replace
 from protocol.protocol_fixtures import count_recoveries, finish_simulation, list_events
 from simulation.cluster import Simulation
@@ -9,7 +11,7 @@ from gradcode.protocol.leader.core import TAKEOVER_QUIET_SECONDS
 from gradcode.protocol.messages import LEADER, ErrorReport, Progress
 from gradcode.protocol.statements import encode_error_statement
 from gradcode.schema.config import CodingConfig
-from gradcode.testing.faults import RelayFault
+from gradcode.testing.faults import RelayFault, Stop
 
 SCHEDULE = Schedule(shards_per_group=8)
 
@@ -74,3 +76,12 @@ def test_false_durations_do_not_delay_the_hedge_for_a_silent_worker():
     assert simulation.leader.core.fleet.timings.latencies.shard < 1
     simulation.clients["worker-0"].pause()
     finish_simulation(simulation)
+
+
+def test_a_group_whose_workers_all_stop_computing_is_refilled():
+    schedule = Schedule(coding=CodingConfig(0, 0, audits=1), group_count=3, group_size=2)
+    probe = Simulation(schedule)
+    probe.run_until_saved(1)
+    names = tuple(probe.leader.core.pipeline.steps[0].attempt.groups[0].by_name)
+    stop = Stop(step=1, workers=names, phase="compute", repeat=True)
+    finish_simulation(Simulation(replace_fields(schedule, behaviors=(stop,))))

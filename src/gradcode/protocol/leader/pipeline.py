@@ -27,7 +27,12 @@ from gradcode.protocol.leader.saving import (
     encode_version,
     measure_step,
 )
-from gradcode.protocol.leader.stalls import describe_outage, judge_blockage, measure_stuck_seconds
+from gradcode.protocol.leader.stalls import (
+    describe_outage,
+    judge_blockage,
+    list_isolated_names,
+    measure_stuck_seconds,
+)
 from gradcode.protocol.leader.step import Step
 from gradcode.protocol.leader.verifier import Verifier
 from gradcode.protocol.messages import PartDigest, Release, Round, UpdateManifest
@@ -322,6 +327,8 @@ class Pipeline:
             elif not step.collection.is_complete and not isinstance(
                 self.planner.place_groups(now), str
             ):
+                for name in list_isolated_names(step, now):
+                    self._fleet.add_penalty(name, now, 2, "a step could not finish without it")
                 self._refuse_step(step, f"no phase has finished for {seconds:.0f} s", True)
 
     def _refuse_step(self, step: Step, reason: str, needs_backoff: bool = False) -> None:

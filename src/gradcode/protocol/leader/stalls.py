@@ -67,6 +67,17 @@ def measure_stuck_seconds(step: Step, backoff_factor: int, now: float) -> float:
     return idle_seconds if idle_seconds > STUCK_FACTOR * backoff_factor * timeout else 0.0
 
 
+def list_isolated_names(step: Step, now: float) -> list[str]:
+    """Return the workers that block their groups while some other group has no such fault.
+
+    A dispatcher does not penalize a whole group, since it cannot rule out a common cause.
+    """
+    blockages = [b for b, at in step.blockages.values() if now - at < BLOCKAGE_SECONDS]
+    if step.verifier.outage or len(blockages) == len(step.attempt.groups):
+        return []
+    return [name for blockage in blockages for name in blockage.missing_names]
+
+
 def describe_outage(detail: str) -> str:
     prefix = "the dataset's store is unavailable"
     return detail if detail.startswith(prefix) else f"{prefix}: {detail}"
