@@ -312,6 +312,25 @@ class Connection:
         if self.is_closed:
             return
         try:
+            # A corked socket sends several records in one packet, and wakes the peer once.
+            is_corked = self.queued_bytes > RECORD_SIZE
+            if is_corked:
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            is_finished = self._write_queue()
+            if is_corked:
+                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        except OSError as error:
+            self.close(str(error))
+            return
+        if is_finished:
+            self._finish_writing()
+        elif not self._has_writer:
+            self._has_writer = True
+            self._loop.add_writer(self._descriptor, self._write_records)
+
+    def _write_queue(self) -> bool:
+        """Write at most RECORDS_PER_CALLBACK records. Return whether the queue is empty."""
+        try:
             for _ in range(RECORDS_PER_CALLBACK):
                 if not self._output and self._small_frames:
                     self._output, self._small_frames = memoryview(self._small_frames), bytearray()
@@ -322,16 +341,10 @@ class Connection:
                 traffic.sent_bytes += size + RECORD_OVERHEAD
                 self._release_bytes(size)
                 if not (self._output or self._small_frames or self._large_frames):
-                    self._finish_writing()
-                    return
+                    return True
         except _WOULD_BLOCK:
             pass
-        except OSError as error:
-            self.close(str(error))
-            return
-        if not self._has_writer:
-            self._has_writer = True
-            self._loop.add_writer(self._descriptor, self._write_records)
+        return False
 
     def _finish_writing(self) -> None:
         self._is_write_scheduled = False
