@@ -31,6 +31,11 @@ def use_one_thread() -> None:
     _local.thread_count = 1
 
 
+def is_limited_to_one_thread() -> bool:
+    """Return whether this thread has called use_one_thread."""
+    return hasattr(_local, "thread_count")
+
+
 def get_thread_count() -> int:
     return getattr(_local, "thread_count", _thread_count)
 
@@ -40,13 +45,15 @@ def _get_executor(thread_count: int, process_id: int) -> ThreadPoolExecutor:
     return ThreadPoolExecutor(thread_count - 1, thread_name_prefix="kernel")
 
 
-def run_in_ranges(function: Callable[[int, int], object], item_count: int) -> None:
+def run_in_ranges(
+    function: Callable[[int, int], object], item_count: int, min_size: int = 1
+) -> None:
     """Call function(start, stop) on disjoint ranges that cover range(item_count), in parallel.
 
-    function must not call run_in_ranges.
+    No range is split below min_size items. function must not call run_in_ranges.
     """
     raise_if_cancelled()
-    range_count = min(get_thread_count(), item_count)
+    range_count = min(get_thread_count(), item_count // min_size)
     if range_count <= 1:
         function(0, item_count)
         return
@@ -72,7 +79,7 @@ def run_in_chunks(
     Cancellation is checked before each range.
     """
     ranges: deque[tuple[int, int]] = deque()
-    start, divisor = 0, 2 * _thread_count - 1
+    start, divisor = 0, 2 * get_thread_count() - 1
     while start < item_count:
         size = max(min_size, -(-(item_count - start) // divisor))
         ranges.append((start, start := min(start + min(size, max_size or size), item_count)))

@@ -25,6 +25,7 @@ MIN_VALUE_LIMIT = 8
 MIN_CHUNK_SEGMENTS = 8
 MAX_CHUNK_SEGMENTS = 256
 MAX_IDLE_VECTOR_COUNT = 4  # A worker releases the shards of a step together.
+MAX_IDLE_BYTES = 128 << 20  # A leader releases more: all the shards that it has audited.
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,7 +84,9 @@ class Quantizer:
         self.spec = spec
         self.layout = Layout(spec.inputs.regions)
         self.value_limit = compute_value_limit(spec)
-        self._value_pool = ArrayPool(self.layout.padded_length, np.int16, MAX_IDLE_VECTOR_COUNT)
+        length = self.layout.padded_length
+        idle_count = max(MAX_IDLE_VECTOR_COUNT, MAX_IDLE_BYTES // (2 * length))
+        self._value_pool = ArrayPool(length, np.int16, idle_count)
         sign_hash = blake3(f"rotation signs {spec.config.seed}".encode())
         self.signs = np.frombuffer(sign_hash.digest(kernels.SIGN_TABLE_SIZE), np.uint32)
 

@@ -40,13 +40,17 @@ class Node(Protocol):
     async def run(self) -> None: ...
 
 
-def run_node(node: Node) -> None:
-    """Run node until SIGTERM or SIGINT. Its connections then close, which is a clean leave."""
-    # Buffers of one step are reused by the next in place of being faulted in again.
+def configure_allocator() -> None:
+    """Keep freed memory, so that a step reuses the buffers of the last without page faults."""
     set_allocator_option = ctypes.CDLL(None).mallopt
     set_allocator_option(M_ARENA_MAX, 1)
     set_allocator_option(M_MMAP_MAX, 0)
     set_allocator_option(M_TRIM_THRESHOLD, 2**31 - 1)
+
+
+def run_node(node: Node) -> None:
+    """Run node until SIGTERM or SIGINT. Its connections then close, which is a clean leave."""
+    configure_allocator()
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     gc.freeze()
     gc.set_threshold(20_000, 5, 5)

@@ -20,6 +20,8 @@ from gradcode.schema.task import FloatArray
 from gradcode.training.numerics import Numerics, TrainingState
 from gradcode.training.optimizer import TILE_SEGMENT_COUNT, Term, TermReader, Update
 
+MIN_TILES_PER_THREAD = 8  # Fewer take less time to fingerprint than handing them to another thread.
+
 
 class PackedRange(NamedTuple):
     segments: range
@@ -56,7 +58,7 @@ class Candidate:
                 rows = slice(segments.start, segments.stop)
                 kernels.fingerprint_packed(table[rows], data, *expanded_key, fingerprints[rows])
 
-        run_in_ranges(fingerprint_ranges, len(self.packed_total))
+        run_in_ranges(fingerprint_ranges, len(self.packed_total), MIN_TILES_PER_THREAD)
         return fingerprints
 
     def compute_model_digest(self) -> str:
@@ -142,6 +144,7 @@ class StepBuilder:
                 range(start, stop), [vector[offsets[start] : offsets[stop]]]
             ),
             layout.segment_count,
+            TILE_SEGMENT_COUNT,
         )
 
     def finish(self, group_sums: Sequence[NDArray[np.int32]] | None = None) -> Candidate:

@@ -20,6 +20,7 @@ from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.layout import Layout
 
 FINGERPRINT_MODULUS = 2**61 - 1
+MIN_SEGMENTS_PER_THREAD = 64  # Fewer take less time than handing them to another thread.
 
 
 @lru_cache(maxsize=8)
@@ -53,6 +54,7 @@ def compute_fingerprints(
             table[start:stop], vector, vector.itemsize, keys, multipliers, fingerprints[start:stop]
         ),
         len(table),
+        MIN_SEGMENTS_PER_THREAD,
     )
     return fingerprints
 

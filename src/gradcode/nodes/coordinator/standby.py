@@ -16,13 +16,13 @@ from functools import partial
 
 from gradcode.errors import GradcodeError
 from gradcode.history.reader import apply_entry, read_input_blob, restore_checkpoint
+from gradcode.nodes.audit_process import create_coordinator_resources
 from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.nodes.runtime import trim_heap
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.storage.replica import Replica
-from gradcode.tasks.registry import create_task
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.chain import (
     Checkpoint,
@@ -52,7 +52,7 @@ class LoadedJob:
 
 def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
     try:
-        resources = JobResources(spec, create_task(spec, read_blob))
+        resources = create_coordinator_resources(spec, read_blob)
         checkpoint = create_checkpoint(resources.numerics, resources.task)
     except GradcodeError:
         raise
