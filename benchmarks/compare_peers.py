@@ -26,6 +26,7 @@ from gradcode.job_file import load_job_config
 
 GRADCODE_SETTINGS = {
     "gradcode": [],
+    "gradcode-untrusted": ["coding.trusted_audits=false"],
     "gradcode-static": ["coding.schedule=static"],
     "gradcode-unprotected": ["coding.max_liars=0", "coding.audits=0"],
 }
@@ -100,6 +101,8 @@ def measure_batch_size(
         if system in GRADCODE_SETTINGS:
             coding = load_job_config(None, system_settings).coding
             copy_count = coding.signer_count
+            if coding.trusted_audits:  # One recomputation replaces the audits.
+                copy_count = min(copy_count, coding.max_liars + 2)
         roofline_seconds = compute_roofline_seconds(
             gradient_seconds, copy_count, worker_count, straggler_kind == "slow_compute"
         )
