@@ -20,6 +20,8 @@ MAX_BACKLOG_PER_WORKER = 0.5  # Audits that have not started, and yield to the n
 # In median shard durations. Past the first, idle workers race for a task and no cut waits for it.
 # Past the second, it is dealt again. Past the third, the group stops counting on the worker.
 OVERDUE_FACTOR, STALLED_FACTOR, LOST_FACTOR = 1.4, 3, 6
+# A shard that the coordinator audits has no spare copy, so a cut waits less for its last one.
+TRUSTED_LATE_FACTOR = 1.15
 MIN_LOST_SECONDS = 0.5
 # A group's median may differ from the fleet's by this factor, so a coalition cannot move it far.
 MAX_MEDIAN_RATIO = 2
@@ -272,9 +274,17 @@ class TaskScheduler:
         tasks = step.by_shard[shard].values()
         attempt = step.attempt
         others = (name for name in attempt.holders[shard] if name not in attempt.finished[shard])
+        has_no_spare = not attempt.signer_counts[shard]
+
+        def is_late(task: Task) -> bool:
+            age = self.get_age(task.queue.name, now)
+            return task.queue.is_overdue or (
+                has_no_spare and age > TRUSTED_LATE_FACTOR * self.shard_seconds
+            )
+
         if (
             shard not in step.delayed_shards
-            and not any(task.queue.is_overdue for task in tasks)
+            and not any(map(is_late, tasks))
             and not all(self.queues[name].is_overdue for name in others)
         ):
             return True
@@ -282,7 +292,7 @@ class TaskScheduler:
         return any(
             task.is_critical
             and task is task.queue.tasks[0]
-            and not task.queue.is_overdue
+            and not is_late(task)
             and self.get_age(task.queue.name, now) > self.shard_seconds / 2
             for task in tasks
         )
