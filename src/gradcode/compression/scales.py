@@ -34,7 +34,7 @@ MAX_REFINEMENT_FACTOR = 8
 MAX_REFINEMENT_COUNT = 8
 # With model.precision = "mixed", a shard's integers stay within the resolution of the int16
 # products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
-MIXED_VALUE_LIMIT = 2047
+MIXED_VALUE_LIMIT = 1023
 
 
 @dataclass(frozen=True, eq=False)
