@@ -43,6 +43,7 @@ def measure_distance(optimizer, sampling_noise, prime, reference, step_count):
     """Return the final RMS distance from the optimum, and the final scale."""
     learning_rate = {"sgd": 1.0, "adam": 0.1}[optimizer]
     settings = {
+        "model": {"precision": "float32"},
         "training": {"optimizer": optimizer, "learning_rate": learning_rate},
         "coding": {"shards_per_group": 4},
         "compression": {"prime": prime, "reference": reference, "bit_budget": 16},
