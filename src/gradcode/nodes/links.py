@@ -190,9 +190,12 @@ class CoordinatorLinks:
             link.send(message, payload)
 
     def connect_dispatchers(self, names: Sequence[str]) -> None:
-        """Keep links to exactly these dispatchers. A link that is down tries again at once."""
+        """Add links to these dispatchers; one that is down tries again at once. () closes all.
+
+        Other links stay open, since a new leader may already count on them.
+        """
         for name, link in list(self._dispatchers.items()):
-            if name not in names or link.is_down:
+            if not names or link.is_down:
                 self._dispatchers.pop(name).close()
         for name in set(names) - self._dispatchers.keys():
             address = self._credentials.cluster.get_coordinator(name.partition(DISPATCHER_INFIX)[0])
