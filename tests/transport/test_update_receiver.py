@@ -56,9 +56,8 @@ class Worker:
             allocate_weights=lambda: np.zeros_like(PARENT),
             apply_chunk=self._apply_chunk,
         )
-        self.receiver = UpdateReceiver(
-            optimizer, "parent", PARENT, self.downloader, None, lambda: may_allocate
-        )
+        optimizer.count_weight_buffers = lambda: 1 if may_allocate else 2
+        self.receiver = UpdateReceiver(optimizer, "parent", PARENT, self.downloader, None)
         self.receiver.subscribe()
 
     def push_chunks(self, names):

@@ -20,6 +20,12 @@ class ArrayPool:
     def __init__(self, length: int, dtype: DTypeLike, max_idle_count: int = 2) -> None:
         self._length, self._dtype = length, np.dtype(dtype)
         self._idle: deque[mmap.mmap] = deque(maxlen=max_idle_count)
+        self._used: weakref.WeakValueDictionary[int, NDArray] = weakref.WeakValueDictionary()
+
+    @property
+    def used_count(self) -> int:
+        """The number of pooled arrays that are still referenced."""
+        return len(self._used)
 
     def release_surplus_arrays(self) -> None:
         """Keep only the idle array that the next step needs."""
@@ -40,4 +46,5 @@ class ArrayPool:
                 memory.madvise(mmap.MADV_HUGEPAGE)
         array = np.frombuffer(memory, self._dtype)
         weakref.finalize(array, self._idle.append, memory).atexit = False
+        self._used[id(array)] = array
         return array

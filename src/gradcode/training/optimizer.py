@@ -205,6 +205,10 @@ class Optimizer:
             raise ValueError(f"a term is not a packed vector of {reader.length} integers")
         return size
 
+    def count_weight_buffers(self) -> int:
+        """Return the number of large weight vectors in use."""
+        return self._weight_pool.used_count
+
     def allocate_weights(self) -> FloatArray:
         return self._weight_pool.allocate_array()
 

@@ -13,7 +13,7 @@ from gradcode.training.chain import Checkpoint
 
 # A large model keeps as many updates as fit in RETAINED_UPDATE_BYTES.
 MIN_RETAINED_UPDATE_COUNT, RETAINED_UPDATE_COUNT = 8, 32
-RETAINED_UPDATE_BYTES = 1 << 30
+RETAINED_UPDATE_BYTES = 768 << 20
 MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_BYTES = 3, 1600 << 20  # The newest is kept whatever its size.
 SNAPSHOT_IDLE_SECONDS = 30.0
 # Eight 4-bit updates are as large as a snapshot, so a longer path starts from a new snapshot.

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from concurrent.futures import Executor
 
 from gradcode.common.hashing import Buffer, compute_digest
@@ -15,6 +15,9 @@ from gradcode.training.optimizer import Optimizer
 MAX_PUSH_COUNT = 3  # For each chunk. A further correction is downloaded by its digest.
 # Once half of the sources have finished, the others get as long again, plus this allowance.
 GRACE_SECONDS, GRACE_SECONDS_PER_CHUNK_BYTE = 0.02, 2e-7
+MAX_WEIGHT_BUFFERS = 2
+# A cancelled computation returns its weights after its current kernel call.
+BUFFER_WAIT_SECONDS, BUFFER_POLL_SECONDS = 0.3, 0.002
 
 
 class UpdateReceiver:
@@ -27,9 +30,8 @@ class UpdateReceiver:
         parent: FloatArray,
         downloader: Downloader,
         executor: Executor,
-        may_allocate: Callable[[], bool],
     ) -> None:
-        """Chunks are only queued until may_allocate() is true or the manifest has arrived."""
+        """Chunks are only queued until a weight buffer is free or the manifest has arrived."""
         self.parent_id = parent_id
         # From the manifest until half of the sources had finished. The others cannot move it.
         self.median_seconds: float | None = None
@@ -37,7 +39,6 @@ class UpdateReceiver:
         self._parent = parent
         self._downloader = downloader
         self._executor = executor
-        self._may_allocate = may_allocate
         self._indexes = range(len(optimizer.chunk_sizes))
         self._max_chunk_size = max(optimizer.chunk_sizes)
         self._weights: FloatArray | None = None
@@ -89,6 +90,15 @@ class UpdateReceiver:
         assert self._weights is not None
         return self._weights
 
+    def _may_allocate(self) -> bool:
+        return self._optimizer.count_weight_buffers() < MAX_WEIGHT_BUFFERS
+
+    async def _allocate_weights(self) -> FloatArray:
+        deadline = time.monotonic() + BUFFER_WAIT_SECONDS
+        while not self._may_allocate() and time.monotonic() < deadline:
+            await asyncio.sleep(BUFFER_POLL_SECONDS)
+        return self._optimizer.allocate_weights()
+
     def _list_missing(self, indexes: Iterable[int]) -> list[int]:
         return [i for i in indexes if self._applied_digests[i] != self._expected_digests[i]]
 
@@ -130,7 +140,7 @@ class UpdateReceiver:
 
     async def _apply_queue(self) -> None:
         if self._weights is None:
-            self._weights = self._optimizer.allocate_weights()
+            self._weights = await self._allocate_weights()
         loop = asyncio.get_running_loop()
         if get_thread_count() == 1 and self._max_chunk_size <= MAX_SIZE_PROCESSED_ON_LOOP:
             self._apply_chunks(self._weights, self._queue)  # A handoff would cost as much.

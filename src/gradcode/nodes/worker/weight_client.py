@@ -29,7 +29,6 @@ MIN_UPDATE_TIMEOUT_SECONDS = 0.05
 PULL_SECONDS_PER_CHUNK = 0.01  # Unlike a push, a download starts only after the plan.
 # A sixteenth of a snapshot is in flight, which bounds the memory beside the weights.
 SNAPSHOT_WINDOW, WINDOWS_PER_DOWNLOAD_TASK = 4, 16
-MAX_WEIGHT_BUFFERS = 2
 
 
 class WeightClient:
@@ -145,7 +144,6 @@ class WeightClient:
                 parent,
                 self._downloader,
                 self._executor,
-                lambda: len(self._core.weights) < MAX_WEIGHT_BUFFERS,
             )
         self._receiver.subscribe()
 
