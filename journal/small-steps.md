@@ -69,6 +69,20 @@ One run of 60 steps each, at a5c0f21. Differences under 10% are within the noise
 Mixed precision costs nothing here, since its products skip the zeros of the ReLU layers. Eleven
 signers cost 2 to 3% with trusted audits and a third without. Both together cost nothing.
 
+## Larger steps
+
+One run each on the Zen 5 at a load average of 60 to 120 from other jobs, so these show only that
+the jobs work. They must be repeated on an idle machine.
+
+| Job | Steps per hour | p50 s | Times the roofline |
+| --- | --- | --- | --- |
+| 32 workers, 4M parameters, 1,024 samples a worker | 1,320 | 2.5 | 1.95 (4 copies) |
+| The same without trusted audits | 586 | 6.1 | 1.60 (11 copies) |
+| 16 workers, the forecaster at 49.7M, batch 1,088, 10 steps | 1,562 | 2.2 | |
+| The same with `examples/torch_mlp` at width 7,040 (50.1M) | 2,046 | 1.4 | |
+
+Both 50M models sent 4.01 bits per parameter and had no step refused.
+
 ## What is left
 
 Of a 205 ms step, 35 ms pass until workers have applied the update, 70 ms are the shard, about
