@@ -88,7 +88,11 @@ class WeightClient:
     async def _download_parent(self, plan: Plan) -> bool:
         known = self._core.weights
         if plan.update and plan.update.parent_id in known:
-            await self._apply_update(known[plan.update.parent_id], plan.update, plan)
+            # After a correction, this frees the rejected weights before their successor is built.
+            base = self._core.select_base_weights(plan.update.parent_id)
+            if self._receiver and self._receiver.parent_id not in known:
+                self._receiver = None
+            await self._apply_update(base, plan.update, plan)
             return True
         self._receiver = None
         self._reply, self._requested_id = asyncio.get_running_loop().create_future(), plan.parent_id

@@ -8,6 +8,7 @@ needs. Audits are all other copies.
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 from statistics import median
 
 from gradcode.protocol.group.attempt import GroupAttempt
@@ -380,6 +381,13 @@ class TaskScheduler:
     def _deal_audit(self, step: StepTasks, queue: WorkerQueue, now: float) -> bool:
         attempt, name, is_idle = step.attempt, queue.name, not queue.tasks
         retained_count = step.finished_counts[name] + len(queue.tasks)
+        earlier_count = sum(
+            other.finished_counts[name]
+            for other in takewhile(lambda other: other is not step, self.steps.values())
+            if not other.attempt.is_released
+        )
+        # The steps together may have one gradient more than each of them.
+        retained_count += max(0, earlier_count - 1)
         is_full = retained_count >= step.retention_limit and not attempt.is_released
         is_full = is_full and self.may_exhaust_memory(attempt)
         least_count = attempt.spec.config.coding.max_liars + 1

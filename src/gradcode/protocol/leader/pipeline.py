@@ -355,7 +355,9 @@ class Pipeline:
         self.steps.remove(step)
         del self.steps_by_id[step_id]
         is_small = 4 * self._job.layout.parameter_count <= MAX_RETIRED_WEIGHT_BYTES
-        step.verifier.recomputer.retire(keeps_weights=is_small or revision is None)
+        # A refused attempt's parent may not be in the log yet. An unverified one has no disputes.
+        is_needed = revision is None and is_parent_verified
+        step.verifier.recomputer.retire(keeps_weights=is_small or is_needed)
         self._retired[step_id] = RetiredAttempt(
             step.attempt, step.verifier, is_parent_verified, revision
         )

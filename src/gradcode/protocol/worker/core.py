@@ -104,6 +104,11 @@ class WorkerCore:
         self.weights[weights_id] = weights
         self._advance()
 
+    def select_base_weights(self, weights_id: str) -> FloatArray:
+        """Return the weights that the next update applies to, and drop those that no step needs."""
+        self.handle_weights(weights_id, weights := self.weights[weights_id])
+        return weights
+
     def handle_message(self, message: WorkerOrder) -> None:
         if isinstance(message, Plan):
             self._handle_plan(message)
