@@ -35,7 +35,7 @@ from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.planning import choose_relay_count
+from gradcode.planning.fleet import choose_relay_count
 from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.schema.records import VersionRecord
 from gradcode.tasks.registry import create_task, prepare_inputs

@@ -6,7 +6,8 @@ import pytest
 
 from gradcode.cli.plan_commands import add_commands
 from gradcode.errors import InputError
-from gradcode.planning import check_resources, choose_relay_count
+from gradcode.planning.fleet import choose_relay_count
+from gradcode.planning.resources import check_resources
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 
@@ -97,10 +98,11 @@ def test_trusted_audits_follow_the_fleet(run_plan, options, expected_fraction):
 @pytest.mark.parametrize(
     ("options", "expected_counts"),
     [
-        ("", (192, 3)),
+        ("", (192, 1)),
+        ("--set model.parameters=50000000", (69, 3)),
         ("--set coding.routing=fleet", (64, 1)),
-        ("--set coding.routing=merged", (192, 1)),
-        ("--relays 6", (6, 3)),
+        ("--set coding.routing=site", (192, 3)),
+        ("--relays 6", (6, 1)),
         ("--relays 0", (0, 0)),
         ("--set compression.reference=diana", (0, 0)),
     ],

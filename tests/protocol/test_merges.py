@@ -89,6 +89,19 @@ def test_the_leader_receives_one_payload_for_each_slice(clean_frames):
     assert list(payloads.values()) == [1] * 2 * MERGED.step_count
 
 
+def test_relays_that_reach_no_root_send_direct_sums_without_penalty(monkeypatch, penalties):
+    create_relay_core = Simulation.create_relay_core
+
+    def create_isolated_core(simulation, process):
+        core = create_relay_core(simulation, process)
+        core.merger.is_root_down = lambda name: name != process.name
+        return core
+
+    monkeypatch.setattr(Simulation, "create_relay_core", create_isolated_core)
+    assert count_recoveries(run_schedule(MERGED), "unmerged_slices") == 2 * MERGED.step_count
+    assert not penalties
+
+
 def test_every_relay_is_the_root_of_equally_many_slices(monkeypatch):
     simulation = Simulation(replace(MERGED, relay_count=9, segment_count=9, step_count=1))
     monkeypatch.setattr(simulation.leader.core.pipeline.planner, "choose_slice_count", lambda *_: 9)

@@ -11,7 +11,6 @@ from gradcode.cli.options import Subparsers, add_command, add_job_options, load_
 from gradcode.errors import InputError
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet
-from gradcode.planning.plan import create_plan, format_plan
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 
@@ -85,6 +84,8 @@ def _describe_inputs(config: JobConfig) -> JobInputs:
 
 
 def run_plan(arguments: argparse.Namespace) -> int:
+    from gradcode.planning.plan import create_plan, format_plan
+
     config = load_settings(arguments).config
     costs, inputs = _load_costs(arguments.costs), _describe_inputs(config)
     fleet = _create_fleet(arguments)

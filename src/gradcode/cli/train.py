@@ -24,7 +24,8 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import JobSettings
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.planning import check_resources, choose_relay_count
+from gradcode.planning.fleet import choose_relay_count
+from gradcode.planning.resources import check_resources
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec
 from gradcode.schema.ledger import Ledger

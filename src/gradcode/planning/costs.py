@@ -48,7 +48,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
 
     # Peak resident memory in multiples of the state.
     follower_state_count: float = 2.5  # A version, its successor, and the weights of a validation.
-    leader_state_count: float = 3.33  # The saved version, two candidates, and a joiner's weights.
+    leader_state_count: float = 3  # The saved version and two candidates.
 
     # Resident bytes that do not depend on the model.
     worker_base_bytes: float = 25e6

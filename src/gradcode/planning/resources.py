@@ -20,7 +20,7 @@ from gradcode.schema.job import JobSpec
 # A step starts while the previous one is audited and saved.
 STEPS_IN_FLIGHT = 2
 WEIGHT_BUFFER_COUNT = 2
-RETAINED_UPDATE_COUNT = 10  # Of a large model, for workers that have fallen behind.
+RETAINED_UPDATE_COUNT = 8  # Of a large model, for workers that have fallen behind.
 
 
 class Resources(Struct, frozen=True):

@@ -40,7 +40,7 @@ def _count_relays(spec: JobSpec, fleet: Fleet) -> tuple[int, int]:
     config = spec.config
     if config.compression.reference != "none" or not (fleet.relay_count or fleet.has_hosted_relays):
         return 0, 0
-    pool_count = 1 if config.coding.routing == "fleet" else fleet.site_count
+    pool_count = 1 if spec.routing == "fleet" else fleet.site_count
     set_count = min(pool_count, spec.group_count)
     if fleet.relay_count:
         return min(set_count, fleet.relay_count), max(1, fleet.relay_count // pool_count)
@@ -71,7 +71,7 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
         slice_count=wave_count * (set_size or 1),
         relay_count=set_count * set_size,
         relay_set_count=set_count,
-        sum_count=min(set_count, 1) if coding.routing == "merged" else set_count,
+        sum_count=min(set_count, 1) if spec.routing == "merged" else set_count,
         dispatcher_count=count_dispatchers(
             spec.group_count, COORDINATOR_COUNT, fleet.coordinator_cores
         ),

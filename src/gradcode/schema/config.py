@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, UnsetType, field
 
 Count = Annotated[int, Meta(ge=0)]
+Routing = Literal["site", "fleet", "merged"]
 Precision = Literal["mixed", "int16", "float32"]
 PositiveCount = Annotated[int, Meta(ge=1)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
@@ -77,8 +78,8 @@ class CodingConfig(Section, frozen=True):
     # one vector in place of one per site, but sends most messages between sites; select it where
     # those links are as fast as the ones within a site (journal/sum-routing.md).
     # "merged" also sends it one vector, and only sums between sites, but adds a hop to each step;
-    # select it where the leader's bandwidth limits a step.
-    routing: Literal["site", "fleet", "merged"] = "site"
+    # it is the default for a large model, and "site" for a small one (JobSpec.routing).
+    routing: Routing | None = None
 
     @property
     def signer_count(self) -> int:

@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from gradcode.errors import InputError
 from gradcode.redaction import redact_struct
-from gradcode.schema.config import JobConfig, Precision
+from gradcode.schema.config import JobConfig, Precision, Routing
 
 JOB_REVISION = 2
 DEFAULT_GROUP_SIZE = 16
 TARGET_SHARD_SAMPLES = 512
 MAX_SHARD_FACTOR = 8
+# Between the measured sizes: "merged" is faster at 200M parameters (journal/sum-routing.md).
+MIN_MERGED_PARAMETER_COUNT = 64_000_000
 # Bits per parameter that every budget reserves for framing, progress reports and fingerprints.
 CONTROL_BITS = 0.25
 # Framing does not shrink with the model, so a smaller model is budgeted as one of this size.
@@ -69,6 +71,11 @@ class JobSpec(Struct, frozen=True):
     @property
     def precision(self) -> Precision:
         return self.config.model.precision or "mixed"
+
+    @property
+    def routing(self) -> Routing:
+        is_large = self.inputs.parameter_count >= MIN_MERGED_PARAMETER_COUNT
+        return self.config.coding.routing or ("merged" if is_large else "site")
 
     @property
     def shard_count(self) -> int:

@@ -210,6 +210,7 @@ class Relay:
                 self._core = self.create_core(self._environment, spec) if spec else None
                 if self._core:
                     self._core.request_receipts = partial(self._schedule_receipts, self._core)
+                    self._core.merger.is_root_down = self._root_links.is_down
                 self._chunk_feed.clear_chunks()
                 self._root_links.close()
             case Denylist() if message.readmission_count >= self._readmission_count:

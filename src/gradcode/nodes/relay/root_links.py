@@ -36,6 +36,9 @@ class RootLinks:
                 public_key=root.public_key,
             )
 
+    def is_down(self, name: str) -> bool:
+        return name in self.by_name and self.by_name[name].is_down
+
     def close(self) -> None:
         for link in self.by_name.values():
             link.close()

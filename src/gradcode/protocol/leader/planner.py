@@ -130,7 +130,7 @@ class Planner:
         if config.compression.reference != "none":
             return ()
         count = count_hosted_relays(self._spec.inputs.parameter_count)
-        is_per_site = config.coding.routing != "fleet"
+        is_per_site = self._spec.routing != "fleet"
         return tuple(self._fleet.select_relays(site if is_per_site else None, count, now))
 
     def _place_shards(self, group: int, members: list[Member]) -> tuple[tuple[str, ...], ...]:

@@ -72,7 +72,7 @@ class RelayTasks:
                 task = self._tasks.setdefault((relay.name, index), RelayTask(relay, index))
                 task.groups += groups
         self._open_tasks = dict.fromkeys(self._tasks.values())
-        if self._attempt.spec.config.coding.routing == "merged":
+        if self._attempt.spec.routing == "merged":
             self.merges.start(self._open_tasks)
         self._send_plans(self._open_tasks, idle_relays)
 

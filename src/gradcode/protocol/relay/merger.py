@@ -51,6 +51,7 @@ class SumMerger:
         self._create_merged_sum = create_merged_sum
         self._steps: dict[bytes, dict[int, MergeState]] = {}
         self._early_inputs: deque[tuple[Identity, SliceSum, Buffer]] = deque()
+        self.is_root_down: Callable[[str], bool] = lambda _: False  # A node knows its links.
 
     def handle_plan(self, plan: RelayPlan) -> None:
         self._steps = {key: step for key, step in self._steps.items() if key in plan.live_steps}
@@ -69,7 +70,12 @@ class SumMerger:
     def send_sum(self, header: SliceSum, payload: Buffer) -> None:
         """Send this relay's own sum to the root of its slice or, without one, to the leader."""
         state = self._get_state(header)
-        if state is None or state.is_requested or header.suspect_parts:
+        if (
+            state is None
+            or state.is_requested
+            or header.suspect_parts
+            or self.is_root_down(state.order.root.name)
+        ):
             self._environment.send(LEADER, header, payload)
             return
         state.own_sum = (header, payload)
