@@ -126,10 +126,6 @@ class StepBuilder:
             self._chunk_digests[index] = compute_digest(self._chunks[index])
         return [(index, self._chunks[index]) for index in completed]
 
-    def get_chunk_digest(self, index: int) -> str:
-        """Return the digest of a chunk that apply_range has returned."""
-        return self._chunk_digests[index]
-
     def apply_total(self, total: Term) -> None:
         """Apply all segments, in parallel."""
         layout = self._numerics.layout
