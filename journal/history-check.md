@@ -19,6 +19,8 @@ checker was designed from the promises, not from the code under test. All figure
 
 ## Bugs found and fixed
 
+Paths are those of commit a492e4f.
+
 1. **`status` was not linearizable** (`nodes/coordinator.py`, `leader.py`, `api.py`). The first run
    had 3 stale reads among 368. One was expected: a paused ex-leader answered version 15 after a
    reader had seen 20. The other two were not: a *live* leader answered 4 after a follower had

@@ -45,8 +45,9 @@ which fuses the two, reaches 2x. It is a fourth build of `kernels.c`.
 
 ## Result
 
-`benchmarks/forecaster_gradient.py`, 4M parameters. The whole gradient in milliseconds, float32 /
-int16, from the run with the median speedup, and the range of the speedup over three runs:
+`benchmarks/forecaster_gradient.py` of commit 6d96bf9, 4M parameters. The whole gradient in
+milliseconds, float32 / int16, from the run with the median speedup, and the range of the speedup
+over three runs:
 
 | Samples | AVX-512 VNNI | AVX-512 | AVX2 | Relative error |
 | --- | --- | --- | --- | --- |
