@@ -7,13 +7,13 @@ been exercised. Tests with real processes take seconds each and do not repeat.
 
 ## Design
 
-`gradcode.testing.simulation` runs the real `LeaderCore`, `WorkerCore` and `RelayCore`, the real
+`tests/simulation` runs the real `LeaderCore`, `WorkerCore` and `RelayCore`, the real
 numerics and the fault file's liars on one event heap. A seed draws the job (s, b, audits, schedule,
 placement, prime, budget, DIANA, groups, sites, relays), the timings, gradient spikes and the faults.
 A fault starts at a protocol phase, not at a time, because the interesting phases are short.
 
     make simulate                                   # seeds 0 to 2999
-    python -m gradcode.testing.simulation 5816      # one seed's schedule, frames and events
+    PYTHONPATH=tests python -m simulation 5816      # one seed's schedule, frames and events
 
 | Choice | Reason |
 | --- | --- |
