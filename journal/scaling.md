@@ -93,3 +93,54 @@ worker it is 56% (2,766 against 4,945 steps per hour, on separately started mach
 
 The relays carry 10 messages each in place of 4, and the cut waits for the slowest of 30 groups and
 for a leader whose loop is busy with the previous step's fingerprints and audits.
+
+## The published figures of a492e4f
+
+Four copies of each shard, the int16 product, and peers in float32.
+
+### 48 machines
+
+One-core virtual machines (AMD EPYC, AVX-512) that differ by 2 to 3x in speed. Their tunnelled
+network is slow, 0.4 to 1 Gbit/s a stream with a 4 ms round trip, which hurts the peers more than a
+10 Gbit network would. gradcode adds three 8-core coordinators and twelve 2-core relays: 48 more
+cores, which compute no gradients. One run each, of 40 to 100 steps for gradcode and 5 to 10 s for
+the peers.
+
+| Steps per hour | 64 samples a worker | 1,024 samples a worker |
+| --- | --- | --- |
+| gradcode | 15,190 | 5,218 |
+| DDP with the fp16 hook | 4,094 | 1,412 |
+| DDP | not run | 1,252 |
+| Same-kernel DDP with the fp16 hook | 5,064 | 3,194 |
+| gradcode with `max_liars = 0`, `audits = 0` | not run | 7,962 |
+| gradcode over the best stock peer | 3.7x | 3.7x |
+| gradcode's p99 interval over its median | 1.7 | 1.6 |
+
+torchft formed no quorum within 55 s on these machines. To repeat the runs, follow
+[deployment](../docs/deployment.md), start the workers with `--faults examples/faults/stragglers.toml`, and
+run `python -m benchmarks.peers.trainer` on each machine for a peer.
+
+### 480 machines in three sites
+
+The same kind of machine, sites 20 ms apart, 48 relays. One run each.
+
+| Global batch | Faults | Steps | Steps per hour | p50 s | p99 s | Maximum s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32,768 | stragglers | 50 | 4,416 | 0.83 | 1.40 | 1.43 |
+| 491,520 | stragglers | 36 | 2,766 | 1.32 | 2.28 | 2.43 |
+| 32,768 | bad night, 35 colluders | 120 | 2,189 | 1.12 | 14.6 | 18.7 |
+| 491,520 | bad night, 10 colluders, 445 workers | 55 | 1,353 | 1.70 | 27.3 | 54.7 |
+
+A bad night adds preemptions, colluders, the leader's power loss and then the loss of a site, all
+within about two minutes. The history check found no violation, every colluder whose lie reached a
+check was excluded, and the digests equal those of the runs without these faults as far as those
+went. The long intervals are the colluders': the leader fetches a whole site's messages and
+recomputes their groups, 6 to 15 s each time, and starts again after a failover.
+
+- DDP with the fp16 hook took 21 to 23 s a step at the large batch (165 steps per hour over four
+  intervals), after 171 s of start-up. gradcode is 17x as fast.
+- The three coordinators together receive 5.8 to 6.9 and send 4.3 to 4.4 bytes per parameter per
+  step; at 48 workers, 3.9 and 3.2. Workers send 4.02 to 4.04 bits per parameter.
+- Per-worker throughput at the large batch is 56% of that of 48 machines in three sites (4,945 steps
+  per hour). The limit is the leader's event loop, which handles every progress report and checks
+  about 1,000 signatures a step on one core; a step also waits for the slowest of 30 groups.

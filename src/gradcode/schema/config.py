@@ -27,7 +27,7 @@ class ModelConfig(Section, frozen=True):
     # None: that of warm_start, or else chosen from the season length and the horizon.
     context_length: Annotated[int, Meta(ge=1, le=8192)] | None = None
     # Of the matrix products in the built-in forecaster's gradient. None: "mixed" for a new job,
-    # and the stored value on resume. "int16" is faster, but its rounding is outside the error
+    # and the stored value on resume. "int16", of 0.1.0, has rounding that is outside the error
     # bound; "float32" is slower, for comparison with other code (journal/mixed-precision.md).
     precision: Precision | None = None
 
