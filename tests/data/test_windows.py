@@ -85,12 +85,16 @@ def test_batch_depends_on_seed_version_and_shard(location, tmp_path, fixed_batch
 
 
 def test_small_batch_reads_few_blobs(location):
+    read_counts = []
     for seed in range(20):
         digests = []
-        open_reader(location, digests).sample_windows(range(64), 68, seed)
-        # The manifest, a page, a series list and a header; at most 3 long and 10 short blocks.
-        assert 5 <= len(digests) <= 17
+        open_reader(location, digests).sample_windows(range(150), 68, seed)
         assert len(set(digests)) == len(digests)
+        read_counts.append(len(digests))
+    # Of 14 blobs: the manifest, a page, a series list, a header and two long blocks. A draw near
+    # the last target also reads the short blocks.
+    assert np.median(read_counts) <= 6
+    assert 5 <= min(read_counts) <= max(read_counts) <= 11
 
 
 def test_prefetch_loads_keys_concurrently():

@@ -75,6 +75,9 @@ def _classify_signers(
 def _classify_scale_signers(simulation: Simulation, saved: Plan, parent: Checkpoint) -> Signers:
     """Cover the attempts from whose verified sums the scales of saved may have been refined."""
     signers: Signers = {}
+    payload, _, _ = compute_step(simulation.job.numerics, simulation.job.task, parent)
+    if np.array_equal(np.frombuffer(saved.scales, np.float32), payload.scales):
+        return signers  # Another attempt can affect only the scales, and those are correct.
     for plan in simulation.history.plans.values():
         if plan.parent_id == saved.parent_id and plan.scales != saved.scales:
             attestations = (a for a in simulation.history.attestations if a.step_id == plan.step_id)
