@@ -1,7 +1,9 @@
 """Retention and `jobs` on a running cluster whose datasets are uploaded."""
 
 import json
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 from cli.cli_fixtures import SMALL_JOB, WORKER_COUNT, read_json, wait_until
@@ -97,7 +99,10 @@ def test_earlier_jobs_keep_only_their_final_model_until_they_are_deleted(tmp_pat
         assert not (tmp_path / "night-3" / "summary.json").exists()
 
 
-def test_job_that_outgrows_the_disk_keeps_its_recent_versions(job_file, tmp_path, call_main):
+def test_job_that_outgrows_the_disk_keeps_its_recent_versions(
+    job_file, tmp_path, call_main, monkeypatch
+):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1]), prepend=os.pathsep)
     with LocalCluster(
         tmp_path, WORKER_COUNT, preload_modules=["cli.preload_small_disk"]
     ) as cluster:

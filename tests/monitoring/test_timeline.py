@@ -142,3 +142,9 @@ def test_problems_count_leader_changes_and_ignore_inherited_exclusions():
     exclusions = create_status(16, 4, job_id="earlier").exclusions
     (problem,) = list_problems(create_live_status(4, exclusions=exclusions), History(records))
     assert problem.startswith("Leader changes or restarts: 1;")
+
+
+def test_job_that_ends_before_its_first_observation_keeps_its_nodes():
+    status = create_live_status(1, job=replace(JOB, state="failed"))
+    entry = JobObserver(Timeline(), 0).observe_status(status, [Event(0, "failed", 1, "NaN")], 0)
+    assert [node.name for node in entry.nodes] == ["a", "b"]

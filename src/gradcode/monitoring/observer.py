@@ -38,11 +38,14 @@ class JobObserver:
         was_running = self._is_running
         self._is_running = status.job is not None and status.job.state == "running"
         self._events = []
+        # A short job can start and end between two observations.
+        is_ending = any(status.job and event.kind == status.job.state for event in events)
         if self._is_running and not was_running:
             self._started_at = self._progress_at = now
         self._observe_progress(status, now)
         # A node that leaves after the end of the job is not part of the job's timeline.
-        nodes = self._observe_nodes(status, events, now) if self._is_running or was_running else []
+        is_current = self._is_running or was_running or is_ending
+        nodes = self._observe_nodes(status, events, now) if is_current else []
         coordinators = [item for item in status.coordinators if self._has_changed(item, now)]
         version = status.saved_version
         events = events + [Event(now, kind, version, message) for kind, message in self._events]
