@@ -77,3 +77,6 @@ followed, each measured on the shared machine, once or twice:
 Together, alternately: 24.1, 20.4 and 22.1 s before; 2.1, 2.4 and 2.4 s after. This version was not
 timed on an idle machine, where the ratio may be lower. Tables by date remain slow, at 68 MB/s against
 307 MB/s by series: Parquet builds a dictionary of ids for each row group, and each is hashed and sorted.
+
+With forked processes, three alternating runs on the idle family 25 machine took 1.69, 1.63 and
+1.52 s, against 20.4, 19.2 and 18.1 s for a492e4f: 11.8 times as fast by the medians.
