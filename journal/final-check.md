@@ -171,3 +171,41 @@ of its bound, and the budget is 8.5 bits.
 | ffa4cd3 | 3 | 341 | 6,925 | 6,006 | 12 | 12 | 8.10 |
 
 ffa4cd3 has every fix of this check.
+
+## The check after verification by a count
+
+The sections above describe the secret audit. P9 now promises `max(b, c) + 1` signers per shard.
+
+### Tests that were changed
+
+| Test | Verdict | Change |
+| --- | --- | --- |
+| The negative control of ten colluders (2450039) | Weaker, but justified. It has no honest worker, but must forge at its first try. Two controls with honest workers remain. | None |
+| The planted false exclusion (f829f03) | Stricter: the checker must find one false exclusion, not eleven. | None |
+| Signers of an attempt that refined the scales (eb51d61) | Too broad: such an attempt excused any wrong version. | It excuses only a version whose scales are wrong. Seeds 0 to 599 pass. |
+| Contradictions per leader (eec0003) | Weaker, but justified. A new leader cannot judge a statement that it never read, as P5 states. | None |
+| The covariate's gain (83fffe8) | Weaker, but justified. Seeds 0 to 5 gain 4.8, 5.8, 7.0, 7.5, 6.3 and 5.8%, so seed 0 alone misses 5%. It is now a long test. | None |
+| At most 17 reads for a small batch | Could not fail: the dataset has 14 blobs. The range of series had also shrunk. | All 150 series; a median of 6 reads, and at most 11. |
+| At most 64 GETs | Format 2 needs more than 4 and 16, but the measured counts are 50 to create a job and 31 for a batch. | 50 and 32 |
+| `replay` of an upgraded job | A wrong digest still failed it. But `replay` reports only the first exceeded bound, so int16 rounding could hide a later quantization error. | It checks the exit status, and each version's quantization error. |
+
+### The history check
+
+Each run had 36 workers in groups of 12, 9 relays, 3 sites and `coding.trusted_audits=false`. It
+lasted 150 to 185 s, on 12 shared cores at load averages of up to 167. Each had all 19 kinds of
+process and disk faults, ten colluders, one more liar, slow workers, and relays that signed wrong
+sums, were silent or corrupted downloads. In seed 7203 two more relays signed wrong merges.
+
+| Commit | Seed | Routing | Colluders | Faults | Versions | Excluded | Longest interval, s | Most bits |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d98a7e9 | 7101 | merged | one group | 38 | 568 | 14 | 12 | 8.06 |
+| 7974c2c | 7102 | default (site) | random | 37 | 744 | 14 | 9 | 6.34 |
+| dda6819 | 7203 | merged | random | 29 | 329 | 16 | 14 | 8.08 |
+| dda6819 | 7204 | default (site) | one group | 38 | 612 | 14 | 11 | 8.06 |
+
+No run had a violation or an unchecked promise among P1 to P9. Every liar was excluded, and no other
+node. The largest quantization error was 0.80 of its bound. The slowest recovery took 29 s, from a
+paused leader in seed 7203 to four more versions and three current replicas.
+
+These runs have no evidence for network partitions, for the signed statement that is kept with an
+exclusion, or for the halt after a larger coalition. They bound P4 only by a timeout of 90 s.
