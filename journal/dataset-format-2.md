@@ -74,8 +74,8 @@ followed, each measured on the shared machine, once or twice:
 | Not importing pandas, which pyarrow does if it is installed | 2 s less without bytecode caches. |
 | A fast path for hashing ids of one length | 825 to 730 CPU seconds on a 5 GB table by date, and the same wall time. |
 
-Together, alternately: 24.1, 20.4 and 22.1 s before; 2.1, 2.4 and 2.4 s after. This version was not
-timed on an idle machine, where the ratio may be lower. Tables by date remain slow, at 68 MB/s against
+Together, alternately: 24.1, 20.4 and 22.1 s before; 2.1, 2.4 and 2.4 s after.
+Tables by date remain slow, at 68 MB/s against
 307 MB/s by series: Parquet builds a dictionary of ids for each row group, and each is hashed and sorted.
 
 With forked processes, three alternating runs on the idle family 25 machine took 1.69, 1.63 and
