@@ -16,7 +16,7 @@ demo: install
 	$(BIN)/gradcode train --output-dir runs/demo
 
 test: lint
-	$(BIN)/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile
+	$(BIN)/pytest --numprocesses=$$(nproc) --maxprocesses=8 --dist=loadfile
 
 # A long test runs a cluster with real timeouts, so each one gets about four cores.
 test-long: .venv/.examples-installed .venv/.peers-installed
@@ -29,7 +29,7 @@ test-minimum:
 		| grep -v -e ^torch -e ^setuptools > $(MINIMUM_VENV)/constraints.txt
 	$(MINIMUM_VENV)/bin/pip install --quiet --constraint $(MINIMUM_VENV)/constraints.txt \
 		'.[s3]' hypothesis pytest pytest-timeout pytest-xdist
-	$(MINIMUM_VENV)/bin/pytest --numprocesses=auto --maxprocesses=8 --dist=loadfile $(MINIMUM_TESTS)
+	$(MINIMUM_VENV)/bin/pytest --numprocesses=$$(nproc) --maxprocesses=8 --dist=loadfile $(MINIMUM_TESTS)
 	$(MINIMUM_VENV)/bin/pytest -m long tests/storage/test_etcd.py
 
 simulate: install
