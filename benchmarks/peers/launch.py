@@ -65,6 +65,7 @@ def _start_python(run: Run, arguments: Sequence[object]) -> Iterator[subprocess.
         "OMP_NUM_THREADS": "1",
         "OPENBLAS_NUM_THREADS": "1",
         "GLOO_SOCKET_IFNAME": "lo",
+        "PYTHONDONTWRITEBYTECODE": "",  # A restarted peer would otherwise compile PyTorch again.
         # Rank 0 then hosts a new store after each restart, with no keys of the failed attempt.
         "TORCH_DISABLE_SHARE_RDZV_TCP_STORE": "1",
     }
