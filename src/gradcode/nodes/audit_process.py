@@ -28,6 +28,7 @@ from gradcode.nodes.probe import RELEASE_DIGEST
 from gradcode.nodes.runtime import configure_allocator
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.tasks.forecaster import ForecastTask
 from gradcode.tasks.registry import create_task
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
@@ -117,7 +118,8 @@ class OffloadingJobResources(JobResources):
         state = self.thread_state
         state.shard_count += is_limited_to_one_thread()
         try:
-            if state.shard_count == WARMUP_SHARD_COUNT:
+            # A new interpreter builds only the built-in class, not a subclass of this process.
+            if state.shard_count == WARMUP_SHARD_COUNT and type(self.task) is ForecastTask:
                 state.child = AuditProcess(self, self._read_blob)
             if state.child and (
                 result := state.child.compute_shard(weights, version, shard, scales)
