@@ -34,7 +34,7 @@ def test_sparse_products_equal_the_dense_ones(case):
             hidden, b, np.full_like(state, np.nan), state, precision, workspace
         )
         assert np.array_equal(output, compute_layer(hidden, b, precision=precision, addend=state))
-    output = multiply_masked(state, weights.T, np.full_like(hidden, np.nan), 0.3, hidden)
+    output = multiply_masked(state, weights.T, np.full_like(hidden, np.nan), 0.3, hidden, workspace)
     expected = compute_layer(state, weights.T, precision="int16", multiplier=0.3, mask=hidden)
     assert np.array_equal(output, expected)
     for is_transposed, (a, b) in (False, (hidden, state)), (True, (state, hidden)):
@@ -79,7 +79,7 @@ def test_weight_sizes_must_be_multiples_of_32():
     with pytest.raises(ValueError, match="is_sparse_size"):
         multiply_sparse(hidden, weights, state.copy(), state, "float32", Workspace())
     with pytest.raises(ValueError, match="is_sparse_size"):
-        multiply_masked(state, weights.T, hidden.copy(), 1, hidden)
+        multiply_masked(state, weights.T, hidden.copy(), 1, hidden, Workspace())
 
 
 def test_cancellation_skips_the_remaining_chunks():

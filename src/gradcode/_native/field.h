@@ -81,7 +81,6 @@ enum {
   MAX_BYTE_INPUTS = 32,            /* Their sum, with coefficients below 256, is below 2^21. */
   BYTE_ROWS = LANES == 16 ? 3 : 2, /* Rows whose sums fit in the registers. */
 };
-typedef uint16_t u16_half_vector VECTOR_OF(2 * LANES);
 
 /* Apply row_count rows to one block of byte symbols, and write each row's residues to outputs.
    factors is [row][pair of inputs], with nonnegative coefficients. */
@@ -112,8 +111,7 @@ INLINE void combine_bytes(const int row_count, const Code *code, long offset,
       i32v sum = sums[n / 4][n % 4];
       f32v quotients = (__builtin_convertvector(sum, f32v) + 0.5f) * inverse;
       sum -= __builtin_convertvector(quotients, i32v) * prime;
-      AT(u16_half_vector, outputs[n / 4] + n % 4 * BLOCK_LENGTH / 4 + i) =
-          __builtin_convertvector(sum, u16_half_vector);
+      store_halves(outputs[n / 4] + n % 4 * BLOCK_LENGTH / 4 + i, sum);
     }
   }
 }

@@ -65,6 +65,11 @@ INLINE float* get_element(Matrix matrix, long row, long column) {
   return matrix.data + row * matrix.row_stride + column;
 }
 
+/* The same for a matrix with contiguous columns. */
+INLINE float* get_column(Matrix matrix, long row, long column) {
+  return matrix.data + column * matrix.column_stride + row;
+}
+
 #define FOR_EACH_VECTOR UNROLL for (int v = 0; v < TILE_VECTORS; v++)
 
 /* Return width values of a row. A partial row is copied into buffer, which has TILE_COLUMNS. */

@@ -85,6 +85,14 @@ INLINE i32v narrow_vectors(i32v first, i32v second) {
 #endif
 }
 
+/* Return the maximum of all lanes in each lane. */
+INLINE i32v reduce_maximum(i32v values) {
+  if (LANES > 8) values = get_maximum(values, SHUFFLE(values, values, XOR_LANE, 8));
+  if (LANES > 4) values = get_maximum(values, SHUFFLE(values, values, XOR_LANE, 4));
+  values = get_maximum(values, SHUFFLE(values, values, XOR_LANE, 2));
+  return get_maximum(values, SHUFFLE(values, values, XOR_LANE, 1));
+}
+
 /* Quantize one line into consecutive words, and return its scale. */
 INLINE float quantize_line(const float* values, long depth, long stride, int32_t* words) {
   float tail[MAX_BLOCK_DEPTH] ALIGNED;
@@ -98,10 +106,7 @@ INLINE float quantize_line(const float* values, long depth, long stride, int32_t
     peaks =
         get_maximum(peaks, get_maximum(load_magnitudes(source), load_magnitudes(source + LANES)));
   }
-  if (LANES > 8) peaks = get_maximum(peaks, SHUFFLE(peaks, peaks, XOR_LANE, 8));
-  if (LANES > 4) peaks = get_maximum(peaks, SHUFFLE(peaks, peaks, XOR_LANE, 4));
-  peaks = get_maximum(peaks, SHUFFLE(peaks, peaks, XOR_LANE, 2));
-  peaks = get_maximum(peaks, SHUFFLE(peaks, peaks, XOR_LANE, 1));
+  peaks = reduce_maximum(peaks);
   f32v inverse_scales = compute_inverse_scales(peaks);
   for (long k = 0; k < padded_depth; k += 2 * LANES) {
     const float* source = (k < direct_depth ? values : tail) + k;

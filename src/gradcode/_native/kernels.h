@@ -34,6 +34,18 @@ typedef struct {
   int relu;
 } Int16Product;
 
+/* A quantized left operand, in the format of masked_matrix.h. */
+typedef struct {
+  int32_t *data;
+  long row_count, depth;
+} PackedRows;
+
+typedef struct {
+  PackedRows a;
+  Matrix b, output, mask;
+  float multiplier;
+} MaskedProduct;
+
 /* A left operand without its zeros, in the format of sparse_matrix.h. */
 typedef struct {
   uint8_t *data;
@@ -135,11 +147,12 @@ typedef struct {
   void (*update_segment)(const Segment *segment, const uint8_t *blocks, const float *weights,
                          float *new_weights);
   int (*multiply_int16)(const Int16Product *product);
-  int (*multiply_masked)(const Int16Product *product);
+  int (*multiply_masked)(const MaskedProduct *product);
   void (*pack_sparse_tiles)(Matrix a, const SparseMatrix *packed, long start, long stop);
   void (*multiply_sparse)(const SparseProduct *product);
   void (*pack_panels)(Matrix b, const FactoredMatrix *matrix, long start, long stop);
   void (*expand_bands)(const FactoredMatrix *matrix, float *output, long start, long stop);
+  void (*pack_rows)(Matrix a, const PackedRows *packed, long start, long stop);
 } KernelTable;
 
 /* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */

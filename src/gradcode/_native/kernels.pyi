@@ -42,8 +42,12 @@ def multiply_int16(
     mask: NDArray | None,
     /,
 ) -> None: ...
+def get_packed_rows_size(row_count: int, depth: int, /) -> tuple[int, int]:
+    """Return the number of blocks of depth and the bytes of the masked product's left operand."""
+
+def pack_rows(a: NDArray, rows: NDArray, start: int, stop: int, /) -> None: ...
 def multiply_masked(
-    a: NDArray, b: NDArray, out: NDArray, multiplier: float, mask: NDArray, /
+    rows: NDArray, b: NDArray, out: NDArray, multiplier: float, mask: NDArray, /
 ) -> None: ...
 def get_packed_sizes(
     row_count: int, depth: int, is_int16: bool, column_count: int, /

@@ -9,7 +9,7 @@ enum {
   TILE_VECTORS = LANES == 16 ? 4 : 2,
   TILE_COLUMNS = TILE_VECTORS * LANES,
   HALF_TILE = TILE_COLUMNS / 2,
-  BLOCK_AREA = 96 * 1024, /* Floats of b that are packed at a time. */
+  BLOCK_AREA = 64 * 1024, /* Floats of b that are packed at a time. */
   PREFETCH_INTERVAL = 32, /* Steps of depth between prefetches. */
   MIN_STREAMED_AREA = 256 * 1024,
 };
@@ -47,9 +47,11 @@ static void pack_columns(float *restrict packed, const float *b, long row_stride
   if (column_stride == 1) {
     full_depth = depth;
     for (long k = 0; k < depth; k++)
-      for (long j = 0; j < full_count; j += HALF_TILE)
+      for (long j = 0; j < full_count; j += HALF_TILE) {
+        prefetch_range(b + k * row_stride + j, 32 * row_stride, HALF_TILE * sizeof(float));
         memcpy(get_packed_column(packed, depth, j) + k * TILE_COLUMNS, b + k * row_stride + j,
                HALF_TILE * sizeof(float));
+      }
   } else if (row_stride == 1) {
     full_depth = depth / LANES * LANES;
     for (long j = 0; j < full_count; j += LANES) {
@@ -178,7 +180,7 @@ static int multiply_matrices(const Product *product) {
   Matrix a = product->a, b = product->b, output = product->output;
   long block_depth = choose_block_size(b.row_count, MAX_BLOCK_DEPTH, PREFETCH_INTERVAL);
   /* A strided a is copied again for each block of columns, so wider blocks pay. */
-  long block_area = a.column_stride == 1 ? BLOCK_AREA : 8 * BLOCK_AREA / 3;
+  long block_area = a.column_stride == 1 ? BLOCK_AREA : 4 * BLOCK_AREA;
   long block_columns = choose_block_size(b.column_count, block_area / block_depth, TILE_COLUMNS);
   long interval_count = divide_up(a.row_count, TILE_ROWS) * block_columns / TILE_COLUMNS *
                         block_depth / PREFETCH_INTERVAL;

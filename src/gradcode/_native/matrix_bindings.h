@@ -61,18 +61,49 @@ static int is_sparse_size(long size) {
   return 0 < size && size < 1 << 30 && size % SPARSE_UNIT == 0;
 }
 
+static long count_row_blocks(const PackedRows* a) {
+  return divide_up(a->depth, get_int16_block_depth(a->depth));
+}
+
+/* In bytes, or -1 if the shape is invalid. */
+static long get_rows_size(const PackedRows* a) {
+  if (a->row_count <= 0 || a->row_count >= 1 << 30 || !is_sparse_size(a->depth)) return -1;
+  long line_size = 2 * get_int16_block_depth(a->depth) + 4;
+  return count_row_blocks(a) * round_up(a->row_count, 16) * line_size;
+}
+
+BINDING(get_packed_rows_size) {
+  PackedRows a;
+  if (!PyArg_ParseTuple(arguments, "ll", &a.row_count, &a.depth)) return NULL;
+  REQUIRE(is_sparse_size(a.depth) && get_rows_size(&a) > 0);
+  return Py_BuildValue("ll", count_row_blocks(&a), get_rows_size(&a));
+}
+
+BINDING(pack_rows) {
+  PyObject* source;
+  Matrix a;
+  long start, stop;
+  PARSE("Ow*ll", &source, &views[0], &start, &stop);
+  REQUIRE(get_matrix(source, 0, &views[1], &a));
+  PackedRows packed = {views[0].buf, a.row_count, a.column_count};
+  REQUIRE(views[0].len == get_rows_size(&packed));
+  REQUIRE(0 <= start && stop <= count_row_blocks(&packed));
+  WITHOUT_GIL(kernels->pack_rows(a, &packed, start, stop));
+  Py_RETURN_NONE;
+}
+
 BINDING(multiply_masked) {
-  PyObject *a, *b, *output, *mask;
-  Int16Product product = {0};
-  PARSE("OOOfO", &a, &b, &output, &product.multiplier, &mask);
-  REQUIRE(get_matrix(a, 0, &views[0], &product.a) && get_matrix(b, 0, &views[1], &product.b));
+  PyObject *b, *output, *mask;
+  MaskedProduct product;
+  PARSE("y*OOfO", &views[0], &b, &output, &product.multiplier, &mask);
+  REQUIRE(get_matrix(b, 0, &views[1], &product.b) && product.b.row_stride == 1);
+  REQUIRE(is_sparse_size(product.b.column_count));
   REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
   REQUIRE(get_matrix(mask, 0, &views[3], &product.mask));
-  REQUIRE(product.a.row_count > 0 && product.a.column_count == product.b.row_count);
-  REQUIRE(product.b.row_stride == 1);
-  REQUIRE(is_sparse_size(product.b.row_count) && is_sparse_size(product.b.column_count));
-  REQUIRE(matches_product(product.output, product.a, product.b));
-  REQUIRE(matches_product(product.mask, product.a, product.b));
+  REQUIRE(matches_product(product.output, product.mask, product.b));
+  REQUIRE(matches_product(product.mask, product.output, product.b));
+  product.a = (PackedRows){views[0].buf, product.output.row_count, product.b.row_count};
+  REQUIRE(views[0].len == get_rows_size(&product.a));
   int status;
   WITHOUT_GIL(status = kernels->multiply_masked(&product));
   if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
@@ -125,7 +156,8 @@ BINDING(multiply_sparse) {
   SparseProduct product;
   PARSE("y*pOOO", &views[0], &product.a.is_int16, &b, &output, &addend);
   REQUIRE(get_matrix(b, 0, &views[1], &product.b) && is_sparse_size(product.b.column_count));
-  REQUIRE(product.a.is_int16 || product.b.column_stride == 1);
+  REQUIRE(is_sparse_size(product.b.row_count));
+  REQUIRE((product.a.is_int16 ? product.b.row_stride : product.b.column_stride) == 1);
   REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
   REQUIRE(get_matrix(addend, 0, &views[3], &product.addend));
   REQUIRE(matches_product(product.output, product.addend, product.b));
@@ -161,6 +193,7 @@ BINDING(pack_panels) {
   REQUIRE(get_matrix(source, 0, &views[0], &b) &&
           get_factored_matrix(factored, &views[1], &matrix));
   REQUIRE(b.row_count == matrix.a.depth && b.column_count == matrix.column_count);
+  REQUIRE(b.column_stride == 1);
   REQUIRE(0 <= start && stop <= count_panels(b.column_count));
   WITHOUT_GIL(kernels->pack_panels(b, &matrix, start, stop));
   Py_RETURN_NONE;

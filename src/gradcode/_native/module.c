@@ -349,6 +349,8 @@ static PyMethodDef methods[] = {
     METHOD(multiply_sparse),
     METHOD(pack_panels),
     METHOD(expand_bands),
+    METHOD(get_packed_rows_size),
+    METHOD(pack_rows),
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};

@@ -43,12 +43,12 @@ static inline long count_sparse_tiles(const SparseMatrix *a) {
 
 /* In entries. It includes slack for whole-vector stores. */
 static inline long get_sparse_tile_capacity(const SparseMatrix *a) {
-  return SPARSE_TILE_ROWS * (get_sparse_block_depth(a) >> a->is_int16) + 32;
+  return SPARSE_TILE_ROWS * get_sparse_block_depth(a) + 32;
 }
 
-/* In bytes: a scale and an end per row, and a word and an offset per entry. */
+/* In bytes: a scale and an end per row, and a value and an offset per entry. */
 static inline long get_sparse_tile_size(const SparseMatrix *a) {
-  return 6 * (SPARSE_TILE_ROWS + get_sparse_tile_capacity(a));
+  return 6 * SPARSE_TILE_ROWS + (a->is_int16 ? 4 : 6) * get_sparse_tile_capacity(a);
 }
 
 /* In bytes: the scales and words of one block of depth of the factor that a multiplies. */

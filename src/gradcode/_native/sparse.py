@@ -17,11 +17,15 @@ from gradcode.schema.task import FactoredMatrix, FloatArray
 COLUMN_UNIT = 128  # The widest panel.
 # Fewer tiles or panels take less time to pack than a thread takes to wake.
 MIN_PACKED_COUNT = 16
-MIN_MASKED_UNITS = 2  # Each chunk of the masked product packs its left operand again.
 
 
 def _get_columns(start: int, stop: int) -> tuple[slice, slice]:
     return slice(None), slice(start * COLUMN_UNIT, stop * COLUMN_UNIT)
+
+
+def _check_left_operand(a: FloatArray, b: FloatArray, out: FloatArray) -> None:
+    if a.shape != (len(out), len(b)):
+        raise ValueError(f"a has shape {a.shape}, expected {len(out), len(b)}")
 
 
 def multiply_sparse(
@@ -32,9 +36,11 @@ def multiply_sparse(
     precision: ProductPrecision,
     workspace: Workspace,
 ) -> FloatArray:
-    """Write a @ b + addend to out and return it. With "float32", a and b have contiguous rows."""
-    if a.shape != (len(out), len(b)):
-        raise ValueError(f"a has shape {a.shape}, expected {len(out), len(b)}")
+    """Write a @ b + addend to out and return it.
+
+    With "float32", a and b have contiguous rows. With "int16", b has contiguous columns.
+    """
+    _check_left_operand(a, b, out)
     is_int16, column_count = precision == "int16", b.shape[1]
     tile_count, size, _ = kernels.get_packed_sizes(len(a), len(b), is_int16, column_count)
     tiles = workspace.get_array("sparse tiles", (size,), np.uint8)
@@ -51,18 +57,27 @@ def multiply_sparse(
 
 
 def multiply_masked(
-    a: FloatArray, b: FloatArray, out: FloatArray, multiplier: float, mask: FloatArray
+    a: FloatArray,
+    b: FloatArray,
+    out: FloatArray,
+    multiplier: float,
+    mask: FloatArray,
+    workspace: Workspace,
 ) -> FloatArray:
     """Write the int16 product multiplier * a @ b * (mask > 0) to out and return it.
 
     b has contiguous columns.
     """
+    _check_left_operand(a, b, out)
+    block_count, size = kernels.get_packed_rows_size(*a.shape)
+    rows = workspace.get_array("packed rows", (size,), np.uint8)
+    run_in_chunks(partial(kernels.pack_rows, a, rows), block_count)
 
     def multiply_columns(start: int, stop: int) -> None:
         columns = _get_columns(start, stop)
-        kernels.multiply_masked(a, b[columns], out[columns], multiplier, mask[columns])
+        kernels.multiply_masked(rows, b[columns], out[columns], multiplier, mask[columns])
 
-    run_in_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT), MIN_MASKED_UNITS)
+    run_in_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT))
     return out
 
 

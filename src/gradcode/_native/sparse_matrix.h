@@ -1,24 +1,23 @@
 /* Products that skip the zeros of a ReLU layer (journal/sparse-products.md). On finite operands
    they give the values of matrix.h and int16_matrix.h: a zero term changes no sum. */
 #pragma once
-#include "int16_matrix.h"
+#include "int16_panel.h"
 
 enum {
-  PANEL_VECTORS = SPARSE_PANEL_COLUMNS / LANES,
-  /* Alternate entries add to separate sums, so that 8 additions are in flight. */
+  /* Alternate pairs of entries add to separate sums, so that 8 additions are in flight. */
   SUM_SET_COUNT = PANEL_VECTORS < 8 ? 2 : 1,
   FLOAT_PANEL_VECTORS = 8,
   FLOAT_PANEL_COLUMNS = FLOAT_PANEL_VECTORS * LANES,
-  FLOAT_STRIP_AREA = 64 * 1024, /* Outputs that stay in the cache over the whole depth. */
+  FLOAT_STRIP_AREA = 128 * 1024, /* Outputs that stay in the cache over the whole depth. */
 };
 
-/* The nonzero words of SPARSE_TILE_ROWS rows within one block of depth. A word is a float32 value
-   or a pair of int16 values. Its offset is that of the matching row in a panel of b, in bytes. */
+/* The nonzero values of SPARSE_TILE_ROWS rows within one block of depth. A value's offset is that
+   of the matching row in a panel of b, in bytes. */
 typedef struct {
   float* scales;
   uint16_t* ends; /* The index after each row's last entry. */
-  uint32_t* words;
   uint16_t* offsets;
+  void* values; /* float32 or int16. */
   long row_count;
 } SparseTile;
 
@@ -26,8 +25,8 @@ INLINE SparseTile get_sparse_tile(const SparseMatrix* a, long block, long row) {
   long index = block * divide_up(a->row_count, SPARSE_TILE_ROWS) + row / SPARSE_TILE_ROWS;
   SparseTile tile = {(float*)(a->data + index * get_sparse_tile_size(a))};
   tile.ends = (uint16_t*)(tile.scales + SPARSE_TILE_ROWS);
-  tile.words = (uint32_t*)(tile.ends + SPARSE_TILE_ROWS);
-  tile.offsets = (uint16_t*)(tile.words + get_sparse_tile_capacity(a));
+  tile.offsets = tile.ends + SPARSE_TILE_ROWS;
+  tile.values = tile.offsets + get_sparse_tile_capacity(a);
   tile.row_count = MIN(SPARSE_TILE_ROWS, a->row_count - row);
   return tile;
 }
@@ -47,41 +46,49 @@ static const int32_t set_lanes[256] = {SET_LANES_64(0), SET_LANES_64(64), SET_LA
                                        SET_LANES_64(192)};
 #endif
 
-/* Append the nonzero words to tile at index end, and return the new end. count is a multiple of
+/* Move the nonzero lanes of values and their offsets to the front, and return their number. */
+INLINE int compress_lanes(i32v* values, i32v* offsets) {
+#if LANES == 16
+  __m512i source = (__m512i)*values;
+  __mmask16 mask = _mm512_test_epi32_mask(source, source);
+  *offsets = (i32v)_mm512_mask_compress_epi32(source, mask, (__m512i)*offsets);
+  *values = (i32v)_mm512_mask_compress_epi32(source, mask, source);
+  return __builtin_popcount(mask);
+#elif LANES == 8
+  int mask = _mm256_movemask_ps((f32v)(*values == 0)) ^ 0xff;
+  __m256i lanes = (__m256i)(((i32v){0} + set_lanes[mask]) >> 4 * (i32v){EACH_LANE(LANE_INDEX, 0)});
+  *offsets = (i32v)_mm256_permutevar8x32_epi32((__m256i)*offsets, lanes);
+  *values = (i32v)_mm256_permutevar8x32_epi32((__m256i)*values, lanes);
+  return __builtin_popcount(mask);
+#else
+  int count = 0;
+  for (int lane = 0; lane < LANES; lane++) {
+    int32_t value = (*values)[lane];
+    (*values)[count] = value, (*offsets)[count] = (*offsets)[lane];
+    count += value != 0;
+  }
+  return count;
+#endif
+}
+
+/* Append the nonzero values to tile at index end, and return the new end. count is a multiple of
    LANES. Up to LANES entries after the end are overwritten. */
 INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long count,
-                            const int panel_row_size) {
-  const uint32_t* words = source;
-#if LANES == 16
-  i32v offsets = (i32v){EACH_LANE(LANE_INDEX, 0)} * panel_row_size;
-  for (long k = 0; k < count; k += LANES, offsets += LANES * panel_row_size) {
-    __m512i values = _mm512_loadu_si512(words + k);
-    __mmask16 mask = _mm512_test_epi32_mask(values, values);
-    __m512i kept_offsets = _mm512_mask_compress_epi32(values, mask, (__m512i)offsets);
-    _mm512_storeu_si512(tile.words + end, _mm512_mask_compress_epi32(values, mask, values));
-    _mm256_storeu_si256((__m256i*)(tile.offsets + end), _mm512_cvtepi32_epi16(kept_offsets));
-    end += __builtin_popcount(mask);
+                            const int is_int16) {
+  const int panel_row_size = is_int16 ? 2 * SPARSE_PANEL_COLUMNS : 4 * FLOAT_PANEL_COLUMNS;
+  i32v all_offsets = (i32v){EACH_LANE(LANE_INDEX, 0)} * panel_row_size;
+  for (long k = 0; k < count; k += LANES, all_offsets += LANES * panel_row_size) {
+    i32v offsets = all_offsets;
+    i32v values = is_int16 ? load_halves((const uint16_t*)source + k)
+                           : AT(const i32v, (const float*)source + k);
+    int nonzero_count = compress_lanes(&values, &offsets);
+    store_halves(tile.offsets + end, offsets);
+    if (is_int16)
+      store_halves((uint16_t*)tile.values + end, values);
+    else
+      AT(i32v, (float*)tile.values + end) = values;
+    end += nonzero_count;
   }
-#elif LANES == 8
-  for (int k = 0; k < count; k += LANES) {
-    i32v values = AT(const i32v, words + k);
-    int mask = _mm256_movemask_ps((f32v)(values == 0)) ^ 0xff;
-    i32v lanes = ((i32v){0} + set_lanes[mask]) >> 4 * (i32v){EACH_LANE(LANE_INDEX, 0)} & 7;
-    __m256i offsets = (__m256i)((lanes + k) * panel_row_size);
-    AT(i32v, tile.words + end) = (i32v)_mm256_permutevar8x32_epi32((__m256i)values, (__m256i)lanes);
-    _mm_storeu_si128(
-        (__m128i*)(tile.offsets + end),
-        _mm_packus_epi32(_mm256_castsi256_si128(offsets), _mm256_extracti128_si256(offsets, 1)));
-    end += __builtin_popcount(mask);
-  }
-#else
-  for (long k = 0; k < count; k++) {
-    uint32_t word;
-    memcpy(&word, words + k, sizeof word);
-    tile.words[end] = word, tile.offsets[end] = k * panel_row_size;
-    end += word != 0;
-  }
-#endif
   return end;
 }
 
@@ -99,13 +106,13 @@ static void pack_sparse_tiles(Matrix a, const SparseMatrix* packed, long start, 
       pack_int16_rows(rows, k, depth, (PackedLines){pairs, tile.scales, block_depth / 2});
     for (long i = 0; i < tile.row_count; i++) {
       if (packed->is_int16) {
-        end = append_nonzeros(tile, end, pairs + i * block_depth / 2,
-                              round_up(divide_up(depth, 2), LANES), 4 * SPARSE_PANEL_COLUMNS);
-        if (end % SUM_SET_COUNT) tile.words[end] = 0, tile.offsets[end++] = 0;
+        end = append_nonzeros(tile, end, pairs + i * block_depth / 2, round_up(depth, LANES), 1);
+        for (; end % (2 * SUM_SET_COUNT); end++)
+          tile.offsets[end] = ((uint16_t*)tile.values)[end] = 0;
       } else {
         const float* values = get_element(rows, i, k);
         prefetch_range(values, 4 * block_depth, 4 * block_depth);
-        end = append_nonzeros(tile, end, values, depth, 4 * FLOAT_PANEL_COLUMNS);
+        end = append_nonzeros(tile, end, values, depth, 0);
       }
       tile.ends[i] = end;
     }
@@ -125,7 +132,7 @@ INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const f
     }
     for (long end = tile.ends[i]; entry < end; entry++) {
       const f32v* row = (const f32v*)((const char*)panel + tile.offsets[entry]);
-      f32v factor = broadcast(get_float(tile.words[entry]));
+      f32v factor = broadcast(((const float*)tile.values)[entry]);
       UNROLL for (int v = 0; v < vector_count; v++) sums[v] = multiply_add(factor, row[v], sums[v]);
     }
     UNROLL for (int v = 0; v < vector_count; v++) {
@@ -187,12 +194,18 @@ static void multiply_int16_tile(SparseTile tile, PackedLines panel, long column_
     UNROLL for (int set = 0; set < SUM_SET_COUNT; set++) {
       UNROLL for (int v = 0; v < PANEL_VECTORS; v++) sums[set][v] = (i32v){0};
     }
-    for (long end = tile.ends[i]; entry < end; entry += SUM_SET_COUNT) {
+    for (long end = tile.ends[i]; entry < end; entry += 2 * SUM_SET_COUNT) {
       UNROLL for (int set = 0; set < SUM_SET_COUNT; set++) {
-        const i32v* row = (const i32v*)((const char*)panel.words + tile.offsets[entry + set]);
-        i32v factor = (i32v){0} + (int32_t)tile.words[entry + set];
-        UNROLL for (int v = 0; v < PANEL_VECTORS; v++) {
-          sums[set][v] = accumulate_loaded_pairs(sums[set][v], factor, row + v);
+        long index = entry + 2 * set;
+        const i32v* first = (const i32v*)((const char*)panel.words + tile.offsets[index]);
+        const i32v* second = (const i32v*)((const char*)panel.words + tile.offsets[index + 1]);
+        int32_t pair;
+        memcpy(&pair, (const int16_t*)tile.values + index, sizeof pair);
+        UNROLL for (int v = 0; v < PANEL_VECTORS; v += 2) {
+          i32v columns[2];
+          interleave_rows(first[v / 2], second[v / 2], columns);
+          sums[set][v] = accumulate_pairs(sums[set][v], (i32v){0} + pair, columns[0]);
+          sums[set][v + 1] = accumulate_pairs(sums[set][v + 1], (i32v){0} + pair, columns[1]);
         }
       }
     }
@@ -207,14 +220,6 @@ static void multiply_int16_tile(SparseTile tile, PackedLines panel, long column_
     }
   }
   *shared_cursor = cursor;
-}
-
-/* Pack one block of depth of the panel that starts at column. */
-static void pack_panel(Matrix b, long k, long depth, long column, PackedLines panel) {
-  Lines lines = {b.data + k * b.row_stride + column * b.column_stride,
-                 MIN(SPARSE_PANEL_COLUMNS, b.column_count - column), depth, b.column_stride,
-                 b.row_stride};
-  pack_lines(lines, panel, SPARSE_PANEL_COLUMNS);
 }
 
 static void multiply_sparse_int16(const SparseProduct* product) {

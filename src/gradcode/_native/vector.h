@@ -39,6 +39,7 @@ typedef __m256i integer_register;
 typedef float f32v VECTOR_OF(4 * LANES);
 typedef int32_t i32v VECTOR_OF(4 * LANES);
 typedef uint32_t u32v VECTOR_OF(4 * LANES);
+typedef uint16_t u16_half_vector VECTOR_OF(2 * LANES);
 #define AT(type, pointer) (*(type *)(pointer))
 
 #define CONSTANT_LANE(lane, x) (x)
@@ -104,6 +105,30 @@ INLINE void stream_vector(void *destination, f32v value) {
 INLINE void stream_bytes(void *destination, const void *source, long size) {
   for (long i = 0; i < size; i += sizeof(f32v))
     stream_vector((char *)destination + i, AT(const f32v, (const char *)source + i));
+}
+
+/* Return LANES 16-bit values, zero-extended. */
+INLINE i32v load_halves(const uint16_t *source) {
+#if LANES == 16
+  return (i32v)_mm512_cvtepu16_epi32(_mm256_loadu_si256((const __m256i *)source));
+#elif LANES == 8
+  return (i32v)_mm256_cvtepu16_epi32(_mm_loadu_si128((const __m128i *)source));
+#else
+  return __builtin_convertvector(AT(const u16_half_vector, source), i32v);
+#endif
+}
+
+/* Store the low 16 bits of each lane. */
+INLINE void store_halves(uint16_t *destination, i32v values) {
+#if LANES == 16
+  _mm256_storeu_si256((__m256i *)destination, _mm512_cvtepi32_epi16((__m512i)values));
+#elif LANES == 8
+  __m256i low = (__m256i)(values & 0xffff);
+  _mm_storeu_si128((__m128i *)destination,
+                   _mm_packus_epi32(_mm256_castsi256_si128(low), _mm256_extracti128_si256(low, 1)));
+#else
+  AT(u16_half_vector, destination) = __builtin_convertvector(values, u16_half_vector);
+#endif
 }
 
 INLINE uint32_t get_bits(float value) {

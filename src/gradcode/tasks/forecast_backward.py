@@ -53,7 +53,7 @@ class BackwardPass:
         up_operands = hidden_gradient, self._matrices[up].T, state
         if self._precision == "mixed":
             yield down, pack_factors(hidden.T, state_gradient, False, workspace, down)
-            multiply_masked(*down_operands, multiplier, hidden)
+            multiply_masked(*down_operands, multiplier, hidden, workspace)
             yield up, pack_factors(hidden_gradient.T, state, True, workspace, up)
             multiply_sparse(*up_operands, state_gradient, "int16", workspace)
         else:
