@@ -26,6 +26,12 @@ other's sessions, with no error.
 | One host for everything behind an address | Host separation would load the few other hosts of a group with most of its shards. |
 | `--per-address N`, with a claimed host and node | Chosen. The default of 1 keeps one vote per address. Excluded nodes count against N in later tokens; live ones of earlier tokens do not. |
 
+That left two ways to eleven votes, which forge a step: `--per-address 64`, and a small value with a
+token that is renewed every night. Now the names that an address has from all tokens count, and N is
+at most 9. Counting only connected nodes would not do, since a holder can enroll first and connect
+later. Autoscaled fleets behind NAT need new names for ever, so the earlier rule remains as
+`--trusted-network`. A Kubernetes node also owns a range of pod addresses, hence `--network`.
+
 ## Replacing a coordinator
 
 A new key is of no use while the old one works. A list of key digests in `cluster.toml` would need a

@@ -109,7 +109,8 @@ spec:
                 - --deadline=06:00
                 - --token
                 - east
-                - --server enroll.gradcode.svc --site east --count 400
+                # The nodes' subnet. Without it, a node gets a vote for each of its pod addresses.
+                - --server enroll.gradcode.svc --site east --count 400 --network 10.1.0.0/16
               volumeMounts:
                 - {name: job, mountPath: /job}
                 - {name: state, mountPath: /state}

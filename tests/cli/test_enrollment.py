@@ -1,14 +1,15 @@
 """Token rules. test_deployment.py covers the server."""
 
 import time
+from contextlib import suppress
 
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from gradcode.enrollment.issuer import create_token, redeem_token
-from gradcode.enrollment.messages import EnrollmentRequest
+from gradcode.enrollment.issuer import Grant, create_token, redeem_token
+from gradcode.enrollment.messages import EnrollmentRequest, Token
 from gradcode.errors import InputError
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Identity, parse_identity
@@ -22,9 +23,12 @@ def authority(tmp_path, call_main):
     return Authority.load(tmp_path)
 
 
-def create_request(authority, role="worker", site="a", count=2, lifetime=3600, per_address=1):
+def create_request(
+    authority, role="worker", site="a", count=2, lifetime=3600, per_address=1, **options
+):
     expires_at = time.time() + lifetime
-    token = create_token(authority, ("127.0.0.1", 1), role, site, count, expires_at, per_address)
+    grant = Grant(role, site, count, expires_at, nodes_per_address=per_address, **options)
+    token = create_token(authority, ("127.0.0.1", 1), grant)
     return EnrollmentRequest(token.secret, PUBLIC_KEY)
 
 
@@ -90,6 +94,38 @@ def test_barred_node_bars_its_machine_and_keeps_a_vote_of_its_address(authority)
     redeem_node(authority, request, 2, 1, barred_names=barred)
     with pytest.raises(InputError, match="--per-address 2"):
         redeem_node(authority, request, 3, 1, barred_names=barred)
+
+
+def test_renewed_tokens_give_an_address_no_more_votes_than_max_colluders(authority):
+    names = set()
+    for token_index, per_address in enumerate([1, 9, 9, 3, 1]):
+        request = create_request(authority, count=99, per_address=per_address)
+        for node in range(20):
+            with suppress(InputError):
+                names.add(redeem_node(authority, request, token_index, node).name)
+    assert len(names) == 10
+    request = create_request(authority, per_address=9)
+    assert redeem_node(authority, request, 1, 0).name in names
+    assert redeem_node(authority, request, 1, 0, "127.0.0.20").name not in names
+
+
+def test_large_per_address_needs_a_trusted_network(authority, tmp_path, call_main):
+    command = ["token", f"--cluster={tmp_path}", "--server=127.0.0.1", "--site=a", "--count=99"]
+    assert "--trusted-network" in call_main(*command, "--per-address=10", expected_status=2).err
+    names = set()
+    for machine in range(2):
+        token = Token.decode(call_main(*command, "--per-address=10", "--trusted-network").out)
+        request = EnrollmentRequest(token.secret, PUBLIC_KEY)
+        names.update(redeem_node(authority, request, machine, node).name for node in range(10))
+    assert len(names) == 20
+
+
+@pytest.mark.parametrize("address", ["127.0.1.2", "::1"])
+def test_token_refuses_an_address_outside_its_network(authority, address):
+    request = create_request(authority, network="127.0.0.0/24")
+    assert redeem_identity(authority, request, "127.0.0.2").name == "worker-127-0-0-2"
+    with pytest.raises(InputError, match="outside the token's --network"):
+        redeem_identity(authority, request, address)
 
 
 def test_default_token_gives_an_address_one_name_and_not_while_it_is_connected(authority):

@@ -4,6 +4,7 @@ import argparse
 import re
 import sys
 from collections.abc import Callable
+from ipaddress import ip_network
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -126,6 +127,15 @@ def add_commands(subparsers: Subparsers) -> None:
         default=1,
         help="the number of those that may share a source address, behind NAT or on one machine; "
         "each is one vote (default: 1)",
+    )
+    parser.add_argument(
+        "--network", metavar="CIDR", type=ip_network, help="admit only these source addresses"
+    )
+    parser.add_argument(
+        "--trusted-network",
+        action="store_true",
+        help="allow any --per-address, counted for this token alone; one malicious machine that "
+        "holds the token can then forge steps",
     )
     parser.add_argument(
         "--expires", metavar="TIME", default="24h", help="a duration or a time (default: 24h)"
@@ -266,17 +276,22 @@ def run_revoke(args: argparse.Namespace) -> int:
 
 def run_token(args: argparse.Namespace) -> int:
     from gradcode.common.deadline import parse_future_time
-    from gradcode.enrollment.issuer import create_token
+    from gradcode.enrollment.issuer import Grant, create_token
     from gradcode.pki.authority import Authority
 
     host, port = args.server
     expires_at = parse_future_time(args.expires, "--expires")
     server = (host, port or DEFAULT_ENROLLMENT_PORT)
-    authority = Authority.load(args.cluster)
-    token = create_token(
-        authority, server, args.role, args.site, args.count, expires_at, args.per_address
+    grant = Grant(
+        args.role,
+        args.site,
+        args.count,
+        expires_at,
+        nodes_per_address=args.per_address,
+        network=args.network and str(args.network),
+        is_network_trusted=args.trusted_network,
     )
-    print(token.encode())
+    print(create_token(Authority.load(args.cluster), server, grant).encode())
     return ExitStatus.DONE
 
 

@@ -4,7 +4,7 @@ import re
 import secrets
 import time
 from collections.abc import Collection
-from ipaddress import ip_address
+from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import Literal
 
@@ -23,7 +23,11 @@ from gradcode.enrollment.messages import (
 from gradcode.errors import InputError
 from gradcode.pki.authority import Authority, check_label, get_issued_host
 from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE
+from gradcode.schema.config import CodingConfig
 from gradcode.storage.run_directory import write_json
+
+# With its one name from a default token, an address then has too few votes to forge a step.
+MAX_UNTRUSTED_NODES_PER_ADDRESS = CodingConfig().max_colluders - 1
 
 
 class Grant(msgspec.Struct):
@@ -36,22 +40,21 @@ class Grant(msgspec.Struct):
     # The nodes that have used the token: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
     nodes: set[str] = msgspec.field(default_factory=set, name="addresses")
     nodes_per_address: int = 1
+    network: str | None = None  # The CIDR range of the admitted source addresses.
+    is_network_trusted: bool = False  # nodes_per_address ignores the names from other tokens.
     format: int = TOKEN_FORMAT
 
 
-def create_token(
-    authority: Authority,
-    server: tuple[str, int],
-    role: Literal["worker", "relay"],
-    site: str,
-    count: int,
-    expires_at: float,
-    nodes_per_address: int = 1,
-) -> Token:
-    check_label("--site", site)
+def create_token(authority: Authority, server: tuple[str, int], grant: Grant) -> Token:
+    check_label("--site", grant.site)
+    if grant.nodes_per_address > MAX_UNTRUSTED_NODES_PER_ADDRESS and not grant.is_network_trusted:
+        raise InputError(
+            f"--per-address {grant.nodes_per_address} lets one machine enroll enough workers to "
+            f"forge a step; use at most {MAX_UNTRUSTED_NODES_PER_ADDRESS}, or pass "
+            "--trusted-network if no machine that can read the token is malicious"
+        )
     token = Token(*server, (authority.directory / CA_FILE).read_text(), secrets.token_hex(32))
-    path = _get_grant_path(authority, token.secret)
-    write_json(path, Grant(role, site, count, expires_at, nodes_per_address=nodes_per_address))
+    write_json(_get_grant_path(authority, token.secret), grant)
     return token
 
 
@@ -85,9 +88,11 @@ def redeem_token(
     """Certify request.public_key for a node at address. Calls must not overlap.
 
     The name derives from the address, the only thing that the requester cannot choose. An address
-    gets at most nodes_per_address votes from a token, less those of its barred nodes.
+    has one name without a suffix, and at most nodes_per_address with one from all tokens together.
     """
     grant = read_grant(authority, request.secret)
+    if grant.network and ip_address(address) not in ip_network(grant.network):
+        raise InputError(f"address {address} is outside the token's --network {grant.network}")
     public_key = Ed25519PublicKey.from_public_bytes(request.public_key)
     address_label = re.sub("[.:]", "-", ip_address(address).exploded)
     name, host, node = f"{grant.role}-{address_label}", address, address
@@ -99,6 +104,9 @@ def redeem_token(
     if len(nodes) > grant.count:
         raise InputError(f"the token has already admitted its {grant.count} machines")
     used_votes = {item for item in nodes if item.partition("/")[0] == address}
+    if grant.nodes_per_address > 1 and not grant.is_network_trusted:
+        issued_names = authority.list_issued_names(f"{grant.role}-{address_label}-")
+        used_votes.update(f"{address}/{item.rpartition('-')[2]}" for item in issued_names)
     for barred_name in barred_names:
         barred_host = get_issued_host(authority.directory, barred_name) or ""
         if barred_name == name or barred_host in (host, address):
@@ -108,7 +116,8 @@ def redeem_token(
     if len(used_votes) > grant.nodes_per_address:
         raise InputError(
             f"address {address} has reached the token's --per-address {grant.nodes_per_address}, "
-            "which includes its excluded and revoked nodes"
+            "which includes its excluded and revoked nodes and, without --trusted-network, the "
+            "nodes that other tokens have enrolled"
         )
     if name in connected_names:
         raise InputError(

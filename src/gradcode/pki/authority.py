@@ -121,6 +121,9 @@ class Authority:
         check_label("name", name)
         write_atomically(self.directory / "revoked" / name, b"")
 
+    def list_issued_names(self, prefix: str) -> list[str]:
+        return [path.name for path in self.directory.glob(f"issued/{prefix}*")]
+
     def list_revoked_names(self) -> list[str]:
         return [path.name for path in self.directory.glob("revoked/*")]
 
