@@ -36,16 +36,12 @@ LIVENESS_TIMEOUT_SECONDS = 300.0
 AUTOSCALER_INTERVAL_SECONDS = 3.0
 SLOWDOWN_FACTOR = 5
 MUTATION_RATE = 0.6
-PROCESS_TYPES = {
-    "worker": ("worker", WorkerProcess),
-    "relay": ("relay", RelayProcess),
-    "dispatcher": ("coordinator", DispatcherProcess),
-}
 RELAY_LIES = ("add_prime", "wrong_sum", "wrong_sum_without_trace", "wrong_merge")
 
 
 class Simulation:
     history_type = History
+    worker_type = WorkerProcess
 
     def __init__(
         self, schedule: Schedule, faulty_core_type: type[FaultyWorkerCore] = FaultyWorkerCore
@@ -134,7 +130,11 @@ class Simulation:
     def start_client(self, name: str) -> None:
         if name in self.clients and self.clients[name].is_alive:
             return
-        role, process_type = PROCESS_TYPES[name.partition("-")[0]]
+        role, process_type = {
+            "worker": ("worker", self.worker_type),
+            "relay": ("relay", RelayProcess),
+            "dispatcher": ("coordinator", DispatcherProcess),
+        }[name.partition("-")[0]]
         self.clients[name] = process_type(self, self._create_identity(name, role))
         self.clients[name].connect()
 

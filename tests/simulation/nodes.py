@@ -288,9 +288,12 @@ class WorkerProcess(ClientProcess):
                 self.core.handle_weights(plan.parent_id, self.simulation.weights[plan.parent_id])
                 self._download_weights()
 
+        self.call_later(self.draw_download_seconds(), finish_download)
+
+    def draw_download_seconds(self) -> float:
         schedule = self.simulation.schedule
         seconds = schedule.download_seconds * (1 + schedule.jitter * self.random.random())
-        self.call_later(seconds * self.compute_factor, finish_download)
+        return seconds * self.compute_factor
 
 
 class RelayProcess(ClientProcess):
