@@ -1,4 +1,4 @@
-"""Each test is named after a rule of the first, patch and terminal rounds."""
+"""Each test is named after a rule of the shard, first, patch and terminal rounds."""
 
 from itertools import combinations
 
@@ -9,7 +9,7 @@ from protocol.protocol_fixtures import DispatchedGroup
 from gradcode.coding import lift_residues
 from gradcode.protocol.decoder import SliceDecoder, decode_inputs
 from gradcode.protocol.encoding import encode_part
-from gradcode.protocol.messages import LEADER, Encode, PartDigest
+from gradcode.protocol.messages import LEADER, Assign, Encode, PartDigest
 from gradcode.training.numerics import QuantizedShard
 
 
@@ -35,6 +35,7 @@ class Group(DispatchedGroup):
     def answer_orders(self, silent_names=()):
         """Return the orders, by worker."""
         frames = self.environment.take_frames()
+        self.environment.frames = [frame for frame in frames if isinstance(frame[1], Assign)]
         orders = {name: message for name, message in frames if isinstance(message, Encode)}
         for name, order in orders.items():
             if name not in silent_names:
@@ -95,15 +96,54 @@ def test_a_patch_never_spends_the_reserve_for_the_terminal_message():
     assert group.kinds == ["first", "terminal"]
 
 
-@pytest.mark.parametrize("late_count", [1, 2])
-def test_late_messages_need_no_terminal_round_at_a_budget_of_four_and_a_half_bits(late_count):
-    group = Group(worker_count=16, shard_count=2, bit_budget=4.5, audits=None)
-    (first,) = group.rounds.list_headers()
-    group.answer_orders(first.workers[:late_count])
-    group.hedge()
-    group.answer_orders()
+@pytest.mark.parametrize("shard_count", [2, 4])
+@pytest.mark.parametrize("late_count", [1, 2, 3])
+def test_late_messages_need_no_terminal_round_at_a_budget_of_four_and_a_half_bits(
+    late_count, shard_count
+):
+    group = Group(worker_count=16, shard_count=shard_count, bit_budget=4.5, audits=None)
+    group.answer_orders(list(group.attempt.ordered_bytes)[:late_count])
+    assert not group.is_decoded()
+    group.run_tick(group.names)
+    group.hedge(seconds=0.5)
+    for _ in range(2):
+        group.run_tick(group.names)
+        group.answer_orders()
     assert group.is_decoded()
     assert "terminal" not in group.kinds
+    assert max(group.attempt.received_bytes.values()) <= group.spec.byte_budget
+
+
+def test_the_first_workers_that_finish_a_shard_send_it_without_waiting_for_other_shards():
+    group = DispatchedGroup(worker_count=16, shard_count=4)
+    names = [name for name, shards in group.queues.items() if shards == [0]]
+    for name in names:
+        group.report_shard(name, 0)
+    frames = group.environment.frames
+    assert len(names) == 3
+    assert [name for name, message in frames if isinstance(message, Encode)] == names[:2]
+
+
+def test_a_spare_copy_replaces_one_late_message_of_every_shard_without_a_penalty():
+    group = Group(worker_count=16, shard_count=4)
+    late_names = {next(iter(group.attempt.finished[shard])) for shard in range(4)}
+    assert len(group.answer_orders(late_names)) == 8
+    group.hedge(seconds=1.5)
+    assert len(group.answer_orders()) == 4
+    assert group.is_decoded()
+    group.run_tick()
+    assert not any(report.penalties for report in group.reports)
+
+
+def test_workers_that_withheld_one_shard_together_get_different_shards():
+    group = Group(worker_count=16, shard_count=4, signer_counts=dict.fromkeys(range(4), 4))
+    late_names = list(group.attempt.finished[0])
+    for _ in range(4):
+        group.answer_orders(late_names)
+        group.run_tick(group.names, seconds=1.3)
+    assert group.is_decoded()
+    group.start_step()
+    assert sorted(group.queues[name][0] for name in late_names) == [0, 1, 2, 3]
 
 
 def test_the_terminal_round_survives_max_stragglers_plus_max_liars_workers():

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import takewhile
+from unittest.mock import patch
 
 from protocol.protocol_fixtures import DispatchedGroup
 
@@ -88,7 +89,8 @@ def test_too_few_holders_block_the_group():
 
 
 def test_a_cut_does_not_wait_for_the_replacement_of_an_overdue_copy():
-    group = DispatchedGroup(worker_count=12, shard_count=2)
+    with patch("gradcode.protocol.group.step.has_spare_senders", return_value=False):
+        group = DispatchedGroup(worker_count=12, shard_count=2)
     group.run_tick(group.names[1:])
     assert group.step.phase == "computing"
     group.run_tick(seconds=0.5)

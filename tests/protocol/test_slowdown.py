@@ -21,12 +21,6 @@ def test_a_download_that_outlasts_an_audit_makes_no_worker_late():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(
-    raises=AssertionError,
-    strict=True,
-    reason="penalties expire at a rate per worker, so in a large fleet some group is always free "
-    "to be late; see journal/adversary.md",
-)
 def test_groups_that_take_turns_cannot_keep_the_steps_of_a_large_fleet_slow():
     scenario = Scenario(worker_count=240, step_count=20)
     assert score_strategy(scenario, STARTING_STRATEGIES["groups_take_turns"]) <= MAX_SLOWDOWN

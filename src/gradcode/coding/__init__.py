@@ -3,6 +3,7 @@
 from gradcode.coding.decoding import (
     Decoded,
     decode_messages,
+    decode_shard_messages,
     lift_residues,
     repair_wraparound,
     unpack_residues,
@@ -20,6 +21,7 @@ __all__ = [
     "Decoded",
     "compute_coefficients",
     "decode_messages",
+    "decode_shard_messages",
     "encode_message",
     "get_message_size",
     "get_symbol_count",

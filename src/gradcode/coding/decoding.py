@@ -1,6 +1,6 @@
 """Reed-Solomon decoding of messages, and the way from residues back to integers."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -118,6 +118,23 @@ def decode_messages(
         if not located or len(liars) > max_errors:
             return None
         workers = [worker for worker in workers if worker not in located]
+
+
+def decode_shard_messages(
+    messages_by_shard: Sequence[Mapping[int, Buffer]],
+    worker_count: int,
+    stripe_count: int,
+    prime: int,
+    length: int,
+) -> NDArray[np.uint16]:
+    """Return the sum of separately coded shards, from stripe_count messages of each."""
+    stripe_points = get_stripe_points(worker_count, stripe_count, prime)
+    matrices = [
+        compute_lagrange_matrix(np.array(list(messages)), stripe_points, prime)
+        for messages in messages_by_shard
+    ]
+    inputs = tuple(message for messages in messages_by_shard for message in messages.values())
+    return _apply_matrix(inputs, np.hstack(matrices), stripe_count, prime, length)[0]
 
 
 def lift_residues(

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode.coding import decode_messages, get_message_size, pack_residues
+from gradcode.coding import decode_messages, decode_shard_messages, get_message_size, pack_residues
 from gradcode.common.hashing import Buffer
 from gradcode.compression.layout import Layout
 from gradcode.protocol.messages import PartDigest, Round
@@ -21,7 +21,7 @@ IntegerArray = NDArray[np.int32]
 
 @dataclass(frozen=True)
 class Inputs:
-    """The parts from which one slice is decoded. rounds[0] is the base; the rest patch it."""
+    """The parts from which one slice is decoded. rounds is from find_sufficient_rounds."""
 
     rounds: tuple[Round, ...]
     parts: tuple[tuple[PartDigest, Buffer], ...]
@@ -44,12 +44,19 @@ def find_sufficient_rounds(
     senders: Mapping[bytes, Collection[str]],
     failed_counts: Mapping[bytes, int],
 ) -> tuple[Round, ...] | None:
-    """Return a base round and the patches that make its senders sufficient, or None.
+    """Return every shard's round, or a base round and the patches that it needs, or None.
 
     failed_counts holds, for each round, the number of messages that proved nothing.
     """
+    shard_rounds = tuple(
+        header
+        for header in rounds
+        if header.kind == "shard" and len(senders.get(header.round_id, ())) >= header.dimension
+    )
+    if shard_rounds and len(shard_rounds) == shard_rounds[0].shard_count:
+        return shard_rounds
     for base in rounds:
-        if base.kind == "patch":
+        if base.kind in ("shard", "patch"):
             continue
         present = senders.get(base.round_id, ())
         required_count = max(
@@ -86,7 +93,10 @@ class SliceDecoder:
         if selected is None:
             return None
         self.is_busy = True
-        parts = (entry for r in selected for entry in self._parts.get(r.round_id, {}).values())
+        parts = []
+        for header in selected:
+            entries = list(self._parts.get(header.round_id, {}).values())
+            parts += entries[: header.dimension] if header.kind == "shard" else entries
         return Inputs(selected, tuple(parts))
 
     def reject_inputs(self, inputs: Inputs) -> None:
@@ -118,6 +128,9 @@ def decode_inputs(inputs: Inputs, length: int, max_liars: int) -> DecodedSlice |
         return None if decoded is None else DecodedSlice(decoded.residues, bool(decoded.liars))
 
     base, *patches = inputs.rounds
+    if base.kind == "shard":
+        code = (len(base.workers), base.stripe_count, base.prime)
+        return DecodedSlice(decode_shard_messages(list(messages.values()), *code, length), False)
     block_count = -(-length // (STRIPE_BLOCK_LENGTH * base.stripe_count))
     for patch in patches:
         patched = decode_round(patch, block_count * STRIPE_BLOCK_LENGTH)

@@ -93,6 +93,7 @@ class GroupReport(Struct, array_like=True):
     step_id: bytes
     group: int
     rounds: list[CodedRound] = field(default_factory=list)
+    is_cut: bool = False  # Enough messages have been ordered.
     is_decodable: bool = False  # By their receipts, the relays have enough parts of every slice.
     suspect_relays: list[str] = field(default_factory=list)
     failed_repairs: list[int] = field(default_factory=list)  # Slices.

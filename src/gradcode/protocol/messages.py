@@ -189,7 +189,7 @@ class Round(Message, frozen=True):
     step_id: bytes
     round_id: bytes
     group: int
-    kind: Literal["first", "patch", "terminal", "repair"]
+    kind: Literal["shard", "first", "patch", "terminal", "repair"]
     prime: int
     stripe_count: int
     workers: tuple[str, ...]
@@ -198,6 +198,7 @@ class Round(Message, frozen=True):
     patched_worker: str = ""  # A patch decodes to this worker's message of the first round.
     segments: tuple[int, ...] = ()  # A repair covers these segments of one slice.
     dispatcher: str = LEADER  # Receives the receipts.
+    shard_count: int = 0  # This many rounds of kind "shard" add up to the sum of the group.
 
 
 class Encode(Message, frozen=True):

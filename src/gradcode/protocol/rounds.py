@@ -1,6 +1,7 @@
 """Turns a contributor matrix into a round and each worker's linear combination."""
 
 from collections.abc import Mapping, Sequence
+from functools import cache
 from typing import Literal
 
 import numpy as np
@@ -60,3 +61,29 @@ def create_round(
     round_id = compute_identifier(plan.step_id, fields, segments, shards.tolist(), narrow.tobytes())
     header = Round(plan.step_id, round_id, *fields, segments, plan.dispatcher)
     return CodedRound(header, combinations)
+
+
+def create_shard_rounds(
+    plan: Plan, group: int, shards: range, names: tuple[str, ...], prime: int, stripe_count: int
+) -> dict[int, CodedRound]:
+    """Return a round for each shard, which decodes from any stripe_count of the workers."""
+    coefficients = dict(
+        zip(names, _list_coefficients(len(names), stripe_count, prime), strict=True)
+    )
+    kind: Literal["shard"] = "shard"
+    fields = (group, kind, prime, stripe_count, names, stripe_count)
+    rounds = {}
+    for shard in shards:
+        round_id = compute_identifier(plan.step_id, fields, shard)
+        header = Round(
+            plan.step_id, round_id, *fields, dispatcher=plan.dispatcher, shard_count=len(shards)
+        )
+        combinations = {name: Combination((shard,), row) for name, row in coefficients.items()}
+        rounds[shard] = CodedRound(header, combinations)
+    return rounds
+
+
+@cache
+def _list_coefficients(worker_count: int, stripe_count: int, prime: int) -> list[bytes]:
+    coefficients = compute_coefficients(np.ones((worker_count, 1), bool), stripe_count, prime)
+    return [row.astype(np.uint16).tobytes() for row in coefficients]

@@ -1,8 +1,10 @@
-"""Orders the coded messages of one group, and hedges when too many are late.
+"""Orders the coded messages of one group, and tracks their parts.
 
-The order of hedges is: a patch, the terminal message, a new attempt.
+joint_rounds and shard_rounds add the first messages and their hedges. After those come the terminal
+message and a new attempt.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from statistics import median
 
@@ -16,7 +18,6 @@ from gradcode.protocol.timing import compute_timeout
 
 PART_FRAMING_BYTES = 160
 TLS_EXPANSION = 1.002
-MAX_PATCH_STRIPES = 4
 PART_FACTOR = 2.5
 # When most of a group is late, the cause is probably shared and a hedge would only add load.
 SHARED_DELAY_FACTOR = 4
@@ -25,9 +26,10 @@ CONGESTION_FACTOR = 1.6
 # A group without a hedge waits this long, or one step, for the next part of a late worker.
 MIN_PART_GAP_SECONDS = 1.0
 SHARED_PENALTY = 0.5  # For a late part that the worker or the relay may have caused.
+DIRECT_KINDS = ("terminal", "repair")  # These rounds bypass the relays.
 
 
-class GroupRounds:
+class GroupRounds(ABC):
     def __init__(self, attempt: GroupAttempt, scheduler: TaskScheduler) -> None:
         self._attempt = attempt
         self._scheduler = scheduler
@@ -38,14 +40,16 @@ class GroupRounds:
         self.pending = set(self.routes)  # The slices that lack parts.
         self.repairs: dict[int, Round] = {}  # By slice; those that lack parts.
         self.is_blocked = False  # No hedge is left within this attempt.
-        self.progress_at = self._cut_at = attempt.started_at
+        self.progress_at = attempt.started_at
         # By slice, then by round.
         self.senders: dict[int, dict[bytes, set[str]]] = {index: {} for index in self.routes}
-        self._ordered_at: dict[tuple[bytes, int], float] = {}
+        self._ordered_at: dict[tuple[bytes, int], dict[str, float]] = {}  # By worker.
         self._median_seconds: dict[tuple[bytes, int], float] = {}  # Until half had arrived.
         self._part_sizes: dict[tuple[bytes, int], int] = {}
         self._arrival_seconds: dict[str, list[float]] = {}  # Of each worker's first message.
+        self._part_seconds: dict[int, list[float]] = {i: [] for i in self.routes}  # By slice.
         self._suspects: set[str] = set()
+        self._first_ids: list[bytes] = []  # Of the rounds that are no hedge.
         self._terminal: CodedRound | None = None
         self._timeout = compute_timeout(attempt.latencies.part, PART_FACTOR)
         code = attempt.spec.code
@@ -55,21 +59,19 @@ class GroupRounds:
     def list_headers(self) -> list[Round]:
         return [coded.header for coded in self.rounds.values() if coded.header.kind != "repair"]
 
-    def order_first_round(
-        self, contributors: Mapping[int, Sequence[str]], parity_count: int, now: float
-    ) -> None:
-        attempt, code = self._attempt, self._attempt.spec.code
-        coded = create_round(
-            attempt.plan,
-            attempt.group,
-            "first",
-            contributors,
-            code.prime,
-            code.stripe_count,
-            parity_count=parity_count,
-        )
-        attempt.reserved_bytes, self._cut_at = self._terminal_bytes, now
-        self._send_orders(coded, list(self.routes), now)
+    @abstractmethod
+    def start(self, now: float) -> None:
+        """Add the attempt to the scheduler."""
+
+    @abstractmethod
+    def order_messages(self, now: float, shard: int | None = None) -> None:
+        """Order what the computed copies allow. shard, if given, alone has a new copy."""
+
+    def close(self) -> None:  # noqa: B027
+        """Call before the attempt leaves the scheduler."""
+
+    @abstractmethod
+    def _hedge_messages(self, now: float) -> None: ...
 
     def record_arrival(
         self, destination: str, round_id: bytes, slice_index: int, name: str, now: float
@@ -80,18 +82,19 @@ class GroupRounds:
             return False
         attempt, coded = self._attempt, self.rounds[round_id]
         header = coded.header
-        if name not in coded.combinations or destination != self._get_route(header, slice_index):
+        ordered_at = self._ordered_at[round_id, slice_index].get(name)
+        if ordered_at is None or destination != self._get_route(header, slice_index):
             return False
         senders.add(name)
         self.progress_at = now
         attempt.received_bytes[name] += self._part_sizes[round_id, slice_index]
-        ordered_at = self._ordered_at[round_id, slice_index]
         if len(senders) == (len(header.workers) + 1) // 2 and header.kind != "patch":
             finished_at = median(attempt.finished_at.get(n, 0.0) for n in header.workers)
             self._median_seconds[round_id, slice_index] = now - max(ordered_at, finished_at)
-        if header.kind == "first":
+        if header.kind in ("shard", "first"):
             started_at = max(ordered_at, attempt.finished_at.get(name, 0.0))
             self._arrival_seconds.setdefault(name, []).append(now - started_at)
+            self._part_seconds[slice_index].append(now - started_at)
         if header.kind == "repair":
             if len(senders) >= header.dimension:
                 self.repairs.pop(slice_index, None)
@@ -132,50 +135,25 @@ class GroupRounds:
         return sorted(late)
 
     def hedge(self, now: float) -> None:
-        attempt = self._attempt
         for index, header in list(self.repairs.items()):
             late = self._find_late_senders(header.round_id, index, now)
             if len(header.workers) - len(late) < header.dimension:
                 del self.repairs[index]
                 self._fail_repair(index)
         self.is_blocked = False
-        if now - self._cut_at < self._timeout and not attempt.dropped:
-            return
-        pending = sorted(self.pending)
-        blocked = [index for index in pending if not self._can_finish(index, now)]
-        if not blocked:
-            return
-        first = next(iter(self.rounds.values()))
-        first_id = first.header.round_id
-        late_by_slice = {index: self._find_late_senders(first_id, index, now) for index in blocked}
-        suspects = {
-            self.routes[index]: None
-            for index, names in late_by_slice.items()
-            if self._is_relay_suspect(first.header, index, names)
-        }
-        if suspects:  # The leader answers with another route.
-            new_suspects = [name for name in suspects if name not in self._suspects]
-            attempt.report.suspect_relays += new_suspects
-            attempt.is_report_due |= bool(new_suspects)
-            self._suspects.update(suspects)
-            return
-        late = set.intersection(*late_by_slice.values()) or late_by_slice[blocked[0]]
-        is_first_hedge = len(self.rounds) == 1
-        if not self._order_patch(first, late, pending, now):
-            self.is_blocked = not self._order_terminal_round(pending, now)
-        if is_first_hedge or not self.is_blocked:
-            self._penalize_lateness(late, blocked, is_first_hedge)
+        self._hedge_messages(now)
 
     def reroute(self, destinations: Mapping[int, str], now: float) -> bool:
         """Have slices sent to other destinations. Return False if that exceeds the budget."""
         self._suspects.difference_update(self.routes[index] for index in destinations)
         self.routes.update(destinations)
         self.pending.update(destinations)
+        self._part_seconds.update((index, []) for index in destinations)
         lost: set[int] = set()
-        for coded in [c for c in self.rounds.values() if c.header.kind in ("first", "patch")]:
+        for coded in [c for c in self.rounds.values() if c.header.kind not in DIRECT_KINDS]:
             round_id = coded.header.round_id
             slices = [index for index in destinations if round_id in self.senders[index]]
-            if slices and (lost or not self._order_round(coded, slices, now)):
+            if slices and (lost or not self._resend_round(coded, slices, now)):
                 lost.update(slices)
                 for index in slices:  # Only the former relay has these parts.
                     del self.senders[index][round_id]
@@ -223,41 +201,57 @@ class GroupRounds:
         self._attempt.is_report_due = True
 
     def _get_route(self, header: Round, slice_index: int) -> str:
-        return LEADER if header.kind in ("terminal", "repair") else self.routes[slice_index]
+        return LEADER if header.kind in DIRECT_KINDS else self.routes[slice_index]
 
     def _suffice(self, senders: Mapping[bytes, Collection[str]]) -> bool:
         return find_sufficient_rounds(self.list_headers(), senders, {}) is not None
 
-    def _is_relay_suspect(self, first: Round, slice_index: int, late: set[str]) -> bool:
+    def _record_cut(self) -> None:
+        attempt = self._attempt
+        attempt.is_cut = attempt.report.is_cut = attempt.is_report_due = True
+
+    def _report_suspects(self, late_by_slice: Mapping[int, set[str]]) -> bool:
+        """Return whether a relay seems to be the cause. The leader answers with another route."""
+        attempt = self._attempt
+        suspects = {
+            self.routes[index]: None
+            for index, names in late_by_slice.items()
+            if self._is_relay_suspect(index, names)
+        }
+        new_suspects = [name for name in suspects if name not in self._suspects]
+        attempt.report.suspect_relays += new_suspects
+        attempt.is_report_due |= bool(new_suspects)
+        self._suspects.update(suspects)
+        return bool(suspects)
+
+    def _is_relay_suspect(self, slice_index: int, late: set[str]) -> bool:
         if self.routes[slice_index] == LEADER or not late:
             return False
         # Connected workers that another destination has heard from are not the cause.
         connected = list(filter(self._attempt.is_available, late))
         heard_count = sum(self._has_reached_other_route(name, slice_index) for name in connected)
+        round_ids = [key for key in self._first_ids if key in self.senders[slice_index]]
+        ordered_count = sum(len(self._ordered_at[key, slice_index]) for key in round_ids)
         return (
             heard_count > max(self._attempt.spec.config.coding.max_stragglers, 1)
-            or len(connected) > len(first.workers) / 2
-            or (bool(connected) and not self.senders[slice_index][first.round_id])
+            or len(connected) > ordered_count / 2
+            or (bool(connected) and not any(self.senders[slice_index][key] for key in round_ids))
         )
 
     def _has_reached_other_route(self, name: str, slice_index: int) -> bool:
-        first_id = next(iter(self.rounds))
         return any(
-            name in rounds.get(first_id, ()) and self.routes[index] != self.routes[slice_index]
+            name in rounds.get(round_id, ()) and self.routes[index] != self.routes[slice_index]
             for index, rounds in self.senders.items()
+            for round_id in self._first_ids
         )
 
     def _find_late_senders(self, round_id: bytes, slice_index: int, now: float) -> set[str]:
         if (senders := self.senders[slice_index].get(round_id)) is None:
             return set()
-        attempt, coded, timeout = self._attempt, self.rounds[round_id], self._timeout
-        ordered_at = self._ordered_at[round_id, slice_index]
-        if (median_seconds := self._median_seconds.get((round_id, slice_index))) is not None:
-            timeout = max(timeout, CONGESTION_FACTOR * median_seconds)
-        elif coded.header.kind != "patch" and not self._have_most_slices_arrived(coded.header):
-            timeout *= SHARED_DELAY_FACTOR
-        late = set()
-        for name, combination in coded.combinations.items():
+        attempt, coded = self._attempt, self.rounds[round_id]
+        timeout, late = self._get_timeout(coded.header, slice_index), set()
+        for name, ordered_at in self._ordered_at[round_id, slice_index].items():
+            combination = coded.combinations[name]
             if name in senders:
                 continue
             if not attempt.is_available(name):
@@ -270,69 +264,23 @@ class GroupRounds:
                 late.add(name)
         return late
 
+    def _get_timeout(self, header: Round, slice_index: int) -> float:
+        if (median_seconds := self._measure_median_seconds(header, slice_index)) is not None:
+            return max(self._timeout, CONGESTION_FACTOR * median_seconds)
+        if header.kind != "patch" and not self._have_most_slices_arrived(header):
+            return self._timeout * SHARED_DELAY_FACTOR
+        return self._timeout
+
+    def _measure_median_seconds(self, header: Round, slice_index: int) -> float | None:
+        return self._median_seconds.get((header.round_id, slice_index))
+
     def _have_most_slices_arrived(self, header: Round) -> bool:
         """A delay of the other slices is then not shared, unless a worker still sends them."""
         is_last_arrival_old = (
             self._attempt.environment.get_time() - self.progress_at > self._timeout / PART_FACTOR
         )
         is_majority = 2 * len(self.pending) <= len(self.routes)
-        return header.kind == "first" and is_majority and is_last_arrival_old
-
-    def _can_finish(self, slice_index: int, now: float) -> bool:
-        """Return whether the slice becomes decodable if every part that is not late arrives."""
-        return self._suffice(
-            {
-                round_id: self.rounds[round_id].combinations.keys()
-                - self._find_late_senders(round_id, slice_index, now)
-                for round_id in self.senders[slice_index]
-            }
-        )
-
-    def _order_patch(
-        self, first: CodedRound, late: set[str], slices: Sequence[int], now: float
-    ) -> bool:
-        """Have the other holders of one late worker's shards send that worker's message."""
-        attempt, queues = self._attempt, self._scheduler.queues
-        targets = sorted(late - {header.patched_worker for header in self.list_headers()})
-        if attempt.spec.config.coding.schedule == "static" or self._terminal or not targets:
-            return False
-        target = min(targets, key=lambda name: len(first.combinations[name].shards))
-        combination = first.combinations[target]
-        ranked = {
-            shard: sorted(
-                (
-                    name
-                    for name in attempt.holders[shard]
-                    if name not in late and attempt.is_available(name) and name in attempt.ready_at
-                ),
-                key=lambda n: (
-                    n not in attempt.finished[shard],
-                    queues[n].is_slow,
-                    attempt.ordered_bytes[n],
-                ),
-            )
-            for shard in combination.shards
-        }
-        # Holders without a message of their own can afford a patch under the tightest budget.
-        unspent = {
-            shard: [name for name in names if not attempt.ordered_bytes[name]]
-            for shard, names in ranked.items()
-        }
-        for holders, least_count in ((ranked, 2), (unspent, 1)):
-            max_count = min(MAX_PATCH_STRIPES, *map(len, holders.values()))
-            for stripe_count in range(least_count, max_count + 1):
-                coded = create_round(
-                    attempt.plan,
-                    attempt.group,
-                    "patch",
-                    {shard: names[:stripe_count] for shard, names in holders.items()},
-                    first.header.prime,
-                    stripe_count,
-                    patched=(target, combination),
-                )
-                if self._order_round(coded, slices, now):
-                    return True
-        return False
+        return header.round_id in self._first_ids and is_majority and is_last_arrival_old
 
     def _order_terminal_round(self, slices: Sequence[int], now: float) -> bool:
         """Order the static code over all holders, straight to the leader."""
@@ -348,6 +296,9 @@ class GroupRounds:
         is_useful = bool(slices) and available_count >= header.dimension
         return is_useful and self._order_round(self._terminal, slices, now)
 
+    def _resend_round(self, coded: CodedRound, slices: Collection[int], now: float) -> bool:
+        return self._order_round(coded, slices, now)
+
     def _order_round(self, coded: CodedRound, slices: Collection[int], now: float) -> bool:
         """Order a round if every contributor can afford it and the terminal message."""
         attempt = self._attempt
@@ -362,35 +313,44 @@ class GroupRounds:
         return True
 
     def _send_orders(self, coded: CodedRound, slices: Collection[int], now: float) -> None:
+        self._open_round(coded, slices)
+        for name in coded.combinations:
+            self._order_message(coded, name, slices, now)
+
+    def _open_round(self, coded: CodedRound, slices: Collection[int]) -> None:
         attempt, header = self._attempt, coded.header
-        routes = {index: self._get_route(header, index) for index in slices}
         if header.round_id not in self.rounds:
             attempt.report.rounds.append(coded)
             attempt.is_report_due = True
-        self.rounds[header.round_id], self.progress_at = coded, now
-        size = 0
+        self.rounds[header.round_id] = coded
         for index in slices:
             self.senders[index][header.round_id] = set()
-            self._ordered_at[header.round_id, index] = now
+            self._ordered_at[header.round_id, index] = {}
             self._median_seconds.pop((header.round_id, index), None)
             self._part_sizes[header.round_id, index] = self._get_round_size(coded, [index])
-            size += self._part_sizes[header.round_id, index]
-        for name, combination in coded.combinations.items():
-            attempt.ordered_bytes[name] += size
-            if attempt.is_available(name):
-                self._scheduler.order_shards(attempt, name, combination.shards, now)
-                order = Encode(
-                    header.step_id,
-                    header.round_id,
-                    header.prime,
-                    combination.shards,
-                    combination.coefficients,
-                    routes,
-                    header.segments,
-                )
-                attempt.environment.send(name, order)
-        for relay in sorted(set(routes.values()) - {LEADER}):
+        for relay in sorted({self._get_route(header, index) for index in slices} - {LEADER}):
             attempt.environment.send(relay, header)
+
+    def _order_message(
+        self, coded: CodedRound, name: str, slices: Collection[int], now: float
+    ) -> None:
+        attempt, header, combination = self._attempt, coded.header, coded.combinations[name]
+        self.progress_at = now
+        for index in slices:
+            self._ordered_at[header.round_id, index][name] = now
+            attempt.ordered_bytes[name] += self._part_sizes[header.round_id, index]
+        if attempt.is_available(name):
+            self._scheduler.order_shards(attempt, name, combination.shards, now)
+            order = Encode(
+                header.step_id,
+                header.round_id,
+                header.prime,
+                combination.shards,
+                combination.coefficients,
+                {index: self._get_route(header, index) for index in slices},
+                header.segments,
+            )
+            attempt.environment.send(name, order)
 
     def _get_round_size(self, coded: CodedRound, slices: Iterable[int]) -> int:
         attempt = self._attempt

@@ -6,7 +6,7 @@ needs. Audits are all other copies.
 """
 
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import takewhile
 from statistics import median
@@ -30,6 +30,8 @@ MAX_MEDIAN_RATIO = 2
 MAX_RETAINED_BYTES, MIN_RETAINED_COUNT = 512 << 20, 3
 REPORT_BYTES = 280  # Of a shard's Progress and Attestation, without the summary.
 SAMPLE_COUNT = 5
+# A step that takes this multiple of a worker's computation has time for wasted copies.
+IDLE_STEP_FACTOR = 1.5
 # The weight of the newest task in a worker's share of overdue ones.
 OVERDUE_SHARE_RATE = 0.1
 
@@ -45,6 +47,7 @@ class WorkerQueue:
     is_stalled: bool = False  # Until its next report.
     silent_since: float | None = None  # Unlike busy_since, a cancellation does not reset it.
     overdue_share: float = 0.0
+    late_version: int | None = None  # The last one in which a step had to replace its message.
 
     def add_sample(self, seconds: float) -> None:
         self.samples.append(seconds)
@@ -87,6 +90,9 @@ class StepTasks:
         self.retention_limit = max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // vector_bytes)
         summary_bytes = get_summary_type(attempt.layout.segment_count).itemsize
         self.report_bytes = REPORT_BYTES + summary_bytes
+        task_count = sum(attempt.signer_counts.values()) / len(attempt.members)
+        busy_seconds = task_count * attempt.latencies.shard
+        self.has_idle_time = 0 < IDLE_STEP_FACTOR * busy_seconds < attempt.latencies.step
 
     def list_copies(self, shard: int) -> list[str]:
         """Return the holders that have computed shard, earliest first."""
@@ -111,8 +117,11 @@ class TaskScheduler:
         self._is_stale = False
         self._is_holding = False  # The newest step has not been dealt yet.
 
-    def add_attempt(self, attempt: GroupAttempt) -> None:
-        self.steps[attempt] = StepTasks(attempt)
+    def add_attempt(self, attempt: GroupAttempt, shards: Mapping[str, int] | None = None) -> None:
+        """With shards, each worker is dealt that critical shard only."""
+        step = self.steps[attempt] = StepTasks(attempt)
+        if shards:
+            step.held = {name: [shard] for name, shard in shards.items()}
         names = {name for step in self.steps for name in step.members}
         self.queues = {name: self.queues.get(name) or WorkerQueue(name) for name in sorted(names)}
         fleet_seconds = attempt.latencies.shard
@@ -140,6 +149,16 @@ class TaskScheduler:
                 self._add_task(step, self.queues[name], shard, True, now)
             if task := step.by_shard[shard].get(name):
                 task.is_critical = task.is_ordered = True
+                self._changed[attempt, name] = None
+                if not task.queue.tasks[0].is_critical:
+                    self._cancel_task(task.queue.tasks[0], now)
+
+    def handle_ready(self, attempt: GroupAttempt, name: str, now: float) -> None:
+        """Cancel an audit that delays a critical task, unless computation limits the rate."""
+        tasks = self.queues[name].tasks
+        is_delayed = len(tasks) > 1 and tasks[1].is_critical and not tasks[0].is_critical
+        if is_delayed and self.steps[attempt].has_idle_time:
+            self._cancel_task(tasks[0], now)
 
     def end_critical_phase(self, attempt: GroupAttempt, now: float, ends_orders: bool) -> None:
         """Turn the critical tasks of attempt into audits, and cancel those that are not needed."""

@@ -21,8 +21,9 @@ from gradcode.protocol.dispatch_messages import (
 )
 from gradcode.protocol.group.attempt import GroupAttempt
 from gradcode.protocol.group.attestations import LATE_ATTESTATION_PENALTY, AttestationCollector
-from gradcode.protocol.group.rounds import GroupRounds
+from gradcode.protocol.group.joint_rounds import JointRounds
 from gradcode.protocol.group.scheduler import TaskScheduler
+from gradcode.protocol.group.shard_rounds import ShardRounds, has_spare_senders
 from gradcode.protocol.messages import (
     Attestation,
     ErrorReport,
@@ -42,22 +43,19 @@ class GroupStep:
     def __init__(self, attempt: GroupAttempt, scheduler: TaskScheduler) -> None:
         self.attempt = attempt
         self.phase: Phase = "computing"
-        self.rounds = GroupRounds(attempt, scheduler)
+        rounds_type = ShardRounds if has_spare_senders(attempt, scheduler) else JointRounds
+        self.rounds = rounds_type(attempt, scheduler)
         self._scheduler = scheduler
         self._collectors: list[AttestationCollector] = []
         self._progress_at = self._reported_at = self._blockage_at = attempt.started_at
         self._error_reporters: set[str] = set()
 
     def start(self, now: float) -> None:
-        attempt, coding = self.attempt, self.attempt.spec.config.coding
+        attempt = self.attempt
         for name in attempt.members:
             attempt.environment.send(name, attempt.plan)
-        self._scheduler.add_attempt(attempt)
-        if coding.schedule == "static":
-            spare_count = len(attempt.order.holders[0]) - attempt.spec.code.stripe_count
-            parity_count = max(0, min(coding.max_liars, spare_count - coding.max_stragglers))
-            self.phase, attempt.is_cut = "uploading", True
-            self.rounds.order_first_round(attempt.holders, parity_count, now)
+        self.rounds.start(now)
+        self._update_phase()
 
     def handle_order(
         self, order: KeyOrder | AuditOrder | Reroute | RepairOrder | Withdraw | Release, now: float
@@ -111,6 +109,8 @@ class GroupStep:
         match message:
             case Ready() if name not in attempt.ready_at:
                 attempt.record_ready(name, now)
+                if is_active:
+                    self._scheduler.handle_ready(attempt, name, now)
             case Progress() if is_active:
                 self._record_progress(name, message.shard, message.seconds > 0, now)
             case Attestation():
@@ -129,10 +129,10 @@ class GroupStep:
 
     def handle_tick(self, now: float) -> None:
         attempt = self.attempt
-        if self.phase == "computing":
-            self._cut_if_ready(now)
-        if self.phase == "uploading":
+        if self.phase in ("computing", "uploading"):
+            self.rounds.order_messages(now)
             self.rounds.hedge(now)
+            self._update_phase()
         if self.phase == "attesting":
             self._replace_late_attesters(now)
         if self.phase != "closed":
@@ -146,6 +146,7 @@ class GroupStep:
         """Stop scheduling. Attestations still reach the leader, since they may be evidence."""
         if self.phase != "closed":
             self.phase = "closed"
+            self.rounds.close()
             self._scheduler.remove_attempt(self.attempt, now)
             self._add_measurement()
 
@@ -165,15 +166,14 @@ class GroupStep:
             self._scheduler.handle_progress(attempt, name, shard, is_computed, now)
             if name in attempt.finished[shard]:
                 attempt.count_event("copies", is_computed)
-                if self.phase == "computing" and shard in attempt.own_shards:
+                if shard in attempt.own_shards:
                     self._progress_at = now
-                    self._cut_if_ready(now)
+                    self.rounds.order_messages(now, shard)
+                    self._update_phase()
 
-    def _cut_if_ready(self, now: float) -> None:
-        if contributors := self._scheduler.select_cut(self.attempt, now):
-            self.phase, self.attempt.is_cut = "uploading", True
-            self._scheduler.end_critical_phase(self.attempt, now, ends_orders=False)
-            self.rounds.order_first_round(contributors, 0, now)
+    def _update_phase(self) -> None:
+        if self.phase == "computing" and self.attempt.is_cut:
+            self.phase = "uploading"
 
     def _request_attestations(self, key: bytes, now: float) -> None:
         attempt = self.attempt
@@ -247,7 +247,7 @@ class GroupStep:
         attempt = self.attempt
         if now - self._blockage_at < BLOCKAGE_REPORT_SECONDS:
             return
-        if self.phase == "computing":
+        if self.phase == "computing" and not self.rounds.is_blocked:
             available_count = len(attempt.members) - len(attempt.dropped)
             is_final = available_count < attempt.spec.min_group_size or any(
                 sum(map(attempt.is_available, holders)) < attempt.spec.code.stripe_count
