@@ -8,14 +8,25 @@ from numerics_fixtures import create_spec
 
 from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
-from gradcode._native.sparse import expand_factors, multiply_masked, multiply_sparse, pack_factors
-from gradcode.common.parallel import ComputationCancelled, cancel_on, run_in_chunks
+from gradcode._native.sparse import (
+    expand_factors,
+    multiply_masked,
+    multiply_sparse,
+    prepare_factors,
+)
+from gradcode.common.parallel import ComputationCancelled, cancel_on, run_chunks, run_in_chunks
 from gradcode.compression.quantizer import NonFiniteGradient, Quantizer
 from gradcode.schema.job import Region
 
 # Samples, width and hidden width: partial tiles and panels, and several blocks of each depth.
 SHAPES = [(1, 32, 32), (67, 96, 160), (33, 1120, 544), (1100, 64, 288), (205, 416, 1056)]
 CASES = [(*shape, density) for shape in SHAPES for density in (0, 0.1, 1)]
+
+
+def pack_factors(*arguments):
+    matrix, chunks = prepare_factors(*arguments)
+    run_chunks(chunks)
+    return matrix
 
 
 def create_layer(sample_count, width, hidden_width, density):

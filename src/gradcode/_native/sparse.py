@@ -1,9 +1,11 @@
 """Products that skip the zeros of a ReLU layer, with the values of compute_layer.
 
 The sizes of a weight matrix must be multiples of 32. Outputs must have contiguous rows and overlap
-no input.
+no input but an int16 product's addend. other_chunks are independent of a product, and run on the
+threads that finish it first.
 """
 
+from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -11,7 +13,7 @@ import numpy as np
 from gradcode._native import ProductPrecision, kernels
 from gradcode._native.arrays import Workspace
 from gradcode._native.kernels import SPARSE_TILE_ROWS
-from gradcode.common.parallel import run_in_chunks
+from gradcode.common.parallel import Chunk, run_chunks, run_in_chunks, split_chunks
 from gradcode.schema.task import FactoredMatrix, FloatArray
 
 COLUMN_UNIT = 128  # The widest panel.
@@ -35,6 +37,7 @@ def multiply_sparse(
     addend: FloatArray,
     precision: ProductPrecision,
     workspace: Workspace,
+    other_chunks: Sequence[Chunk] = (),
 ) -> FloatArray:
     """Write a @ b + addend to out and return it.
 
@@ -52,7 +55,7 @@ def multiply_sparse(
         columns = _get_columns(start, stop)
         kernels.multiply_sparse(tiles, is_int16, b[columns], out[columns], addend[columns])
 
-    run_in_chunks(multiply_columns, -(-column_count // COLUMN_UNIT))
+    run_chunks([*split_chunks(multiply_columns, -(-column_count // COLUMN_UNIT)), *other_chunks])
     return out
 
 
@@ -63,6 +66,7 @@ def multiply_masked(
     multiplier: float,
     mask: FloatArray,
     workspace: Workspace,
+    other_chunks: Sequence[Chunk] = (),
 ) -> FloatArray:
     """Write the int16 product multiplier * a @ b * (mask > 0) to out and return it.
 
@@ -77,14 +81,17 @@ def multiply_masked(
         columns = _get_columns(start, stop)
         kernels.multiply_masked(rows, b[columns], out[columns], multiplier, mask[columns])
 
-    run_in_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT))
+    run_chunks([*split_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT)), *other_chunks])
     return out
 
 
-def pack_factors(
+def prepare_factors(
     a: FloatArray, b: FloatArray, is_transposed: bool, workspace: Workspace, name: str
-) -> FactoredMatrix:
-    """Return the int16 product a @ b of a sparse a, or its transpose, in workspace's array name."""
+) -> tuple[FactoredMatrix, list[Chunk]]:
+    """Return the int16 product a @ b of a sparse a, or its transpose, in workspace's array name.
+
+    It is valid once the returned chunks, which pack a and b, have run. b has contiguous rows.
+    """
     (row_count, depth), column_count = a.shape, b.shape[1]
     tile_count, tiles_size, panels_size = kernels.get_packed_sizes(
         row_count, depth, True, column_count
@@ -96,8 +103,8 @@ def pack_factors(
         kernels.pack_sparse_tiles(a, True, data[:tiles_size], start, min(stop, tile_count))
         kernels.pack_panels(b, matrix, max(start - tile_count, 0), stop - tile_count)
 
-    run_in_chunks(pack_range, tile_count - (-column_count // SPARSE_TILE_ROWS), MIN_PACKED_COUNT)
-    return matrix
+    panel_count = -(-column_count // SPARSE_TILE_ROWS)
+    return matrix, split_chunks(pack_range, tile_count + panel_count, MIN_PACKED_COUNT)
 
 
 def expand_factors(matrix: FactoredMatrix, out: FloatArray) -> None:

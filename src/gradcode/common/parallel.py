@@ -3,10 +3,13 @@
 import os
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, partial
+from itertools import pairwise
+
+Chunk = Callable[[], object]
 
 _thread_count = 1
 _local = threading.local()
@@ -58,13 +61,54 @@ def run_in_ranges(
         function(0, item_count)
         return
     bounds = [item_count * index // range_count for index in range(range_count + 1)]
-    executor = _get_executor(_thread_count, os.getpid())
-    futures = [executor.submit(function, *bounds[i : i + 2]) for i in range(1, range_count)]
+    run_chunks([partial(function, start, stop) for start, stop in pairwise(bounds)])
+
+
+def split_chunks(
+    function: Callable[[int, int], object],
+    item_count: int,
+    min_size: int = 1,
+    max_size: int | None = None,
+) -> list[Chunk]:
+    """Return calls of function(start, stop) on disjoint ranges that cover range(item_count).
+
+    The ranges shrink toward min_size, so threads end together even if items or cores are uneven.
+    """
+    chunks: list[Chunk] = []
+    start, divisor = 0, 2 * get_thread_count() - 1
+    while start < item_count:
+        size = max(min_size, -(-(item_count - start) // divisor))
+        stop = min(start + min(size, max_size or size), item_count)
+        chunks.append(partial(function, start, stop))
+        start = stop
+    return chunks
+
+
+def run_chunks(chunks: Sequence[Chunk]) -> None:
+    """Run independent chunks, each on the next free thread. Cancellation is checked before each."""
+    queue, event = deque(chunks), getattr(_local, "event", None)
+
+    def run_queue() -> None:
+        while event is None or not event.is_set():
+            try:
+                chunk = queue.popleft()
+            except IndexError:
+                return
+            chunk()
+
+    helper_count = min(get_thread_count(), len(chunks)) - 1
+    futures = [
+        _get_executor(_thread_count, os.getpid()).submit(run_queue) for _ in range(helper_count)
+    ]
     try:
-        function(*bounds[:2])
+        run_queue()
     finally:
-        for future in futures:
-            future.result()
+        queue.clear()
+        # A helper that still waits for a core has nothing left to do.
+        errors = [future.exception() for future in futures if not future.cancel()]
+    if error := next(filter(None, errors), None):
+        raise error
+    raise_if_cancelled()
 
 
 def run_in_chunks(
@@ -73,28 +117,7 @@ def run_in_chunks(
     min_size: int = 1,
     max_size: int | None = None,
 ) -> None:
-    """Like run_in_ranges, but each thread takes the next range when it has finished one.
-
-    The ranges shrink toward min_size, so threads end together even if items or cores are uneven.
-    Cancellation is checked before each range.
-    """
-    ranges: deque[tuple[int, int]] = deque()
-    start, divisor = 0, 2 * get_thread_count() - 1
-    while start < item_count:
-        size = max(min_size, -(-(item_count - start) // divisor))
-        ranges.append((start, start := min(start + min(size, max_size or size), item_count)))
-    event = getattr(_local, "event", None)
-
-    def run_ranges(_start: int, _stop: int) -> None:
-        while event is None or not event.is_set():
-            try:
-                bounds = ranges.popleft()
-            except IndexError:
-                return
-            function(*bounds)
-
-    run_in_ranges(run_ranges, len(ranges))
-    raise_if_cancelled()
+    run_chunks(split_chunks(function, item_count, min_size, max_size))
 
 
 @contextmanager

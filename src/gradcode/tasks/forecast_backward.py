@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from gradcode._native import ProductPrecision, compute_layer
 from gradcode._native.arrays import Workspace
-from gradcode._native.sparse import multiply_masked, multiply_sparse, pack_factors
+from gradcode._native.sparse import multiply_masked, multiply_sparse, prepare_factors
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray, GradientPart
 
@@ -50,18 +50,21 @@ class BackwardPass:
         state_gradient, workspace = self._state_gradient, self._workspace
         hidden_gradient = workspace.get_array("hidden gradient", hidden.shape)
         down_operands = state_gradient, self._matrices[down].T, hidden_gradient
-        up_operands = hidden_gradient, self._matrices[up].T, state
+        up_operands = hidden_gradient, self._matrices[up].T
         if self._precision == "mixed":
-            yield down, pack_factors(hidden.T, state_gradient, False, workspace, down)
-            multiply_masked(*down_operands, multiplier, hidden, workspace)
-            yield up, pack_factors(hidden_gradient.T, state, True, workspace, up)
-            multiply_sparse(*up_operands, state_gradient, "int16", workspace)
+            factors, packing = prepare_factors(hidden.T, state_gradient, False, workspace, down)
+            multiply_masked(*down_operands, multiplier, hidden, workspace, packing)
+            yield down, factors
+            factors, packing = prepare_factors(hidden_gradient.T, state, True, workspace, up)
+            multiply_sparse(
+                *up_operands, state_gradient, state_gradient, "int16", workspace, packing
+            )
+            yield up, factors
         else:
             yield down, self._multiply(hidden.T, state_gradient, self._get_gradient(down))
             self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
             yield up, self._multiply(state.T, hidden_gradient, self._get_gradient(up))
-            self._multiply(*up_operands, addend=state_gradient)
-        self._state_gradient = state
+            self._state_gradient = self._multiply(*up_operands, state, addend=state_gradient)
 
     def propagate_input(self) -> NamedParts:
         inputs = self._activations.pop()
