@@ -6,7 +6,10 @@ from math import prod
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from gradcode.common.parallel import run_in_ranges
+
 CACHE_LINE_SIZE = 64
+MIN_COPIED_LENGTH = 1 << 22  # Per thread.
 
 
 def allocate_array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray:
@@ -15,6 +18,16 @@ def allocate_array(shape: int | tuple[int, ...], dtype: DTypeLike) -> NDArray:
     memory = np.empty(size + CACHE_LINE_SIZE, np.uint8)
     start = -memory.__array_interface__["data"][0] % CACHE_LINE_SIZE
     return memory[start : start + size].view(dtype).reshape(shape)
+
+
+def fill_vector(destination: NDArray, source: NDArray | int) -> None:
+    """Assign source to destination on all threads, which share the page faults of new memory."""
+    values = np.broadcast_to(np.asarray(source, destination.dtype), destination.shape)
+    run_in_ranges(
+        lambda start, stop: np.copyto(destination[start:stop], values[start:stop]),
+        len(destination),
+        MIN_COPIED_LENGTH,
+    )
 
 
 class Workspace(threading.local):

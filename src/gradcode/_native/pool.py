@@ -4,6 +4,7 @@ import mmap
 import weakref
 from collections import deque
 from contextlib import suppress
+from math import inf
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -21,6 +22,8 @@ class ArrayPool:
         self._length, self._dtype = length, np.dtype(dtype)
         self._idle: deque[mmap.mmap] = deque(maxlen=max_idle_count)
         self._used: weakref.WeakValueDictionary[int, NDArray] = weakref.WeakValueDictionary()
+        # An array that is released while this many others exist is freed.
+        self.max_retained_count: float = inf
 
     @property
     def used_count(self) -> int:
@@ -45,6 +48,11 @@ class ArrayPool:
             with suppress(AttributeError, OSError):  # The system has no transparent huge pages.
                 memory.madvise(mmap.MADV_HUGEPAGE)
         array = np.frombuffer(memory, self._dtype)
-        weakref.finalize(array, self._idle.append, memory).atexit = False
+        weakref.finalize(array, self._recycle_memory, memory).atexit = False
         self._used[id(array)] = array
         return array
+
+    def _recycle_memory(self, memory: mmap.mmap) -> None:
+        used_count = sum(reference() is not None for reference in self._used.valuerefs())
+        if used_count + len(self._idle) < self.max_retained_count:
+            self._idle.append(memory)

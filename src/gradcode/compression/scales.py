@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.quantizer import NonFiniteGradient, Quantizer, measure_energies
 from gradcode.schema.task import FloatArray
 
@@ -35,6 +36,7 @@ MAX_REFINEMENT_COUNT = 8
 # With model.precision = "mixed", a shard's integers stay within the resolution of the int16
 # products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
 MIXED_VALUE_LIMIT = 1023
+MIN_SEGMENTS_PER_THREAD = 16
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,12 +83,18 @@ class ScaleRule:
 
     def create_state(self, probe_gradient: FloatArray) -> ScaleState:
         """Bound the first group sums by assuming that all shards equal the probe shard."""
-        squares = np.square(probe_gradient, dtype=np.float64)
-        if not np.isfinite(squares).all():
+        segments = np.split(probe_gradient, self._layout.weight_offsets[1:-1])
+        energies = np.empty(len(segments))
+
+        def measure_segments(start: int, stop: int) -> None:
+            for index in range(start, stop):
+                # A cumulative sum has one order of additions on every CPU.
+                energies[index] = np.square(segments[index], dtype=np.float64).cumsum()[-1]
+
+        run_in_ranges(measure_segments, len(segments), MIN_SEGMENTS_PER_THREAD)
+        if not np.isfinite(energies).all():
             raise NonFiniteGradient("the gradient of shard 0 is not finite")
-        # A cumulative sum has one order of additions on every CPU.
-        segments = np.split(squares, self._layout.weight_offsets[1:-1])
-        variances = np.array([np.cumsum(part)[-1] for part in segments]) / self._layout.lengths
+        variances = energies / self._layout.lengths
         # Other shards, or the next step, may have a gradient where the probe has none.
         variances[variances == 0] = variances.max() or 1e-12
         zeros = np.zeros_like(variances)

@@ -13,7 +13,11 @@ import numpy as np
 from msgspec.structs import replace
 
 import gradcode
-from gradcode.common.hashing import compute_digest, compute_object_digest
+from gradcode.common.hashing import (
+    compute_digest,
+    compute_object_digest,
+    compute_parallel_digest,
+)
 from gradcode.errors import GradcodeError, StoreUnavailable
 from gradcode.protocol.messages import Probe
 from gradcode.schema.records import JobRecord
@@ -63,11 +67,12 @@ def compute_probe(job: JobResources, weights: FloatArray, scales: FloatArray) ->
     checks = {
         RELEASE_CHECK: RELEASE_DIGEST,
         **(job.task.describe_platform() if isinstance(job.task, PlatformDependentTask) else {}),
-        GRADIENT_CHECK: compute_digest(gradient.data),
+        GRADIENT_CHECK: compute_parallel_digest(gradient.data),
         "loss": float(result.loss).hex(),
         "segment energy digest": compute_digest(result.quantized.energies.tobytes()),
     }
-    return ProbeResult(compute_digest(result.quantized.values.data), checks, seconds)
+    del gradient  # The int16 values reuse its memory.
+    return ProbeResult(compute_parallel_digest(result.quantized.values.data), checks, seconds)
 
 
 def describe_difference(expected: Mapping[str, str], actual: Mapping[str, str]) -> str | None:

@@ -17,6 +17,7 @@ from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import expand_factors, multiply_sparse
 from gradcode.common.hashing import derive_seed
+from gradcode.common.parallel import run_in_chunks
 from gradcode.schema.config import QUANTILES, Precision
 from gradcode.schema.job import Region
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
@@ -32,6 +33,7 @@ EMBEDDING_DEVIATION = 0.01
 EMBEDDING_MULTIPLIER = 4.0
 BLOCK_GAIN = 0.5
 OUTPUT_GAIN = 8.0  # Over the square root of the width.
+RANDOM_WORD_COUNT = 1 << 18  # That one thread generates at a time.
 
 
 class Architecture(Struct, frozen=True):
@@ -70,6 +72,13 @@ def choose_architecture(
     return Architecture(
         features, series_count, embedding_width, width, hidden_width, block_count, quantiles
     )
+
+
+def _fill_uniform(values: FloatArray, seed: int, deviation: float, start: int, stop: int) -> None:
+    """Fill four values from each of the generator's words from start to stop."""
+    generator, part = np.random.PCG64(seed), values[4 * start : 4 * stop]
+    part[:] = generator.advance(start).random_raw(stop - start).view(np.int16)[: len(part)]
+    part *= np.float32(deviation * sqrt(3) / 2**15)
 
 
 class Network:
@@ -115,10 +124,9 @@ class Network:
             deviation = (
                 EMBEDDING_DEVIATION if is_embedding else WEIGHT_DEVIATION * sqrt(len(matrix))
             )
-            generator = np.random.PCG64(derive_seed("weights", seed, name))
-            integers = generator.random_raw(matrix.size // 4 + 1).view(np.int16)
-            matrix[...] = integers[: matrix.size].reshape(matrix.shape)
-            matrix *= np.float32(deviation * sqrt(3) / 2**15)
+            matrix_seed = derive_seed("weights", seed, name)
+            fill = partial(_fill_uniform, matrix.reshape(-1), matrix_seed, deviation)
+            run_in_chunks(fill, -(-matrix.size // 4), RANDOM_WORD_COUNT, RANDOM_WORD_COUNT)
         return weights
 
     def run_forward(

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.arrays import allocate_array
-from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.compression.quantizer import measure_energies
 from gradcode.schema.task import FloatArray, ReferenceTask, Task
 from gradcode.training.numerics import (
@@ -40,7 +40,8 @@ def create_checkpoint(numerics: Numerics, task: Task) -> Checkpoint:
     weights = task.create_weights()
     probe_gradient = np.empty_like(weights)
     task.compute_gradient(weights, task.load_batch(1, 0), probe_gradient)
-    return Checkpoint(numerics.create_state(weights, probe_gradient), compute_digest(weights.data))
+    state = numerics.create_state(weights, probe_gradient)
+    return Checkpoint(state, compute_parallel_digest(weights.data))
 
 
 def advance_checkpoint(

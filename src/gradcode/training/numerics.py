@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode._native.arrays import require_vector
+from gradcode._native.arrays import fill_vector, require_vector
 from gradcode.common.hashing import Buffer
 from gradcode.compression.packing import pack_integer_parts, unpack_integers
 from gradcode.compression.quantizer import (
@@ -81,8 +81,9 @@ class Numerics(Quantizer):
         layout = self.layout
         scale_state = self._scale_rule.create_state(probe_gradient)
         own_weights, moments = self.optimizer.allocate_state()
-        own_weights[:] = require_vector("weights", weights, np.float32, layout.parameter_count)
-        moments[:] = 0
+        weights = require_vector("weights", weights, np.float32, layout.parameter_count)
+        fill_vector(own_weights, weights)
+        fill_vector(moments, 0)
         return TrainingState(
             0,
             own_weights,

@@ -209,6 +209,10 @@ class Optimizer:
         """Return the number of large weight vectors in use."""
         return self._weight_pool.used_count
 
+    def limit_weight_buffers(self, count: int) -> None:
+        """Free each weight vector beyond count as soon as it is unused."""
+        self._weight_pool.max_retained_count = count
+
     def allocate_weights(self) -> FloatArray:
         return self._weight_pool.allocate_array()
 
