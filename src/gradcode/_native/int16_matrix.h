@@ -3,6 +3,7 @@
    increasing order, so the result depends on neither the vector width nor the other block sizes. */
 #pragma once
 #include "int16_packing.h"
+#include "prefetcher.h"
 
 enum { PAIR_INTERVAL = 32 }; /* Pairs of depth between prefetches. */
 

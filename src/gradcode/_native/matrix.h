@@ -18,22 +18,8 @@ typedef struct {
   const float *bias;
   int load_output, stream_output, relu;
   float multiplier;
+  int prefetch_rows; /* Those of a that the next tile multiplies. */
 } TileOptions;
-
-/* A cursor over the cache lines of the next block of b, which loads while this one is multiplied.
- */
-typedef struct {
-  uintptr_t run_address;
-  long offset, run_size, run_stride, run_count, lines_per_interval;
-} Prefetcher;
-
-INLINE void advance_prefetcher(Prefetcher *cursor) {
-  for (long line = 0; line < cursor->lines_per_interval && cursor->run_count > 0; line++) {
-    __builtin_prefetch((const void *)(cursor->run_address + cursor->offset), 0, 2);
-    if ((cursor->offset += 64) >= cursor->run_size)
-      cursor->offset = 0, cursor->run_address += cursor->run_stride, cursor->run_count--;
-  }
-}
 
 INLINE float *get_packed_column(float *packed, long depth, long column) {
   return packed + column / TILE_COLUMNS * TILE_COLUMNS * depth + column % TILE_COLUMNS;
@@ -75,7 +61,7 @@ static void pack_columns(float *restrict packed, const float *b, long row_stride
 
 INLINE void multiply_rows(const int row_count, const int vector_count, long depth, const float *a,
                           long row_stride, long depth_stride, const float *b, float *output,
-                          long output_stride, TileOptions options, Prefetcher *cursor) {
+                          long output_stride, TileOptions options) {
   f32v sums[TILE_ROWS][TILE_VECTORS];
   UNROLL for (int i = 0; i < row_count; i++) {
     UNROLL for (int v = 0; v < vector_count; v++) {
@@ -84,7 +70,11 @@ INLINE void multiply_rows(const int row_count, const int vector_count, long dept
     }
   }
   for (; depth > 0; depth -= PREFETCH_INTERVAL) {
-    advance_prefetcher(cursor);
+    if (options.prefetch_rows) {
+      UNROLL for (int i = TILE_ROWS; i < 2 * TILE_ROWS; i++) {
+        prefetch_range(a, 4 * i * row_stride, 4 * PREFETCH_INTERVAL);
+      }
+    }
     const float *stop = b + MIN(depth, PREFETCH_INTERVAL) * TILE_COLUMNS;
     for (; b < stop; a += depth_stride, b += TILE_COLUMNS) {
       UNROLL for (int i = 0; i < row_count; i++) {
@@ -111,11 +101,11 @@ INLINE void multiply_rows(const int row_count, const int vector_count, long dept
 /* column_count is TILE_COLUMNS or HALF_TILE. */
 static void multiply_tile(long row_count, long column_count, long depth, const float *a,
                           long row_stride, long depth_stride, const float *b, float *output,
-                          long output_stride, TileOptions options, Prefetcher *cursor) {
+                          long output_stride, TileOptions options) {
 #define TILE_CASE(rows, columns)                                                             \
   if (row_count == rows && column_count == columns)                                          \
   return multiply_rows(rows, columns / LANES, depth, a, row_stride, depth_stride, b, output, \
-                       output_stride, options, cursor)
+                       output_stride, options)
 #define ROW_CASE(rows)           \
   TILE_CASE(rows, TILE_COLUMNS); \
   TILE_CASE(rows, HALF_TILE)
@@ -130,7 +120,7 @@ static void multiply_tile(long row_count, long column_count, long depth, const f
 /* Multiply row_count rows of a by one packed block of b. */
 static void multiply_panel(long row_count, long depth, const float *a, long row_stride,
                            long depth_stride, const float *packed, long column_count, float *output,
-                           long output_stride, TileOptions options, Prefetcher *cursor) {
+                           long output_stride, TileOptions options) {
   float rows[MAX_BLOCK_DEPTH * 8] ALIGNED;
   if (depth_stride != 1) {
     for (long k = 0; k < depth; k++)
@@ -143,9 +133,10 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
   for (long j = 0; j < column_count; j += TILE_COLUMNS) {
     long count = MIN(TILE_COLUMNS, column_count - j),
          width = count > HALF_TILE ? TILE_COLUMNS : HALF_TILE;
+    options.prefetch_rows = depth_stride == 1 && j + count == column_count;
     if (count == width) {
       multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth,
-                    output + j, output_stride, options, cursor);
+                    output + j, output_stride, options);
       if (options.bias) options.bias += width;
       continue;
     }
@@ -157,23 +148,9 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
     for (long i = 0; options.load_output && i < row_count; i++)
       memcpy(edge[i], output + i * output_stride + j, size);
     multiply_tile(row_count, width, depth, a, row_stride, depth_stride, packed + j * depth, edge[0],
-                  TILE_COLUMNS, options, cursor);
+                  TILE_COLUMNS, options);
     for (long i = 0; i < row_count; i++) memcpy(output + i * output_stride + j, edge[i], size);
   }
-}
-
-static Prefetcher create_prefetcher(Matrix b, long row, long column, long depth, long column_count,
-                                    long interval_count) {
-  depth = MIN(depth, b.row_count - row), column_count = MIN(column_count, b.column_count - column);
-  uintptr_t address = (uintptr_t)b.data + 4 * (row * b.row_stride + column * b.column_stride);
-  if (depth <= 0 || column_count <= 0 || (b.column_stride != 1 && b.row_stride != 1))
-    return (Prefetcher){0};
-  Prefetcher cursor = b.column_stride == 1
-                          ? (Prefetcher){address, 0, 4 * column_count, 4 * b.row_stride, depth}
-                          : (Prefetcher){address, 0, 4 * depth, 4 * b.column_stride, column_count};
-  cursor.lines_per_interval =
-      divide_up(divide_up(cursor.run_size, 64) * cursor.run_count, MAX(interval_count, 1));
-  return cursor;
 }
 
 static int multiply_matrices(const Product *product) {
@@ -182,8 +159,6 @@ static int multiply_matrices(const Product *product) {
   /* A strided a is copied again for each block of columns, so wider blocks pay. */
   long block_area = a.column_stride == 1 ? BLOCK_AREA : 4 * BLOCK_AREA;
   long block_columns = choose_block_size(b.column_count, block_area / block_depth, TILE_COLUMNS);
-  long interval_count = divide_up(a.row_count, TILE_ROWS) * block_columns / TILE_COLUMNS *
-                        block_depth / PREFETCH_INTERVAL;
   int is_streamed = block_depth >= b.row_count && !product->accumulate &&
                     a.row_count * b.column_count >= MIN_STREAMED_AREA;
   float *packed = aligned_alloc(64, block_depth * block_columns * sizeof(float));
@@ -196,16 +171,13 @@ static int multiply_matrices(const Product *product) {
       TileOptions options = {is_last && product->bias ? product->bias + j : NULL,
                              k > 0 || product->accumulate, is_streamed, is_last && product->relu,
                              is_last ? product->multiplier : 1};
-      Prefetcher cursor =
-          create_prefetcher(b, is_last ? 0 : k + depth, is_last ? j + column_count : j, block_depth,
-                            block_columns, interval_count);
       pack_columns(packed, b.data + k * b.row_stride + j * b.column_stride, b.row_stride,
                    b.column_stride, depth, column_count);
       for (long i = 0; i < a.row_count; i += TILE_ROWS)
         multiply_panel(
             MIN(TILE_ROWS, a.row_count - i), depth, a.data + i * a.row_stride + k * a.column_stride,
             a.row_stride, a.column_stride, packed, column_count,
-            output.data + i * output.row_stride + j, output.row_stride, options, &cursor);
+            output.data + i * output.row_stride + j, output.row_stride, options);
     }
   free(packed);
   return 0;
