@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import functools
 import random
+import shutil
 import socket
 import ssl
 import struct
@@ -12,6 +13,9 @@ import numpy as np
 import pytest
 import uvloop
 
+from gradcode.pki.authority import AUTHORITY_DIRECTORY, Authority
+from gradcode.pki.credentials import Credentials
+from gradcode.pki.replacement import replace_coordinator
 from gradcode.transport import handshake
 from gradcode.transport.connection import FrameLimits, connect, get_wire_size, listen, traffic
 from gradcode.transport.frames import (
@@ -63,6 +67,12 @@ def listen_locally(credentials, recorder, limits=LIMITS):
 
 def connect_locally(credentials, port, peer_name="coordinator", timeout=30):
     return connect(credentials, HOST, port, peer_name, Note, Recorder(), LIMITS, timeout)
+
+
+async def open_stock_client(context, port):
+    """Return a socket of the ssl module, which shares no code with the transport's TLS."""
+    tcp_socket = socket.create_connection((HOST, port), timeout=30)
+    return await asyncio.to_thread(context.wrap_socket, tcp_socket, server_hostname="coordinator")
 
 
 @contextlib.asynccontextmanager
@@ -169,12 +179,10 @@ async def test_server_sends_on_several_streams_whose_threads_end_on_close(creden
 
 @run_on_uvloop
 async def test_stream_with_another_key_closes_the_connection(credentials, monkeypatch):
-    perform_handshake = TlsStream.perform_handshake
+    def create_stream(tcp_socket, key, is_sender):
+        return TlsStream(tcp_socket, key[::-1] if is_sender else key, is_sender)
 
-    def use_wrong_client_key(stream, key, is_client):
-        perform_handshake(stream, key[::-1] if is_client else key, is_client)
-
-    monkeypatch.setattr(TlsStream, "perform_handshake", use_wrong_client_key)
+    monkeypatch.setattr("gradcode.transport.streams.TlsStream", create_stream)
     async with open_pair(credentials) as (client, server, recorder):
         client.send(Note(0), bytes(700_000))
         await server.wait_closed()
@@ -278,14 +286,67 @@ async def test_client_refuses_a_foreign_server(credentials, foreign_credentials)
 @run_on_uvloop
 async def test_server_refuses_a_foreign_client(credentials, foreign_credentials):
     recorder, client_credentials = Recorder(), foreign_credentials["worker"]
-    client_credentials.client_context.load_verify_locations(
-        credentials["worker"].directory / "ca.pem"
-    )
+    shutil.copy(credentials["worker"].directory / "ca.pem", client_credentials.directory)
     async with await listen_locally(credentials["coordinator"], recorder) as listener:
         # In TLS 1.3 the client's handshake ends before the server checks its certificate.
         client = await connect_locally(client_credentials, listener.port)
         await client.wait_closed()
     assert recorder.connections.empty()
+
+
+@run_on_uvloop
+async def test_server_refuses_a_client_without_a_certificate(credentials):
+    context = ssl.create_default_context(cafile=credentials["worker"].directory / "ca.pem")
+    recorder = Recorder()
+    async with await listen_locally(credentials["coordinator"], recorder) as listener:
+        with await open_stock_client(context, listener.port) as client:
+            with pytest.raises(ssl.SSLError, match="certificate required"):
+                await asyncio.to_thread(client.recv, 1)
+            assert recorder.connections.empty()
+
+
+@run_on_uvloop
+async def test_revoked_coordinator_is_refused_as_a_server_and_as_a_client(credentials, tmp_path):
+    directory, recorder = credentials["coordinator"].directory, Recorder()
+    revoked = Credentials.load(shutil.copytree(directory, tmp_path / "revoked"))
+    authority = Authority(directory.parent / AUTHORITY_DIRECTORY)
+    replace_coordinator(authority, revoked.cluster.coordinators[0])
+    async with await listen_locally(revoked, recorder) as listener:
+        with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
+            await connect_locally(credentials["worker"], listener.port)
+    async with await listen_locally(Credentials.load(directory), recorder) as listener:
+        client = await connect_locally(revoked, listener.port)
+        await client.wait_closed()
+        assert "revoked" in client.close_reason
+        assert recorder.connections.empty()
+        with contextlib.closing(await connect_locally(credentials["worker"], listener.port)):
+            (await recorder.connections.get()).close()
+
+
+@run_on_uvloop
+async def test_frames_before_a_corrupted_record_are_delivered(credentials):
+    recorder = Recorder()
+    async with await listen_locally(credentials["coordinator"], recorder) as listener:
+        with await open_stock_client(credentials["worker"].client_context, listener.port) as client:
+            client.sendall(add_prefix(encode_header(Note(7)), 0))
+            socket.socket.sendall(client, b"\x17\x03\x03\x00\x20" + bytes(32))
+            server = await recorder.connections.get()
+            await server.wait_closed()
+    assert "decrypt" in server.close_reason
+    assert recorder.frames.get_nowait()[0] == Note(7)
+    assert recorder.frames.empty()
+
+
+@run_on_uvloop
+async def test_frames_survive_partial_writes(credentials):
+    payloads = [random.Random(size).randbytes(size) for size in (MAX_INLINE_SIZE, 147_440, 20_000)]
+    async with open_pair(credentials) as (client, _, recorder):
+        client._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 20_000)
+        for index, payload in enumerate(payloads):
+            client.send(Note(index), payload)
+        await client.flush()
+        client.close()
+        assert [(await recorder.frames.get())[1] for _ in payloads] == payloads
 
 
 @pytest.mark.parametrize(

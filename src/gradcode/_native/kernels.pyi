@@ -16,6 +16,8 @@ MAX_SEGMENT_LENGTH: int
 SIGN_TABLE_SIZE: int
 UPDATE_BLOCK_SIZE: int
 MAX_PACKED_BLOCK_SIZE: int
+TLS_END_OF_FILE: int
+TLS_FAILURE: int
 KEY_COUNT: int
 KEY_LENGTH: int
 MULTIPLIER_COUNT: int
@@ -136,3 +138,11 @@ def fingerprint_packed(
 def update_segments(
     table: NDArray, chunk: Buffer, weights: NDArray, new_weights: NDArray, /
 ) -> None: ...
+def receive_tls_records(session: bytes, output: Buffer, /) -> tuple[int, int, int]:
+    """Return a status, the bytes written to output, and the bytes read from the socket.
+
+    session is a TlsSession of tls_records.h, whose pointers are not checked.
+    """
+
+def send_tls_records(session: bytes, data: Buffer, /) -> tuple[int, int, bytes]:
+    """Return a status, the bytes of data that were encrypted, and their unsent records."""

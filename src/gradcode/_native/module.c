@@ -2,6 +2,7 @@
    kernels.pyi documents the arguments. Callers check element types and alignment. */
 #include "binding.h"
 #include "matrix_bindings.h"
+#include "tls_records.h"
 
 static const char* instruction_set;
 
@@ -351,6 +352,8 @@ static PyMethodDef methods[] = {
     METHOD(expand_bands),
     METHOD(get_packed_rows_size),
     METHOD(pack_rows),
+    METHOD(receive_tls_records),
+    METHOD(send_tls_records),
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
@@ -358,7 +361,8 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, met
 PyMODINIT_FUNC PyInit_kernels(void) {
   PyObject* module = select_kernels() ? PyModule_Create(&definition) : NULL;
 #define EXPORT(name) PyModule_AddIntMacro(module, name)
-  if (module && (EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
+  if (module && (EXPORT(TLS_END_OF_FILE) || EXPORT(TLS_FAILURE) ||
+                 EXPORT(BLOCK_LENGTH) || EXPORT(MIN_SEGMENT_LENGTH) || EXPORT(MAX_SEGMENT_LENGTH) ||
                  EXPORT(SIGN_TABLE_SIZE) || EXPORT(UPDATE_BLOCK_SIZE) ||
                  EXPORT(MAX_PACKED_BLOCK_SIZE) || EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) ||
                  EXPORT(MULTIPLIER_COUNT) || EXPORT(SPARSE_TILE_ROWS)))

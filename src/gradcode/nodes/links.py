@@ -21,7 +21,8 @@ from gradcode.protocol.messages import (
     RelayAddress,
 )
 from gradcode.transport.connection import Connection, FrameLimits, connect
-from gradcode.transport.handshake import connect_socket, get_pinning_context, perform_handshake
+from gradcode.transport.handshake import connect_socket, perform_handshake
+from gradcode.transport.openssl import get_certificate_context
 
 logger = logging.getLogger(__name__)
 HEARTBEAT_SECONDS = 1.0
@@ -38,9 +39,9 @@ async def check_reachability(credentials: Credentials, relay: RelayAddress) -> N
     """Raise OSError unless the holder of the relay's public key answers at its address."""
     async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
         tcp_socket = await connect_socket(relay.host, relay.port)
-        context = get_pinning_context(credentials)
-        tls_socket, _ = await perform_handshake(tcp_socket, context, relay.public_key)
-    tls_socket.close()
+        context = get_certificate_context(credentials, is_pinned=True)
+        session, _ = await perform_handshake(tcp_socket, context, relay.public_key)
+    session.socket.close()
 
 
 class Link:

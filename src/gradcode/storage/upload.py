@@ -37,9 +37,8 @@ def _shut_down(tcp_socket: socket.socket) -> None:
         tcp_socket.shutdown(socket.SHUT_RDWR)
 
 
-def _close_stream(tls: TlsStream, tcp_socket: socket.socket) -> None:
+def _close_stream(tcp_socket: socket.socket) -> None:
     _shut_down(tcp_socket)
-    tls.close()
     tcp_socket.close()
 
 
@@ -51,26 +50,25 @@ class BlobStream:
         self.secret = secret
         self.active_at = time.monotonic()  # Infinite once a blob has arrived in full.
         self._socket, self._is_sender = tcp_socket, is_sender
-        self._tls, self._is_secured = TlsStream(tcp_socket.fileno(), is_sender), False
-        weakref.finalize(self, _close_stream, self._tls, tcp_socket).atexit = False
+        self._tls: TlsStream | None = None
+        weakref.finalize(self, _close_stream, tcp_socket).atexit = False
 
-    def _secure_once(self) -> None:
-        if not self._is_secured:
-            self._tls.perform_handshake(self.secret[TOKEN_SIZE:], is_client=self._is_sender)
-            self._is_secured = True
+    def _secure_once(self) -> TlsStream:
+        self._tls = self._tls or TlsStream(self._socket, self.secret[TOKEN_SIZE:], self._is_sender)
+        return self._tls
 
     def send_buffers(self, buffers: Sequence[memoryview]) -> None:
-        self._secure_once()
+        tls = self._secure_once()
         for buffer in buffers:
-            self._tls.send(buffer)
+            tls.send_payload(buffer)
 
     def receive_chunks(self, size: int) -> Iterator[memoryview]:
         """Yield size bytes, or fewer if the stream fails. Each chunk overwrites the last."""
         buffer = np.empty(min(size, CHUNK_SIZE), np.uint8).data
         with suppress(OSError):  # To the consumer, an OSError means that its disk has failed.
-            self._secure_once()
+            tls = self._secure_once()
             for offset in range(0, size, CHUNK_SIZE):
-                self._tls.receive_into(chunk := buffer[: size - offset])
+                tls.receive_payload(chunk := buffer[: size - offset])
                 self.active_at = time.monotonic()
                 yield chunk
             self.active_at = math.inf
@@ -128,11 +126,12 @@ class StorageListener(Listener):
         port: int,
         create_protocol: Callable[[], asyncio.Protocol],
     ) -> None:
-        super().__init__(context, create_listening_socket(host, port), lambda *_: None)
+        super().__init__(create_listening_socket(host, port), self._serve_https_client)
+        self._context = context
         self._create_protocol = create_protocol
         self._idle_streams: dict[bytes, BlobStream] = {}  # By secret.
 
-    async def serve_tls_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
+    async def _serve_https_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
         await self._loop.connect_accepted_socket(
             self._create_protocol, socket.socket(fileno=tcp_socket.detach()), ssl=self._context
         )

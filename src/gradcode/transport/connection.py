@@ -21,7 +21,6 @@ from gradcode.pki.credentials import Credentials, Identity
 from gradcode.transport.frames import (
     ANNOUNCEMENT,
     MAX_INLINE_SIZE,
-    RECORD_OVERHEAD,
     RECORD_SIZE,
     SECRET,
     Announcement,
@@ -39,9 +38,9 @@ from gradcode.transport.handshake import (
     connect_socket,
     connect_stream,
     create_listening_socket,
-    get_pinning_context,
     perform_handshake,
 )
+from gradcode.transport.openssl import TlsSession, get_certificate_context
 from gradcode.transport.streams import SocketSource, Streams
 
 __all__ = [
@@ -57,9 +56,8 @@ __all__ = [
 ]
 
 DEFAULT_MAX_QUEUED_BYTES = 1 << 30
-# The TLS records that one connection reads, or writes, before other callbacks run.
+# Other callbacks run once a connection has read, or written, this many full TLS records.
 RECORDS_PER_CALLBACK = 32
-_WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 logger = logging.getLogger(__name__)
 
@@ -95,7 +93,7 @@ class Connection:
 
     def __init__(
         self,
-        tls_socket: ssl.SSLSocket,
+        session: TlsSession,
         peer: Identity,
         remote_host: str,
         decoder: msgspec.msgpack.Decoder[Any],
@@ -109,13 +107,13 @@ class Connection:
         self.close_reason = ""
         self.queued_bytes = 0
         self.max_queued_bytes = DEFAULT_MAX_QUEUED_BYTES
-        self._socket = tls_socket
-        self._descriptor = tls_socket.fileno()
+        self._session, self._socket = session, session.socket
+        self._descriptor = self._socket.fileno()
         self._handler = handler
         self._loop = asyncio.get_running_loop()
         self._closed = asyncio.Event()
 
-        self._streams = Streams(self, not tls_socket.server_side, open_stream_socket)
+        self._streams = Streams(self, session.is_client, open_stream_socket)
 
         self._parser = FrameParser(decoder.decode, limits)
         self._has_peer_closed = False
@@ -169,6 +167,7 @@ class Connection:
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
+        del self._session  # Its descriptor may be reused.
         self._streams.close()
         self._small_frames, self._output = bytearray(), memoryview(b"")
         self._large_frames.clear()
@@ -221,11 +220,12 @@ class Connection:
         except BaseException:
             self.close("handle_open raised an exception")
             raise
+        self._schedule_read()  # The handshake may have taken the first records from the socket.
         return self
 
     def _handle_end_of_file(self) -> None:
         """Close once the payloads that the peer flushed before it closed have arrived."""
-        if not self._streams.is_receiving:
+        if self.is_closed or not self._streams.is_receiving:
             self.close("closed by the peer")
         elif not self._has_peer_closed:
             self._has_peer_closed = True
@@ -258,37 +258,38 @@ class Connection:
         if now > self._refill_time:
             self._frame_debt = max(0.0, self._frame_debt - (now - self._refill_time) * frame_rate)
             self._refill_time = now
-        try:
-            for _ in range(RECORDS_PER_CALLBACK):
-                if self.is_closed:
-                    return
-                if self._frame_debt > frame_rate:
-                    self._loop.remove_reader(self._descriptor)
-                    self._loop.call_later(self._frame_debt / frame_rate - 1, self._resume_reading)
-                    return
-                # Each call returns one whole record, so OpenSSL never holds unread plaintext.
-                if len(parser.window) >= RECORD_SIZE:
-                    size = self._socket.recv_into(parser.window, RECORD_SIZE)
+        remaining_bytes = RECORDS_PER_CALLBACK * RECORD_SIZE
+        while remaining_bytes > 0 and not self.is_closed:
+            if self._frame_debt > frame_rate:
+                self._loop.remove_reader(self._descriptor)
+                self._loop.call_later(self._frame_debt / frame_rate - 1, self._resume_reading)
+                return
+            session = self._session
+            output = parser.window or memoryview(bytearray(RECORD_SIZE))
+            size = session.receive_into(output)
+            traffic.received_bytes += session.received_bytes
+            remaining_bytes -= size
+            try:
+                if output is parser.window:
                     parser.advance(size, self)
-                else:
-                    data = self._socket.read(RECORD_SIZE)
-                    size = len(data)
-                    parser.feed(data, self)
-                if not size:
+                elif size:
+                    parser.feed(output[:size].tobytes(), self)
+            except (FrameError, MemoryError) as error:
+                logger.warning("closing the connection to %s: %r", self.peer.name, error)
+                self.close(str(error))
+            if size < len(output):
+                if isinstance(session.receive_error, ssl.SSLEOFError):
                     self._handle_end_of_file()
-                    return
-                traffic.received_bytes += size + RECORD_OVERHEAD
-        except _WOULD_BLOCK:
-            return
-        except (FrameError, MemoryError) as error:
-            logger.warning("closing the connection to %s: %r", self.peer.name, error)
-            self.close(str(error))
-        except OSError as error:
-            self.close(str(error))
-        else:
-            # uvloop reports a socket error only once, so reading must go on without it.
-            self._is_read_scheduled = True
-            self._loop.call_soon(self._read_records)
+                elif session.receive_error:
+                    self.close(str(session.receive_error))
+                return
+        # The session may hold records, and uvloop reports a socket error only once.
+        if not self.is_closed:
+            self._schedule_read()
+
+    def _schedule_read(self) -> None:
+        self._is_read_scheduled = True
+        self._loop.call_soon(self._read_records)
 
     def _queue_frame(self, frame: bytes) -> None:
         if not self.is_closed:
@@ -312,13 +313,7 @@ class Connection:
         if self.is_closed:
             return
         try:
-            # A corked socket sends several records in one packet, and wakes the peer once.
-            is_corked = self.queued_bytes > RECORD_SIZE
-            if is_corked:
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
             is_finished = self._write_queue()
-            if is_corked:
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         except OSError as error:
             self.close(str(error))
             return
@@ -329,21 +324,21 @@ class Connection:
             self._loop.add_writer(self._descriptor, self._write_records)
 
     def _write_queue(self) -> bool:
-        """Write at most RECORDS_PER_CALLBACK records. Return whether the queue is empty."""
-        try:
-            for _ in range(RECORDS_PER_CALLBACK):
-                if not self._output and self._small_frames:
-                    self._output, self._small_frames = memoryview(self._small_frames), bytearray()
-                elif not self._output:
-                    self._output = memoryview(b"".join(self._large_frames.popleft()))
-                size = self._socket.write(self._output[:RECORD_SIZE])
-                self._output = self._output[size:]
-                traffic.sent_bytes += size + RECORD_OVERHEAD
-                self._release_bytes(size)
-                if not (self._output or self._small_frames or self._large_frames):
-                    return True
-        except _WOULD_BLOCK:
-            pass
+        """Write about RECORDS_PER_CALLBACK records. Return whether the queue is empty."""
+        remaining_bytes = max_size = RECORDS_PER_CALLBACK * RECORD_SIZE
+        while remaining_bytes > 0:
+            if not self._output and self._small_frames:
+                self._output, self._small_frames = memoryview(self._small_frames), bytearray()
+            elif not self._output:
+                self._output = memoryview(b"".join(self._large_frames.popleft()))
+            if not self._session.send(data := self._output[:max_size]):
+                return False
+            self._output = self._output[max_size:]
+            remaining_bytes -= len(data)
+            traffic.sent_bytes += add_record_overhead(len(data))
+            self._release_bytes(len(data))
+            if not (self._output or self._small_frames or self._large_frames):
+                return True
         return False
 
     def _finish_writing(self) -> None:
@@ -375,14 +370,15 @@ def accept_from(
     limits: FrameLimits,
 ) -> Listener:
     decoder = msgspec.msgpack.Decoder(message_type)
+    context = get_certificate_context(credentials)
 
-    def handle_peer(
-        listener: Listener, tls_socket: ssl.SSLSocket, peer: Identity, remote_host: str
-    ) -> None:
+    async def serve_client(tcp_socket: socket.socket, remote_host: str) -> None:
+        session, peer = await perform_handshake(tcp_socket, context, None)
         accept_stream = listener.accept_stream
-        Connection(tls_socket, peer, remote_host, decoder, handler, limits, accept_stream)._open()
+        Connection(session, peer, remote_host, decoder, handler, limits, accept_stream)._open()
 
-    return Listener(credentials.create_server_context(), source, handle_peer)
+    listener = Listener(source, serve_client)
+    return listener
 
 
 async def connect(
@@ -400,13 +396,12 @@ async def connect(
 
     handle_open is called first.
     """
-    is_pinned = isinstance(server, bytes)
-    context = get_pinning_context(credentials) if is_pinned else credentials.client_context
+    context = get_certificate_context(credentials, is_pinned=isinstance(server, bytes))
     decoder = msgspec.msgpack.Decoder(message_type)
     async with asyncio.timeout(timeout):
         tcp_socket = await connect_socket(host, port, child_index)
         open_stream_socket = partial(
             connect_stream, tcp_socket.getpeername()[0], port, child_index=child_index
         )
-        tls_socket, peer = await perform_handshake(tcp_socket, context, server)
-    return Connection(tls_socket, peer, host, decoder, handler, limits, open_stream_socket)._open()
+        session, peer = await perform_handshake(tcp_socket, context, server)
+    return Connection(session, peer, host, decoder, handler, limits, open_stream_socket)._open()

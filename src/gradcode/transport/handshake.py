@@ -6,14 +6,13 @@ import errno
 import logging
 import os
 import socket
-import ssl
-from collections.abc import Callable, Iterator
-from functools import cache
+from collections.abc import Awaitable, Callable, Iterator
 
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.x509 import InvalidVersion
 
-from gradcode.pki.credentials import Credentials, Identity, get_peer_identity
+from gradcode.pki.credentials import Identity, parse_identity
+from gradcode.transport.openssl import Context, TlsSession
 
 BACKLOG = 4096
 HANDSHAKE_TIMEOUT = 30.0
@@ -63,46 +62,28 @@ async def _receive_bytes(tcp_socket: socket.socket, size: int, flags: int = 0) -
     return data
 
 
-@cache
-def get_pinning_context(credentials: Credentials) -> ssl.SSLContext:
-    """Return a client context for perform_handshake with a public key, which replaces the CA."""
-    context = credentials.create_client_context()
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    return context
-
-
 async def perform_handshake(
-    tcp_socket: socket.socket, context: ssl.SSLContext, server: str | bytes | None
-) -> tuple[ssl.SSLSocket, Identity]:
+    tcp_socket: socket.socket, context: Context, server: str | bytes | None
+) -> tuple[TlsSession, Identity]:
     """Authenticate the peer by its name or public key, or any client if server is None.
 
-    Takes over tcp_socket.
+    The session's socket takes over the descriptor of tcp_socket.
     """
-    with tcp_socket:
-        tls_socket = context.wrap_socket(
-            tcp_socket,
-            server_side=server is None,
-            server_hostname=server if isinstance(server, str) else None,
-            do_handshake_on_connect=False,
-        )
-    try:
-        while True:
-            try:
-                tls_socket.do_handshake()
-                break
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
-                is_write = isinstance(error, ssl.SSLWantWriteError)
-            await _wait_for_socket(tls_socket.fileno(), is_write)
+    with contextlib.ExitStack() as cleanup:
+        tls_socket = cleanup.enter_context(socket.socket(fileno=tcp_socket.detach()))
+        tls_socket.setblocking(False)
+        server_name = server if isinstance(server, str) else ""
+        session = TlsSession(context, tls_socket, server is not None, server_name)
+        while not session.advance_handshake():
+            await _wait_for_socket(tls_socket.fileno(), is_write=False)
         try:
-            peer = get_peer_identity(tls_socket)
+            peer = parse_identity(session.get_peer_certificate())
         except (ValueError, UnsupportedAlgorithm, InvalidVersion) as error:
             raise ConnectionError(f"the peer's certificate holds no identity: {error}") from error
         if server not in (None, peer.name, peer.public_key):
             raise ConnectionError(f"the server is {peer.name}, not {server!r}")
-    except BaseException:
-        tls_socket.close()
-        raise
-    return tls_socket, peer
+        cleanup.pop_all()
+    return session, peer
 
 
 async def connect_socket(host: str, port: int, child_index: int | None = None) -> socket.socket:
@@ -145,13 +126,10 @@ def create_listening_socket(host: str, port: int) -> socket.socket:
 
 
 class Listener:
-    """Calls handle_peer(listener, socket, identity, remote_host) for each authenticated client."""
+    """Awaits serve_client(socket, remote_host) for each client that starts with TLS."""
 
     def __init__(
-        self,
-        context: ssl.SSLContext,
-        source: socket.socket,
-        handle_peer: Callable[["Listener", ssl.SSLSocket, Identity, str], object],
+        self, source: socket.socket, serve_client: Callable[[socket.socket, str], Awaitable[None]]
     ) -> None:
         """source is a listening TCP socket, or the other end of a parent's child_channels entry."""
         self._socket = source
@@ -159,8 +137,7 @@ class Listener:
         self.sockets = (self._socket,)
         self.port: int = 0 if source.family == socket.AF_UNIX else source.getsockname()[1]
         self.child_channels: dict[int, socket.socket] = {}  # Unix sockets, by child index.
-        self._context = context
-        self._handle_peer = handle_peer
+        self._serve_client = serve_client
         self._loop = asyncio.get_running_loop()
         self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
         self._stream_queues: dict[bytes, asyncio.Queue[socket.socket]] = {}  # By token.
@@ -250,13 +227,9 @@ class Listener:
                         return await self._hand_over_stream(tcp_socket)
                     if marker == FORWARD_MARKER:
                         return await self._forward_socket(tcp_socket, remote_host)
-                    await self.serve_tls_client(tcp_socket, remote_host)
+                    await self._serve_client(tcp_socket, remote_host)
         except OSError as error:
             logger.debug("handshake with %s failed: %r", remote_host, error)
-
-    async def serve_tls_client(self, tcp_socket: socket.socket, remote_host: str) -> None:
-        tls_socket, peer = await perform_handshake(tcp_socket, self._context, None)
-        self._handle_peer(self, tls_socket, peer, remote_host)
 
     async def _hand_over_stream(self, tcp_socket: socket.socket) -> None:
         token = (await _receive_bytes(tcp_socket, 1 + TOKEN_SIZE))[1:]

@@ -9,7 +9,7 @@ import secrets
 import socket
 import threading
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 from queue import SimpleQueue
 from typing import Any, Protocol
@@ -159,12 +159,11 @@ class Streams:
     ) -> None:
         assert stream.socket is not None
         try:
-            with closing(TlsStream(stream.socket.fileno(), is_sender)) as tls:
-                tls.perform_handshake(key, self._is_client)
-                self._call_on_loop(is_secured.set)
-                run_job = self._send_next if is_sender else self._receive_next
-                while not self._is_closed:
-                    run_job(stream, tls)
+            tls = TlsStream(stream.socket, key, is_sender)
+            self._call_on_loop(is_secured.set)
+            run_job = self._send_next if is_sender else self._receive_next
+            while not self._is_closed:
+                run_job(stream, tls)
         except Exception as error:
             self._call_on_loop(partial(self._owner.close, str(error)))
         # The loop closes the descriptor, so that it never shuts down a reused one.
@@ -172,7 +171,7 @@ class Streams:
 
     def _send_next(self, stream: Stream, tls: TlsStream) -> None:
         if (payload := stream.jobs.get()) is not None:
-            tls.send(payload)
+            tls.send_payload(payload)
             self._call_on_loop(partial(self._handle_sent, stream, len(payload)))
 
     def _receive_next(self, stream: Stream, tls: TlsStream) -> None:
@@ -180,7 +179,7 @@ class Streams:
             stream.free_slots.acquire()
             # Unlike bytearray, np.empty touches no page before its data arrives.
             payload = np.empty(announcement.payload_size, np.uint8).data
-            tls.receive_into(payload)
+            tls.receive_payload(payload)
             self._call_on_loop(partial(self._handle_received, stream, announcement, payload))
 
     def _call_on_loop(self, callback: Callable[[], object]) -> None:
