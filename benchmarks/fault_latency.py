@@ -7,6 +7,9 @@ versions after the fault with its limit:
                   detector off: twice the clean median
   leader          SIGKILL of the leader: 5 s plus the clean median
   mass_loss       SIGKILL of 40% of the workers: 15 s
+  one_group       ten colluders in one group: three times the clean median
+  spread          ten colluders anywhere: likewise
+  messages        ten colluders in one group, who forge only their coded messages: likewise
   power_loss      the leader and its etcd member freeze, and close no connection: 5 s
 
 These faults of the leader last until the end. Their limit is 10 s until the rate is back at 80%:
@@ -44,7 +47,12 @@ from gradcode.testing.leader_faults import LEADER_FAULTS, PRELOAD_MODULE
 from gradcode.testing.local_job import iterate_clean_digests, start_job
 
 PHASES = get_args(Phase)
-CASES = ("clean", *PHASES, "leader", "mass_loss", *LEADER_FAULTS)
+COLLUSIONS = {
+    "one_group": {"placement": "one_group"},
+    "spread": {"placement": "random"},
+    "messages": {"placement": "one_group", "strategy": "assigned", "target": "message"},
+}
+CASES = ("clean", *PHASES, "leader", "mass_loss", *COLLUSIONS, *LEADER_FAULTS)
 WARMUP_VERSIONS, FAULT_VERSION, LAST_VERSION = 5, 20, 35
 # The seconds before a fault of the leader, and those for which it lasts.
 CLEAN_SECONDS, FAULT_SECONDS = 6, 16
@@ -71,6 +79,8 @@ def list_faults(case: str, spec: JobSpec) -> list[dict[str, Any]]:
     if case in PHASES:
         count = spec.config.coding.max_stragglers
         return [{"kind": "stop", "phase": case, "placement": "each_group", "count": count}]
+    if case in COLLUSIONS:
+        return [{"kind": "collude", "count": 10, **COLLUSIONS[case]}]
     faults: dict[str, list[dict[str, Any]]] = {
         "clean": [],
         "leader": [{"kind": "kill_leader"}],
@@ -155,7 +165,8 @@ def report_case(case: str, records: list[VersionRecord], is_verbose: bool) -> bo
     clean_median = median(intervals[WARMUP_VERSIONS : FAULT_VERSION - 1])
     faulty_intervals = intervals[FAULT_VERSION - 1 :]
     longest = max(faulty_intervals)
-    limit = {"leader": 5 + clean_median, "mass_loss": 15}.get(case, 2 * clean_median)
+    factor = 3 if case in COLLUSIONS else 2
+    limit = {"leader": 5 + clean_median, "mass_loss": 15}.get(case, factor * clean_median)
     refusal_count = sum(record.metrics.refused_count for record in records[FAULT_VERSION:])
     print(
         f"{case:10} {clean_median:8.3f} {longest:8.3f} {longest / clean_median:11.2f} "

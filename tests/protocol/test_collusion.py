@@ -117,6 +117,8 @@ def test_a_conflict_that_proves_a_saved_version_wrong_halts_the_job():
     simulation = Simulation(add_coalition(schedule, schedule.worker_names[1:]))
     release_frames = hold_attestations(simulation.clients["worker-0"])
     simulation.clients["worker-0"].core._serve_orders = lambda step: None
+    for worker in simulation.clients.values():  # No checksum exposes the forgery before the save.
+        worker.core.compute_checksum = lambda shard: b""
     simulation.run_until_saved(2)
     release_frames()
     finish_simulation(simulation)

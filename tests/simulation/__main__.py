@@ -6,10 +6,10 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from pprint import pformat
 
 from gradcode.common.parallel import get_core_count
 from simulation.cluster import Simulation
+from simulation.history import print_trace
 from simulation.promises import list_violations
 from simulation.schedule import draw_schedule
 
@@ -27,18 +27,6 @@ def run_seed(seed: int) -> tuple[list[str], Counter[str]]:
     return list_violations(simulation), counts
 
 
-def print_trace(seed: int) -> None:
-    simulation = Simulation(draw_schedule(seed))
-    lines = simulation.history.lines = []
-    try:
-        simulation.run_until()
-    finally:
-        for leader in simulation.leaders:
-            lines += [f"{e.time:.6f} {e.kind}: {e.message}" for e in leader.events.recent]
-        lines.sort(key=lambda line: float(line.split()[0]))
-        print(pformat(simulation.schedule), simulation.spec.code, *lines, sep="\n")
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
@@ -46,7 +34,8 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=min(get_core_count(), 8))
     arguments = parser.parse_args()
     if arguments.count is None:
-        print_trace(arguments.first_seed)
+        simulation = Simulation(draw_schedule(arguments.first_seed))
+        print_trace(simulation, lambda: (simulation.schedule, simulation.spec.code))
     seeds = range(arguments.first_seed, arguments.first_seed + (arguments.count or 1))
     started_at, failed_count, total_counts = time.monotonic(), 0, Counter[str]()
     with ProcessPoolExecutor(arguments.processes) as executor:

@@ -1,7 +1,9 @@
 """What an observer of the network and of storage sees in one simulation."""
 
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
+from pprint import pformat
 from typing import TYPE_CHECKING
 
 from blake3 import blake3
@@ -90,6 +92,18 @@ class History:
         attestations = tuple(a for a in self.attestations if a.step_id == plan.step_id)
         excluded_names = frozenset(self._simulation.storage.control.exclusions)
         return Commit(record, payload, plan, attestations, excluded_names)
+
+
+def print_trace(simulation: "Simulation", describe_run: Callable[[], object]) -> None:
+    """Run simulation. Even after an exception, print describe_run() and every frame and event."""
+    lines = simulation.history.lines = []
+    try:
+        simulation.run_until()
+    finally:
+        for leader in simulation.leaders:
+            lines += [f"{e.time:.6f} {e.kind}: {e.message}" for e in leader.events.recent]
+        lines.sort(key=lambda line: float(line.split()[0]))
+        print(pformat(describe_run()), *lines, sep="\n")
 
 
 def describe_message(message: Message) -> str:

@@ -315,7 +315,8 @@ class RelayProcess(ClientProcess):
             return
         match message:
             case JobOffer():
-                self.core = self.simulation.create_relay_core(self)
+                previous, self.core = self.core, self.simulation.create_relay_core(self)
+                self.core.resend_traces(previous)
                 self.core.request_receipts = self._schedule_receipts
             case DispatcherDirectory():
                 self.set_dispatchers(message.names)

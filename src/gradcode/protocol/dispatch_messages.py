@@ -10,6 +10,10 @@ from gradcode.protocol.rounds import CodedRound
 from gradcode.protocol.timing import Latencies
 from gradcode.verification.check import SignedAttestation
 
+# One step computes while its parent is audited and its grandparent is saved.
+MAX_UNSAVED_STEPS = 3
+LATE_STEP_COUNT = 32  # A statement is read until this many later attempts have ended.
+
 
 class GroupOrder(Struct, frozen=True, array_like=True):
     group: int
@@ -58,6 +62,7 @@ class Departure(Message, frozen=True):
     """The worker takes no further part in the steps that are planned so far."""
 
     name: str
+    is_excluded: bool = False  # Other workers must also replace its signatures.
 
 
 class Penalty(Struct, frozen=True, array_like=True):
@@ -99,6 +104,10 @@ class GroupReport(Struct, array_like=True):
     failed_repairs: list[int] = field(default_factory=list)  # Slices.
     is_over_budget: bool = False
     blockage: Blockage | None = None
+    # The worker and the shard of each copy in a coded message.
+    ordered_copies: list[tuple[str, int]] = field(default_factory=list)
+    # By shard and worker, for shards whose copies disagree.
+    checksums: dict[int, dict[str, bytes]] = field(default_factory=dict)
     attestations: list[SignedAttestation] = field(default_factory=list)
     summaries: list[bytes] = field(default_factory=list)
     shortfalls: dict[int, int] = field(default_factory=dict)  # Unobtainable signers, by shard.
@@ -116,6 +125,17 @@ class Reports(Message, frozen=True):
     groups: tuple[GroupReport, ...]
 
 
+class StepStatements(Message, frozen=True):
+    """What one group has signed in an attempt of an earlier leader."""
+
+    plan: Plan
+    group: int
+    members: dict[str, Identity]
+    rounds: dict[bytes, CodedRound]  # A relay's trace cites parts of these.
+    attestations: tuple[SignedAttestation, ...]
+    error_reports: dict[str, ErrorReport]  # By worker.
+
+
 class Ping(Message, frozen=True):
     pinged_at: float
 
@@ -127,7 +147,7 @@ class DispatcherStatus(Message, frozen=True):
     attached: tuple[str, ...] | None  # The connected workers and relays, if they have changed.
 
 
-DispatcherReport = Reports | DispatcherStatus
+DispatcherReport = Reports | DispatcherStatus | StepStatements
 DispatchOrder = (
     GroupPlan
     | KeyOrder

@@ -171,6 +171,7 @@ class Progress(Message, frozen=True):
     step_id: bytes
     shard: int
     seconds: float  # Zero if an earlier attempt computed the shard. No timeout depends on it.
+    checksum: bytes = b""  # Of the quantized shard. A cut prefers copies that agree on it.
 
 
 class ErrorReport(Message, frozen=True):

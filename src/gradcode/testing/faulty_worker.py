@@ -115,6 +115,11 @@ class FaultyWorkerCore(SlowWorkerCore):
         shown = self._find_honest(step, "fingerprint", shard, result.quantized) or result
         return super().summarize_shard(step, key, shard, shown)
 
+    def compute_checksum(self, shard: QuantizedShard) -> bytes:
+        """A liar that has computed the true gradient does not expose itself before the cut."""
+        honest = shard.honest if isinstance(shard, ForgedShard) else None
+        return super().compute_checksum(honest.quantized if honest else shard)
+
     def send_frame(
         self, step: WorkerStep, destination: str, message: Message, payload: Buffer = b""
     ) -> None:

@@ -6,10 +6,15 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
+from gradcode.common.hashing import compute_short_digest
 from gradcode.compression.layout import Layout
 from gradcode.schema.job import JobSpec
+from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import ShardResult
 from gradcode.verification.fingerprint import add_fingerprints, compute_fingerprints
+
+CHECKSUM_SIZE, CHECKSUM_SAMPLE_COUNT = 8, 1024
+ENERGY_TOLERANCE = 1.01  # Covers the rounding of float32 sums of squares.
 
 
 @cache
@@ -24,6 +29,12 @@ def summarize_shard(layout: Layout, key: bytes, result: ShardResult) -> bytes:
     loss = np.nan if np.isnan(result.loss) else result.loss
     fields = (fingerprints, result.quantized.energies, loss)
     return np.array(fields, get_summary_type(layout.segment_count)).tobytes()
+
+
+def compute_checksum(shard: QuantizedShard) -> bytes:
+    """Return a digest of the sums of squares and a few values. It only guides the scheduling."""
+    sample = shard.values[:: len(shard.values) // CHECKSUM_SAMPLE_COUNT | 1]
+    return compute_short_digest(shard.energies.tobytes() + sample.tobytes())[:CHECKSUM_SIZE]
 
 
 class Claims:
@@ -48,6 +59,17 @@ class Claims:
         """Return the segments in which fingerprints are not those of the sum of groups."""
         expected = self.compute_expected(groups, segments)
         return tuple(segments[index] for index in np.flatnonzero(fingerprints != expected))
+
+    def may_be_wrapped(self, values: NDArray[np.int32], group: int, segments: range) -> bool:
+        """Return whether no segment's norm exceeds the sum of the norms of the group's shards.
+
+        A wraparound reduces the magnitude of a value, so it cannot explain a larger norm.
+        """
+        shards, rows = self._spec.get_group_shards(group), slice(segments.start, segments.stop)
+        starts = self._layout.offsets[rows] - self._layout.offsets[segments.start]
+        norms = np.sqrt(np.add.reduceat(np.square(values, dtype=np.float64), starts))
+        max_norms = np.sqrt(np.abs(self.energies[shards, rows]), dtype=np.float64).sum(axis=0)
+        return bool(np.all(norms <= ENERGY_TOLERANCE * max_norms))
 
     def find_wrong_segments(
         self, values: NDArray[np.int32], groups: Iterable[int], segments: range

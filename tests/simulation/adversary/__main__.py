@@ -7,12 +7,12 @@ import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from pprint import pformat
 
 from gradcode.common.parallel import get_core_count
 from simulation.adversary.attack import draw_attack
 from simulation.adversary.checker import list_violations
 from simulation.adversary.forgery import ForgerySimulation
+from simulation.history import print_trace
 
 
 def run_seed(seed: int, **counts: int) -> tuple[list[str], Counter[str]]:
@@ -33,18 +33,6 @@ def run_seed(seed: int, **counts: int) -> tuple[list[str], Counter[str]]:
     return list(list_violations(simulation, evidence)), events
 
 
-def print_trace(seed: int, **counts: int) -> None:
-    simulation = ForgerySimulation(draw_attack(seed, **counts))
-    lines = simulation.history.lines = []
-    try:
-        simulation.run_until()
-    finally:
-        for leader in simulation.leaders:
-            lines += [f"{e.time:.6f} {e.kind}: {e.message}" for e in leader.events.recent]
-        lines.sort(key=lambda line: float(line.split()[0]))
-        print(pformat(simulation.attack), simulation.colluder_names, *lines, sep="\n")
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
@@ -55,7 +43,8 @@ def main() -> int:
     arguments = parser.parse_args()
     counts = {"colluder_count": arguments.colluders, "max_colluders": arguments.max_colluders}
     if arguments.count is None:
-        print_trace(arguments.first_seed, **counts)
+        simulation = ForgerySimulation(draw_attack(arguments.first_seed, **counts))
+        print_trace(simulation, lambda: (simulation.attack, simulation.colluder_names))
     seeds = range(arguments.first_seed, arguments.first_seed + (arguments.count or 1))
     started_at, failures, total_events = time.monotonic(), Counter[str](), Counter[str]()
     with ProcessPoolExecutor(arguments.processes) as executor:

@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from gradcode.common.hashing import Buffer, compute_digest
-from gradcode.protocol.messages import Message, Plan
+from gradcode.protocol.messages import LEADER, Message, Plan
 from gradcode.training.chain import advance_checkpoint, compute_step
 from gradcode.training.shard import ShardResult
 from simulation.adversary.coalition import Coalition
@@ -46,8 +46,7 @@ class Contradiction:
     signer: str
     kind: str
     leader: LeaderProcess
-    step_id: bytes
-    seen_at: float | None  # None while the leader still tests whether a wrong sum wrapped around.
+    seen_at: float
 
 
 class EvidenceLog:
@@ -58,47 +57,58 @@ class EvidenceLog:
         # By leader, key and shard, the signers of each digest. None stands for the leader's own.
         self._signers: defaultdict[tuple, defaultdict[bytes | None, set[str]]]
         self._signers = defaultdict(partial(defaultdict, set))
+        # What dispatchers outside the leader have read: digests by key, shard and signer.
+        self._dispatched_digests: defaultdict[tuple, dict[str, bytes]] = defaultdict(dict)
+        self._dispatched_errors: set[bytes] = set()
         self._observed_steps: set[bytes] = set()
 
     def observe_leader(self, leader: LeaderProcess) -> None:
         pipeline = leader.core.pipeline
-        handle_report, submit = pipeline._handle_report, pipeline._adjudicator.submit
+        handle_report, add_case = pipeline._handle_report, pipeline._adjudicator.add_case
 
         def observe_report(attempt, verifier, report, now) -> None:
+            if attempt.dispatcher_names[report.group] != LEADER:
+                self._record_dispatched(report)
             self._record_report(leader, attempt.plan, report)
             handle_report(attempt, verifier, report, now)
 
-        def observe_dispute(dispute, recomputer, callback) -> None:
+        def observe_dispute(dispute, recomputer, callback):
             def observe_verdict(verdict) -> None:
                 for shard in verdict.summaries:
                     self._record_digest(leader, dispute.key, shard, None, "")
                 callback(verdict)
 
-            for part in _list_parts(dispute.group) if dispute.group else ():
-                if (found := self.contradictions.get(part.signature)) and found.seen_at is None:
-                    found.seen_at = leader.clock.now
-            submit(dispute, recomputer, observe_verdict)
+            return add_case(dispute, recomputer, observe_verdict)
 
-        pipeline._handle_report, pipeline._adjudicator.submit = observe_report, observe_dispute
+        pipeline._handle_report, pipeline._adjudicator.add_case = observe_report, observe_dispute
 
     def record_crash(self, leader: LeaderProcess) -> None:
-        schedule, live_steps = leader.simulation.schedule, leader.core.pipeline.steps_by_id
+        schedule = leader.simulation.schedule
         window_seconds = WRITE_COUNT * schedule.write_seconds * (1 + schedule.jitter)
         for key, found in list(self.contradictions.items()):
-            if found.leader is leader and (
-                found.step_id in live_steps
-                if found.seen_at is None
-                else leader.clock.now - found.seen_at < window_seconds
-            ):
+            is_recent = leader.clock.now - found.seen_at < window_seconds
+            if found.leader is leader and is_recent and not self._is_at_dispatchers(key, found):
                 del self.contradictions[key]
                 self.lost_count += found.signer not in leader.simulation.storage.control.exclusions
 
-    def _add_contradiction(self, key, signer, kind, leader, step_id=b"") -> None:
+    def _is_at_dispatchers(self, key, found: Contradiction) -> bool:
+        """Return whether the statement, and any that contradicts it, survive the leader."""
+        if found.kind != "attestation":
+            return key in self._dispatched_errors
+        digests = self._dispatched_digests[key[:2]]
+        return found.signer in digests and len(set(digests.values())) > 1
+
+    def _add_contradiction(self, key, signer, kind, leader) -> None:
         if not leader.core.pipeline.is_ended:
-            seen_at = None if kind == "part" else leader.clock.now
             self.contradictions.setdefault(
-                key, Contradiction(signer, kind, leader, step_id, seen_at)
+                key, Contradiction(signer, kind, leader, leader.clock.now)
             )
+
+    def _record_dispatched(self, report) -> None:
+        self._dispatched_errors.update(error.signature for _, error in report.error_reports)
+        for attestation in report.attestations:
+            for shard, digest in zip(attestation.shards, attestation.digests, strict=True):
+                self._dispatched_digests[attestation.key, shard][attestation.signer.name] = digest
 
     def _record_report(self, leader: LeaderProcess, plan: Plan, report) -> None:
         simulation = leader.simulation
@@ -147,8 +157,7 @@ class EvidenceLog:
             for part in _list_parts(step.collection.sums.evidence[group]):
                 is_input = part.slice_index == rejected.slice_index
                 if is_input and part.signature in coalition.false_signatures:
-                    step_id = attempt.plan.step_id
-                    self._add_contradiction(part.signature, part.worker, "part", leader, step_id)
+                    self._add_contradiction(part.signature, part.worker, "part", leader)
 
 
 def _list_parts(evidence) -> list:

@@ -28,7 +28,7 @@ from gradcode.protocol.statements import (
     encode_part_statement,
 )
 from gradcode.training.shard import ShardFailure, ShardResult
-from gradcode.verification.summary import summarize_shard
+from gradcode.verification.summary import compute_checksum, summarize_shard
 from simulation.adversary.coalition import Coalition, Plot
 from simulation.nodes import WorkerProcess
 
@@ -87,9 +87,18 @@ class ColludingWorker:
                 self._report_error(plot, shard, true_kind, False)
             elif shard not in self._claimed[plot]:
                 self._claimed[plot].add(shard)
-                progress = Progress(plot.plan.step_id, shard, 1e-9)
+                progress = Progress(plot.plan.step_id, shard, 1e-9, self._get_checksum(plot, shard))
                 self._process.send(self._dispatchers[plot], progress)
         return [shard for shard in shards if shard in self._claimed[plot]]
+
+    def _get_checksum(self, plot: Plot, shard: int) -> bytes:
+        """Three of four schedules hide the forgery until after the cut."""
+        coalition = self._coalition
+        if shard == plot.shard and coalition.simulation.schedule.seed % 4 == 3:
+            return compute_checksum(
+                coalition.forge_shard(plot, coalition.create_error(plot)).quantized
+            )
+        return compute_checksum(coalition.get_plausible_shard(plot, shard).quantized)
 
     def _report_error(self, plot: Plot, shard: int, kind, is_false: bool) -> None:
         fields = (plot.plan.step_id, shard, kind)

@@ -206,9 +206,10 @@ class Relay:
             case Blob():
                 self._finish_download(message.digest, payload if message.found else None)
             case JobOffer():
-                spec = message.spec
+                spec, previous = message.spec, self._core
                 self._core = self.create_core(self._environment, spec) if spec else None
                 if self._core:
+                    self._core.resend_traces(previous)
                     self._core.request_receipts = partial(self._schedule_receipts, self._core)
                     self._core.merger.is_root_down = self._root_links.is_down
                 self._chunk_feed.clear_chunks()

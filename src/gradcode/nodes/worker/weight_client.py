@@ -91,7 +91,7 @@ class WeightClient:
             # After a correction, this frees the rejected weights before their successor is built.
             base = self._core.select_base_weights(plan.update.parent_id)
             if self._receiver and self._receiver.parent_id not in known:
-                self._receiver = None
+                self._subscribe(plan.update.parent_id, base)  # Relays have the corrected chunks.
             await self._apply_update(base, plan.update, plan)
             return True
         self._receiver = None

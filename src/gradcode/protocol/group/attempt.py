@@ -27,6 +27,9 @@ class GroupAttempt:
     ready_at: dict[str, float] = field(default_factory=dict)
     # When each worker computed each shard. A worker that cannot attest its copy is removed.
     finished: defaultdict[int, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
+    # Of the copies of the group's own shards, by shard and worker.
+    checksums: defaultdict[int, dict[str, bytes]] = field(default_factory=lambda: defaultdict(dict))
+    dissenters: dict[int, set[str]] = field(default_factory=dict)  # From two equal checksums.
     finished_at: dict[str, float] = field(default_factory=dict)  # Of its latest critical shard.
     dropped: set[str] = field(default_factory=set)  # Workers that left, failed or overspent.
     unresponsive: set[str] = field(default_factory=set)  # Workers whose attestation is late.
@@ -62,6 +65,14 @@ class GroupAttempt:
 
     def is_available(self, name: str) -> bool:
         return name not in self.dropped
+
+    def select_agreeing(self, shard: int, names: list[str]) -> list[str]:
+        """Return those of names that have reported their most frequent checksum of shard."""
+        checksums = self.checksums[shard]
+        if not names or len(set(checksums.values())) <= 1:
+            return names
+        ((expected, _),) = Counter(map(checksums.get, names)).most_common(1)
+        return [name for name in names if checksums.get(name) == expected]
 
     def get_spare_bytes(self, name: str, control_bytes: float = 0) -> float:
         """Return what is left of the worker's budget after control_bytes more and the reserve."""

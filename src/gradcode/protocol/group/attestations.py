@@ -29,6 +29,7 @@ class AttestationCollector:
         self._digests: defaultdict[int, set[bytes]] = defaultdict(set)
         self._reply_seconds: dict[str, float] = {}
         self._reported_stage = 0
+        self.attestations: list[SignedAttestation] = []  # Kept for the next leader.
         request = AttestationRequest(attempt.plan.step_id, key, attempt.group)
         for name in filter(attempt.is_available, attempt.members):
             attempt.environment.send(name, request)
@@ -59,7 +60,8 @@ class AttestationCollector:
             )
         ):
             return False
-        attempt.report.attestations.append(SignedAttestation(identity, *fields, message.signature))
+        self.attestations.append(SignedAttestation(identity, *fields, message.signature))
+        attempt.report.attestations.append(self.attestations[-1])
         if min(attempt.finished[shard].get(name, now) for shard in shards) < self._requested_at:
             self._reply_seconds.setdefault(name, now - self._requested_at)
         for shard, digest in digests.items():
@@ -70,6 +72,10 @@ class AttestationCollector:
                 attempt.is_report_due |= len(self._digests[shard]) > 1
         self.check_stage()
         return True
+
+    def discard_signer(self, name: str) -> None:
+        for names in self.signers.values():
+            names.discard(name)
 
     def check_stage(self) -> None:
         """Report once the sum can be checked, once every count is met, and after the last reply."""

@@ -9,21 +9,30 @@ from dataclasses import dataclass, field
 from gradcode.common.hashing import Buffer
 from gradcode.compression.layout import Layout
 from gradcode.protocol.dispatch_messages import (
+    LATE_STEP_COUNT,
     Departure,
     DispatchOrder,
     GroupPlan,
     KeyOrder,
     Reports,
+    StepStatements,
 )
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.group.attempt import GroupAttempt
 from gradcode.protocol.group.scheduler import TaskScheduler
 from gradcode.protocol.group.step import GroupStep
-from gradcode.protocol.messages import LEADER, DispatcherInput, Receipt, Release
+from gradcode.protocol.messages import (
+    LEADER,
+    Attestation,
+    DispatcherInput,
+    ErrorReport,
+    Receipt,
+    Release,
+)
 from gradcode.protocol.timing import MAX_TICK_SECONDS
 from gradcode.schema.job import JobSpec
 
-# Closed steps whose late attestations still reach the leader.
+# Closed steps that still get ticks. Older ones are dormant until a late statement arrives.
 CLOSED_STEP_COUNT = 3
 
 
@@ -42,6 +51,7 @@ class Dispatcher:
         self._layout = Layout(spec.inputs.regions)
         self._send_reports = send_reports
         self.steps: dict[bytes, DispatchedStep] = {}
+        self._dormant_steps: dict[bytes, DispatchedStep] = {}
         self._schedulers: dict[int, TaskScheduler] = {}
         self.tick_seconds = MAX_TICK_SECONDS
 
@@ -54,7 +64,7 @@ class Dispatcher:
         elif isinstance(order, Departure):
             groups = [g for step in self.steps.values() if (g := step.by_worker.get(order.name))]
             for group in groups:
-                group.remove_worker(order.name, now)
+                group.remove_worker(order.name, now, order.is_excluded)
             self._flush(groups, now)
         elif step := self.steps.get(order.step_id):
             is_broadcast = isinstance(order, KeyOrder | Release)
@@ -67,6 +77,9 @@ class Dispatcher:
         self, name: str, message: DispatcherInput, payload: Buffer, wire_size: int
     ) -> None:
         """name is that of a worker, or of the relay that sends a Receipt."""
+        if message.step_id in self._dormant_steps:
+            self._wake_step(name, message, payload, wire_size)
+            return
         step, now = self.steps.get(message.step_id), self._environment.get_time()
         if step is None:
             return
@@ -88,6 +101,22 @@ class Dispatcher:
             group.handle_tick(now)
         self._flush(groups, now)
 
+    def list_statements(self) -> list[StepStatements]:
+        statements = (group.list_statements() for group in self._list_groups())
+        return [item for item in statements if item.attestations or item.error_reports]
+
+    def _wake_step(
+        self, name: str, message: DispatcherInput, payload: Buffer, wire_size: int
+    ) -> None:
+        """Report a late statement, if it is valid."""
+        group = self._dormant_steps[message.step_id].by_worker.get(name)
+        if group and isinstance(message, Attestation | ErrorReport):
+            now, attempt = self._environment.get_time(), group.attempt
+            group.handle_worker_message(name, message, payload, wire_size, now)
+            if attempt.report.attestations or attempt.report.error_reports:
+                self.steps[message.step_id] = self._dormant_steps.pop(message.step_id)
+                self._send_reports(Reports((group.take_report(now),)))
+
     def _list_groups(self) -> list[GroupStep]:
         return [group for step in self.steps.values() for group in step.groups.values()]
 
@@ -99,7 +128,11 @@ class Dispatcher:
             for group in self.steps[step_id].groups.values():
                 group.close(now)
         for step_id in closed_ids[:-CLOSED_STEP_COUNT]:
-            del self.steps[step_id]
+            self._dormant_steps[step_id] = self.steps.pop(step_id)
+            for group in self._dormant_steps[step_id].groups.values():
+                group.attempt.is_report_due |= bool(group.attempt.report.attestations)
+        for step_id in list(self._dormant_steps)[: CLOSED_STEP_COUNT - LATE_STEP_COUNT]:
+            del self._dormant_steps[step_id]
         step = self.steps[plan.step_id] = DispatchedStep()
         for group_order in order.groups:
             attempt = GroupAttempt(

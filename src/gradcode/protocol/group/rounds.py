@@ -341,6 +341,7 @@ class GroupRounds(ABC):
             attempt.ordered_bytes[name] += self._part_sizes[header.round_id, index]
         if attempt.is_available(name):
             self._scheduler.order_shards(attempt, name, combination.shards, now)
+            attempt.report.ordered_copies += [(name, shard) for shard in combination.shards]
             order = Encode(
                 header.step_id,
                 header.round_id,

@@ -95,9 +95,16 @@ class StepTasks:
         self.has_idle_time = 0 < IDLE_STEP_FACTOR * busy_seconds < attempt.latencies.step
 
     def list_copies(self, shard: int) -> list[str]:
+        """Return the largest set of holders whose copies of shard agree, earliest first."""
+        return self.attempt.select_agreeing(shard, self.list_all_copies(shard))
+
+    def list_all_copies(self, shard: int) -> list[str]:
         """Return the holders that have computed shard, earliest first."""
         holders = self.attempt.holders[shard]
         return [name for name in self.attempt.finished[shard] if name in holders]
+
+    def has_running_copy(self, shard: int) -> bool:
+        return any(not task.queue.is_overdue for task in self.by_shard[shard].values())
 
     def has_undealt(self) -> bool:
         finished = self.attempt.finished
@@ -268,6 +275,8 @@ class TaskScheduler:
         cut = {}
         for shard in attempt.holders:
             copies = cut[shard] = step.list_copies(shard)
+            if len(copies) < stripe_count and not step.has_running_copy(shard):
+                copies = cut[shard] = step.list_all_copies(shard)  # The leader will correct it.
             if len(copies) < step.copy_count and (
                 len(copies) < stripe_count or self._awaits_copy(step, shard, now)
             ):

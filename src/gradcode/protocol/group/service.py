@@ -5,11 +5,13 @@ from functools import partial
 
 from gradcode.common.hashing import Buffer
 from gradcode.protocol.dispatch_messages import (
+    MAX_UNSAVED_STEPS,
     Departure,
     DispatcherStatus,
     DispatchOrder,
     GroupPlan,
     Ping,
+    StepStatements,
 )
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.group.dispatcher import Dispatcher
@@ -24,6 +26,9 @@ class DispatcherService:
         self._attached: dict[str, None] = {}
         self._silent_names: frozenset[str] = frozenset()
         self._is_changed = False
+        self._job_id: str | None = None
+        self._statements: list[StepStatements] = []  # Those of earlier terms.
+        self._first_version: int | None = None  # That this leader has planned here.
 
     @property
     def tick_seconds(self) -> float:
@@ -33,13 +38,15 @@ class DispatcherService:
         if isinstance(message, JobOffer):
             send_reports = partial(self._environment.send, LEADER)
             spec, self._is_changed = message.spec, True
-            self._dispatcher = Dispatcher(self._environment, spec, send_reports) if spec else None
             self._send_status(None)
+            self._resend_statements(spec.job_id if spec else None)
+            self._dispatcher = Dispatcher(self._environment, spec, send_reports) if spec else None
         elif isinstance(message, Ping):
             self._send_status(message.pinged_at)
         elif self._dispatcher:
             self._dispatcher.handle_order(message)
             if isinstance(message, GroupPlan):
+                self._expire_statements(message.plan.version)
                 names = (member.name for group in message.groups for member in group.members)
                 self._remove_workers([name for name in names if name not in self._attached])
 
@@ -67,6 +74,22 @@ class DispatcherService:
     def handle_tick(self) -> None:
         if self._dispatcher:
             self._dispatcher.handle_tick()
+
+    def _resend_statements(self, job_id: str | None) -> None:
+        """The previous leader may have crashed before it stored a dispute."""
+        if self._dispatcher and job_id == self._job_id:
+            self._statements += self._dispatcher.list_statements()
+        else:
+            self._statements = []
+        self._job_id, self._first_version = job_id, None
+        for statements in self._statements:
+            self._environment.send(LEADER, statements)
+
+    def _expire_statements(self, version: int) -> None:
+        """The leader has stored their disputes before it saves a version that it planned here."""
+        self._first_version = self._first_version or version
+        if version >= self._first_version + MAX_UNSAVED_STEPS:
+            self._statements = []
 
     def _remove_workers(self, names: Iterable[str]) -> None:
         for name in names:

@@ -1,7 +1,7 @@
 """One codeword for each shard, for a group that has a worker for every message and some to spare.
 
-Any stripe_count messages of a shard decode, whoever sends them. So the first workers that finish a
-shard send at once, and a late one is replaced by ordering one more.
+Any stripe_count messages of a shard decode, whoever sends them. So the first workers that agree on
+a shard send at once, and a late one is replaced by ordering one more.
 """
 
 from collections.abc import Collection, Iterable
@@ -139,7 +139,7 @@ class ShardRounds(GroupRounds):
             return
         # After one timeout, a further message makes a second one unlikely.
         surplus_count = int(any(map(attempt.is_available, overdue_names)))
-        for name in sorted(attempt.finished[shard], key=self._distrusted.__contains__):
+        for name in self._list_candidates(shard):
             slices = [
                 index
                 for index, count in missing_counts.items()
@@ -158,6 +158,17 @@ class ShardRounds(GroupRounds):
             copy_count = self._prepare_copies(shard, list(missing_counts), copy_count, now)
             if copy_count < missing_count:
                 self._exhausted_shards.add(shard)
+
+    def _list_candidates(self, shard: int) -> list[str]:
+        """A shard needs a second copy anyway, so its first sender waits for an equal checksum."""
+        attempt, names = self._attempt, list(self._attempt.finished[shard])
+        if (
+            shard in self._uncut_shards
+            and len(attempt.select_agreeing(shard, names)) < min(2, self._stripe_count)
+            and self._scheduler.steps[attempt].has_running_copy(shard)
+        ):
+            return []
+        return sorted(names, key=self._distrusted.__contains__)
 
     def _count_distrusted(self, round_id: bytes, slice_index: int) -> int:
         ordered, senders = self._ordered_at[round_id, slice_index], self.senders[slice_index]
@@ -215,6 +226,8 @@ class ShardRounds(GroupRounds):
         attempt, round_id = self._attempt, self._by_shard[shard].header.round_id
         own_shard = self._shards[name]
         if not attempt.is_available(name) or (own_shard != shard and self._is_needed(name)):
+            return False
+        if name in attempt.dissenters.get(shard, ()):
             return False
         return attempt.get_spare_bytes(name) >= sum(self._part_sizes[round_id, i] for i in slices)
 

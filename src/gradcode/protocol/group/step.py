@@ -17,6 +17,7 @@ from gradcode.protocol.dispatch_messages import (
     KeyOrder,
     RepairOrder,
     Reroute,
+    StepStatements,
     WorkerMeasurement,
 )
 from gradcode.protocol.group.attempt import GroupAttempt
@@ -34,6 +35,7 @@ from gradcode.protocol.messages import (
     Withdraw,
 )
 from gradcode.protocol.statements import encode_error_statement
+from gradcode.verification.summary import CHECKSUM_SIZE
 
 Phase = Literal["computing", "uploading", "attesting", "closed"]
 BLOCKAGE_REPORT_SECONDS = 0.1
@@ -48,7 +50,9 @@ class GroupStep:
         self._scheduler = scheduler
         self._collectors: list[AttestationCollector] = []
         self._progress_at = self._reported_at = self._blockage_at = attempt.started_at
-        self._error_reporters: set[str] = set()
+        self._error_reports: dict[str, ErrorReport] = {}
+        self._reported_dissenters: set[str] = set()
+        self._excluded_names: set[str] = set()
 
     def start(self, now: float) -> None:
         attempt = self.attempt
@@ -112,20 +116,35 @@ class GroupStep:
                 if is_active:
                     self._scheduler.handle_ready(attempt, name, now)
             case Progress() if is_active:
-                self._record_progress(name, message.shard, message.seconds > 0, now)
-            case Attestation():
+                self._handle_progress(name, message, now)
+            case Attestation() if name not in self._excluded_names:
                 self._handle_attestation(name, message, payload, is_active, now)
-            case ErrorReport() if name not in self._error_reporters:
+            case ErrorReport() if name not in self._error_reports:
                 self._handle_error_report(name, message, now)
 
     def handle_receipt(self, destination: str, receipt: Receipt, now: float) -> None:
         for arrival in receipt.arrivals:
             self.rounds.record_arrival(destination, *arrival, now)
 
-    def remove_worker(self, name: str, now: float) -> None:
+    def remove_worker(self, name: str, now: float, is_excluded: bool = False) -> None:
         if self.phase != "closed" and name in self.attempt.members:
             self.attempt.dropped.add(name)
+            if is_excluded:
+                self._excluded_names.add(name)
+                for collector in self._collectors:
+                    collector.discard_signer(name)
             self._discard_copies(name, now)
+            self._check_stage()
+
+    def list_statements(self) -> StepStatements:
+        return StepStatements(
+            self.attempt.plan,
+            self.attempt.group,
+            self.attempt.members,
+            self.rounds.rounds,
+            tuple(item for collector in self._collectors for item in collector.attestations),
+            self._error_reports,
+        )
 
     def handle_tick(self, now: float) -> None:
         attempt = self.attempt
@@ -159,6 +178,24 @@ class GroupStep:
         report.sender_bytes = sum(used_bytes[name] for name in attempt.ordered_bytes)
         report.max_bytes = min(max(used_bytes.values(), default=0), attempt.spec.byte_budget)
         return report
+
+    def _handle_progress(self, name: str, progress: Progress, now: float) -> None:
+        attempt, shard = self.attempt, progress.shard
+        if shard in attempt.own_shards and name not in attempt.checksums[shard]:
+            attempt.checksums[shard][name] = progress.checksum[:CHECKSUM_SIZE]
+            if len(set(attempt.checksums[shard].values())) > 1:
+                self._record_dissenters(shard)
+        self._record_progress(name, shard, progress.seconds > 0, now)
+
+    def _record_dissenters(self, shard: int) -> None:
+        """Have the leader recompute one shard of each dissenter, before any key exposes it."""
+        attempt, checksums = self.attempt, self.attempt.checksums[shard]
+        self._scheduler.request_deal()
+        if len(agreeing := attempt.select_agreeing(shard, list(checksums))) > 1:
+            names = attempt.dissenters[shard] = checksums.keys() - agreeing
+            if self.phase != "attesting" and not names <= self._reported_dissenters:
+                self._reported_dissenters |= names
+                attempt.report.checksums[shard], attempt.is_report_due = dict(checksums), True
 
     def _record_progress(self, name: str, shard: int, is_computed: bool, now: float) -> None:
         attempt = self.attempt
@@ -206,7 +243,7 @@ class GroupStep:
         if message.shard in attempt.signer_counts and verify_signature(
             attempt.members[name].public_key, message.signature, statement
         ):
-            self._error_reporters.add(name)
+            self._error_reports[name] = message
             attempt.report.error_reports.append((name, message))
             attempt.is_report_due = True
             self.remove_worker(name, now)

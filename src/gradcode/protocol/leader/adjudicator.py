@@ -1,11 +1,10 @@
 """Judges every dispute, also if its step is refused or the leader changes, and excludes liars."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Set
 from dataclasses import dataclass
 from functools import partial
 
 import msgspec
-import numpy as np
 
 from gradcode.common.hashing import compute_digest, compute_short_digest
 from gradcode.protocol.environment import LeaderEnvironment
@@ -23,12 +22,17 @@ from gradcode.protocol.messages import Dismissal
 from gradcode.schema.records import Exclusion
 from gradcode.training.shard import JobResources
 
-NOTE_KEY = "disputes-1"
+NOTE_PREFIX = "disputes-"
+NOTE_KEY = f"{NOTE_PREFIX}1"  # The suffix is the format.
 MAX_NOTE_BYTES = 3 << 20
 RETRY_SECONDS = 1.0
 
 
 def decode_disputes(notes: dict[str, bytes]) -> list[Dispute]:
+    """Raise ValueError if open disputes have another format, rather than lose their evidence."""
+    for key, value in notes.items():
+        if key.startswith(NOTE_PREFIX) and key != NOTE_KEY and msgspec.msgpack.decode(value):
+            raise ValueError(f"the note {key!r} has an unknown format, expected {NOTE_KEY!r}")
     return msgspec.msgpack.decode(notes[NOTE_KEY], type=list[Dispute]) if NOTE_KEY in notes else []
 
 
@@ -38,6 +42,7 @@ class Case:
     recomputer: Recomputer
     callback: Callable[[Verdict], None]
     retry_at: float | None = None
+    note_number: int = 0  # Of the first write that has all of its evidence.
 
 
 class Adjudicator:
@@ -47,7 +52,6 @@ class Adjudicator:
         job: JobResources,
         control: ControlWriter,
         events: EventLog,
-        inherited: Iterable[Dispute],
         remove_member: Callable[[str], None],
         advance: Callable[[], None],
     ) -> None:
@@ -56,46 +60,66 @@ class Adjudicator:
         self._remove_member, self._advance = remove_member, advance
         self.capacity = AuditCapacity(environment, job)
         self.outage: str | None = None  # Why the coordinator cannot read a batch.
-        self._inherited = [dispute for dispute in inherited if dispute.job_id == job.spec.job_id]
         self._cases: list[Case] = []
         self._judged: list[Dispute] = []  # Their exclusions are not yet durable.
-        self._is_note_stale = self._is_writing = False
+        self._started_note_count = self._finished_note_count = 0
+        self._is_note_stale = False
 
     @property
-    def are_exclusions_saved(self) -> bool:
-        return self._control.saved.exclusions is self._control.latest.exclusions
+    def excluded_names(self) -> Set[str]:
+        return self._control.latest.exclusions.keys()
+
+    @property
+    def is_durable(self) -> bool:
+        """Whether the next leader would read every exclusion and every open dispute."""
+        return self._are_exclusions_saved() and all(
+            case.note_number <= self._finished_note_count for case in self._cases
+        )
 
     def has_open_evidence(self, saved_version: int) -> bool:
         """Return whether a dispute about a saved version, or about the next, awaits a verdict."""
-        disputes = [*self._inherited, *(case.dispute for case in self._cases)]
+        disputes = (case.dispute for case in self._cases)
         return any(d.has_evidence and d.version <= saved_version + 1 for d in disputes)
 
-    def submit(
+    def add_case(
         self, dispute: Dispute, recomputer: Recomputer, callback: Callable[[Verdict], None]
-    ) -> None:
+    ) -> Case:
+        """Keep dispute for later leaders. The caller must start or dismiss the case."""
         case = Case(dispute, recomputer, callback)
         self._cases.append(case)
-        if dispute.has_evidence:
-            self.store_disputes()
-        self._start_case(case)
+        self.update_case(case)
+        return case
 
-    def resume_inherited(self, saved_version: int) -> None:
-        """Start the disputes of earlier leaders whose parents are saved."""
-        while dispute := next((d for d in self._inherited if d.version <= saved_version + 1), None):
-            self._inherited.remove(dispute)
-            context = (
-                dispute.version,
-                dispute.parent_id,
-                np.frombuffer(dispute.scales, np.float32),
-            )
-            recomputer = Recomputer(self._environment, self._job, self.capacity, *context, None)
-            self.submit(dispute, recomputer, lambda verdict: None)
+    def update_case(self, case: Case) -> None:
+        """Call after statements were added to its dispute."""
+        if case.dispute.has_evidence:
+            case.note_number, self._is_note_stale = self._started_note_count + 1, True
+
+    def start_case(self, case: Case) -> None:
+        def judge_results(results: Results | None) -> None:
+            if results is None:
+                self._close_case(case, Verdict())
+            else:
+                # Encoding a group's messages again must not delay the checks of sums.
+                self._environment.submit(
+                    "audit" if case.dispute.group else "check",
+                    partial(judge_dispute, self._job, case.dispute, results),
+                    partial(self._close_case, case),
+                )
+
+        case.recomputer.request(case.dispute.shards, judge_results)
+
+    def dismiss_case(self, case: Case) -> None:
+        """Remove a case that can prove nothing about any node that is not yet excluded."""
+        self._cases.remove(case)
+        if case.dispute.has_evidence:
+            self._judged.append(case.dispute)
 
     def handle_tick(self, now: float) -> None:
         for case in list(self._cases):
             if case.retry_at is not None and now >= case.retry_at:
                 case.retry_at = None
-                self._start_case(case)
+                self.start_case(case)
 
     def exclude(self, proof: FaultProof, version: int, parent_id: str) -> None:
         name, exclusions = proof.signer.name, self._control.latest.exclusions
@@ -108,7 +132,6 @@ class Adjudicator:
         def announce_exclusion() -> None:
             self._events.add_event("exclusion", version, f"{name} {proof.reason}")
             self._environment.send(name, Dismissal(f"excluded: it {proof.reason}"))
-            self._forget_judged()
             self._advance()
 
         self._control.update(
@@ -117,32 +140,27 @@ class Adjudicator:
         self._remove_member(name)
 
     def store_disputes(self) -> None:
-        """Write the open evidence where the next leader reads it."""
-        self._is_note_stale = True
-        if self._is_writing:
+        """Write the open evidence where the next leader reads it, if it has changed."""
+        if self._judged and self._are_exclusions_saved():
+            self._judged, self._is_note_stale = [], True
+        if not self._is_note_stale or self._started_note_count > self._finished_note_count:
             return
-        disputes = [*self._inherited, *self._judged, *(case.dispute for case in self._cases)]
-        disputes = [dispute for dispute in disputes if dispute.has_evidence]
-        while len(note := msgspec.msgpack.encode(disputes)) > MAX_NOTE_BYTES:
-            disputes.pop()  # It is stored once earlier ones have a verdict.
-        self._is_note_stale, self._is_writing = False, True
+        items, free_bytes = [], MAX_NOTE_BYTES
+        for dispute in (*self._judged, *(case.dispute for case in self._cases)):
+            if dispute.has_evidence and len(item := msgspec.msgpack.encode(dispute)) <= free_bytes:
+                items.append(msgspec.Raw(item))  # Others are stored once these have a verdict.
+                free_bytes -= len(item)
+        self._is_note_stale = False
+        self._started_note_count += 1
 
         def finish_write() -> None:
-            self._is_writing = False
-            if self._is_note_stale:
-                self.store_disputes()
+            self._finished_note_count += 1
+            self._advance()
 
-        self._environment.save_note(NOTE_KEY, note, finish_write)
+        self._environment.save_note(NOTE_KEY, msgspec.msgpack.encode(items), finish_write)
 
-    def _start_case(self, case: Case) -> None:
-        def judge_results(results: Results | None) -> None:
-            if results is None:
-                self._close_case(case, Verdict())
-            else:
-                judge = partial(judge_dispute, self._job, case.dispute, results)
-                self._environment.submit("check", judge, partial(self._close_case, case))
-
-        case.recomputer.request(case.dispute.shards, judge_results)
+    def _are_exclusions_saved(self) -> bool:
+        return self._control.saved.exclusions is self._control.latest.exclusions
 
     def _close_case(self, case: Case, verdict: Verdict) -> None:
         dispute, failure = case.dispute, verdict.failure
@@ -156,16 +174,8 @@ class Adjudicator:
             digests[failure[0]] = b""
         for shard, digest in digests.items():
             verdict.proofs += prove_false_attestations(dispute.attestations, shard, digest)
-        self._cases.remove(case)
         for proof in verdict.proofs:
             self.exclude(proof, dispute.version, dispute.parent_id)
-        if dispute.has_evidence:
-            self._judged.append(dispute)
-            self._forget_judged()
+        self.dismiss_case(case)
         case.callback(verdict)
         self._advance()
-
-    def _forget_judged(self) -> None:
-        if self._judged and self.are_exclusions_saved:
-            self._judged = []
-            self.store_disputes()

@@ -24,6 +24,7 @@ class Attempt:
     groups: list[GroupPlacement]
     dispatcher_names: list[str]  # By group.
     started_at: float
+    traced_steps: tuple[bytes, ...] = ()  # Refused attempts whose sums the relays must keep.
     event_counts: Counter[str] = field(default_factory=Counter)
 
     def __post_init__(self) -> None:

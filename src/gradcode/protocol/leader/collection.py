@@ -77,26 +77,34 @@ class Collection:
             return
         group, index = cell = (rejected.groups[0], rejected.slice_index)
         self._decoders[cell] = SliceDecoder()
-        if group in self._recomputed and rejected.source != "recomputed":
-            self.accept_recomputed_sums(group, self._recomputed[group])
-            self.sums.disputed_groups.add(group)  # A trace has brought new evidence.
-        elif may_repair and rejected.source == "decoded" and group not in self.sums.disputed_groups:
+        sums = self.sums
+        if may_repair and group not in sums.disputed_groups | sums.withdrawn_groups:
+            sums.suspect_groups[group] = True
             self._repairs[cell] = (rejected, wrong_segments)
             order = RepairOrder(self._attempt.plan.step_id, group, index, wrong_segments)
             self._attempt.send_to_group(group, order)
         else:
             self.sums.disputed_groups.add(group)
 
-    def dispute_repairs(self) -> None:
-        """Call when the attempt ends. A sum that no repair has explained may be a lie."""
-        self.sums.disputed_groups.update(group for group, _ in self._repairs)
+    def withdraw_group(self, group: int) -> None:
+        """Stop waiting for the workers of a group that the leader recomputes."""
+        self.sums.withdrawn_groups.add(group)
+        self.relays.withdraw_group(group, self.sums.list_missing_slices(group))
 
     def accept_recomputed_sums(self, group: int, packed_sums: Sequence[Buffer]) -> None:
         self._recomputed[group] = packed_sums
-        if slices := self.sums.list_missing_slices(group):
-            self._add_own_sums(
-                [PartialSum(i, (group,), packed_sums[i], "recomputed") for i in slices]
-            )
+        if not self.relays.is_tracing:
+            self.add_recomputed_sums()
+
+    def add_recomputed_sums(self) -> None:
+        for group, packed_sums in self._recomputed.items():
+            if slices := self.sums.list_missing_slices(group):
+                self._add_own_sums(
+                    [PartialSum(i, (group,), packed_sums[i], "recomputed") for i in slices]
+                )
+
+    def free_sums(self) -> None:
+        self.sums.by_slice, self._recomputed = [[] for _ in self.sums.by_slice], {}
 
     def _get_reference(self, cell: Cell) -> IntegerArray | None:
         attempt = self._attempt

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Identity
-from gradcode.protocol.dispatch_messages import DispatcherReport
+from gradcode.protocol.dispatch_messages import DispatcherReport, StepStatements
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.disputes import Dispute
@@ -24,6 +24,7 @@ from gradcode.protocol.messages import (
     RelayDirectory,
     RelayReply,
     StepMessage,
+    TraceReply,
 )
 from gradcode.schema.job import redact_job_spec
 from gradcode.schema.status import NodeStatus
@@ -114,7 +115,9 @@ class LeaderCore:
         self.pipeline.advance()
 
     def handle_dispatcher_message(self, name: str, message: DispatcherReport) -> None:
-        if name in self.pipeline.dispatchers.remote:
+        if isinstance(message, StepStatements):
+            self.pipeline.inherited.handle_statements(message)
+        elif name in self.pipeline.dispatchers.remote:
             self.pipeline.dispatchers.handle_message(name, message)
             if self.pipeline.dispatchers.reports:
                 self.pipeline.advance()
@@ -137,9 +140,11 @@ class LeaderCore:
         elif not member.is_compatible:
             return
         elif isinstance(message, RelayReply):
-            if member.address and (step := pipeline.steps_by_id.get(message.step_id)):
+            if member.address and (step := pipeline.get_relayed_step(message.step_id)):
                 now = self._environment.get_time()
                 step.collection.relays.handle_reply(member, message, payload, now)
+            elif member.address and isinstance(message, TraceReply):
+                pipeline.inherited.handle_trace(name, message)
         elif isinstance(message, Receipt) != (member.address is not None):
             return
         elif isinstance(message, Part):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -10,9 +11,10 @@ from msgspec import Struct
 from gradcode.common.hashing import compute_short_digest
 from gradcode.compression.packing import pack_integers
 from gradcode.pki.credentials import Identity
+from gradcode.protocol.decoder import IntegerArray
 from gradcode.protocol.encoding import encode_part
 from gradcode.protocol.inbox import is_part_signed
-from gradcode.protocol.messages import ErrorReport, PartDigest
+from gradcode.protocol.messages import ErrorReport, PartDigest, Plan
 from gradcode.protocol.rounds import CodedRound
 from gradcode.protocol.statements import (
     encode_attestation_statement,
@@ -83,11 +85,17 @@ class Dispute(Struct, array_like=True):
     attestations: list[SignedAttestation] = msgspec.field(default_factory=list)
     error_report: tuple[Identity, ErrorReport] | None = None
     group: GroupEvidence | None = None
+    needs_sums: bool = False  # Of the shards, in Verdict.group_sums.
 
     @property
     def has_evidence(self) -> bool:
         is_provable = self.error_report and self.error_report[1].kind != "error"
         return bool(self.attestations or is_provable or self.group)
+
+
+def create_dispute(job_id: str, plan: Plan, shards: tuple[int, ...], **fields: Any) -> Dispute:
+    context = (plan.version, plan.parent_id, plan.scales, plan.slice_count)
+    return Dispute(job_id, *context, shards, **fields)
 
 
 @dataclass
@@ -137,46 +145,48 @@ def judge_dispute(
         statement = encode_error_statement(report.step_id, report.shard, report.kind)
         details = {"shard": report.shard}
         verdict.proofs.append(FaultProof(signer, reason, statement, report.signature, details))
+    slices = job.layout.split_slices(dispute.slice_count)
+    if dispute.needs_sums:
+        verdict.group_sums = [pack_integers(_add_shards(job, computed, s)) for s in slices]
     if dispute.group:
-        _judge_group(
-            job, dispute.group, job.layout.split_slices(dispute.slice_count), computed, verdict
-        )
+        verdict.proofs += _prove_false_messages(job, dispute.group, slices, computed)
     return verdict
 
 
-def _judge_group(
+def _add_shards(
+    job: JobResources, results: Mapping[int, ShardResult], segments: range
+) -> IntegerArray:
+    total = np.zeros(job.layout.get_length(segments), np.int32)
+    for result in results.values():
+        total += job.layout.gather_segments(result.quantized.values, segments)
+    return total
+
+
+def _prove_false_messages(
     job: JobResources,
     evidence: GroupEvidence,
     slices: list[range],
     results: Mapping[int, ShardResult],
-    verdict: Verdict,
-) -> None:
+) -> Iterator[FaultProof]:
     wrong_parts = set()
     for part in dict.fromkeys(
         [*evidence.parts, *(p for c in evidence.relay_claims for p in c.parts)]
     ):
         if proof := _prove_false_part(job, evidence, slices, results, part):
             wrong_parts.add(part)
-            verdict.proofs.append(proof)
+            yield proof
     prime = job.spec.code.prime
-    for index, segments in enumerate(slices):
-        total = np.zeros(job.layout.get_length(segments), np.int32)
-        for result in results.values():
-            total += job.layout.gather_segments(result.quantized.values, segments)
-        verdict.group_sums.append(pack_integers(total))
-        for claim in evidence.relay_claims:
-            is_known = all(part.round_id in evidence.rounds for part in claim.parts)
-            if claim.slice_index == index and is_known and wrong_parts.isdisjoint(claim.parts):
-                # Right parts decode to the sum modulo the prime, even if that wraps around.
-                digest = compute_short_digest(
-                    pack_integers((total + prime // 2) % prime - prime // 2)
-                )
-                if digest != claim.digest:
-                    reason = f"signed a sum of slice {index} that its signed inputs contradict"
-                    details = {"group": evidence.group, "recomputed_digest": digest.hex()}
-                    verdict.proofs.append(
-                        FaultProof(claim.signer, reason, claim.statement, claim.signature, details)
-                    )
+    for claim in evidence.relay_claims:
+        is_known = all(part.round_id in evidence.rounds for part in claim.parts)
+        if is_known and wrong_parts.isdisjoint(claim.parts):
+            total = _add_shards(job, results, slices[claim.slice_index])
+            # Right parts decode to the sum modulo the prime, even if that wraps around.
+            digest = compute_short_digest(pack_integers((total + prime // 2) % prime - prime // 2))
+            if digest != claim.digest:
+                index = claim.slice_index
+                reason = f"signed a sum of slice {index} that its signed inputs contradict"
+                details = {"group": evidence.group, "recomputed_digest": digest.hex()}
+                yield FaultProof(claim.signer, reason, claim.statement, claim.signature, details)
 
 
 def _prove_false_part(

@@ -12,6 +12,9 @@ class PartialSums:
         self.missing = [set(range(group_count)) for _ in attempt.slices]  # Groups, by slice.
         self.incomplete_slices = set(range(len(attempt.slices)))
         self.disputed_groups: set[int] = set()  # Only a recomputation can settle these.
+        self.withdrawn_groups: set[int] = set()  # No worker or relay must supply their sums.
+        # The groups that had a wrong sum, with whether their evidence has changed since its store.
+        self.suspect_groups: dict[int, bool] = {}
         self.evidence = [
             GroupEvidence(group, {m.name: m.identity for m in placement.members}, {})
             for group, placement in enumerate(attempt.groups)
@@ -36,8 +39,7 @@ class PartialSums:
     def list_missing_slices(self, group: int) -> list[int]:
         return [index for index in sorted(self.incomplete_slices) if group in self.missing[index]]
 
-    def take_evidence(self, group: int) -> GroupEvidence:
-        """Return what has not been judged yet."""
+    def reset_evidence(self, group: int) -> None:
+        """Leave the statements so far to the dispute that holds them."""
         evidence = self.evidence[group]
         self.evidence[group] = GroupEvidence(group, evidence.members, dict(evidence.rounds))
-        return evidence

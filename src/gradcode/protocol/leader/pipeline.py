@@ -9,7 +9,12 @@ from math import inf
 from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer
-from gradcode.protocol.dispatch_messages import Departure, GroupReport
+from gradcode.protocol.dispatch_messages import (
+    LATE_STEP_COUNT,
+    MAX_UNSAVED_STEPS,
+    Departure,
+    GroupReport,
+)
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.inbox import PartInbox
 from gradcode.protocol.leader.adjudicator import Adjudicator
@@ -19,6 +24,7 @@ from gradcode.protocol.leader.dispatchers import Dispatchers
 from gradcode.protocol.leader.disputes import Dispute
 from gradcode.protocol.leader.events import EventLog
 from gradcode.protocol.leader.fleet import Fleet, Member
+from gradcode.protocol.leader.inheritance import InheritedDisputes
 from gradcode.protocol.leader.launcher import Launcher, Parent
 from gradcode.protocol.leader.planner import Planner
 from gradcode.protocol.leader.saving import (
@@ -41,10 +47,8 @@ from gradcode.training.chain import Checkpoint
 from gradcode.training.numerics import NonFiniteGradient
 from gradcode.training.shard import JobResources, ShardFailure
 
-# One step computes while its parent is audited and its grandparent is saved.
-MAX_UNSAVED_STEPS = 3
 MAX_UNSAVED_CANDIDATES = 2
-# Saved or refused attempts whose late attestations are still adjudicated.
+# Saved or refused attempts that may keep their parents. Older ones are dormant until a report.
 RETIRED_ATTEMPT_COUNT = 4
 MAX_RETIRED_WEIGHT_BYTES = 128 << 20  # A larger parent is restored from the log for a dispute.
 MAX_BACKOFF_FACTOR = 64
@@ -84,13 +88,16 @@ class Pipeline:
         self.dispatchers = Dispatchers(environment, job.spec)
         self.inbox = PartInbox(environment, job.spec, job.layout, self._accept_part)
         self._adjudicator = Adjudicator(
-            environment, job, control, events, disputes, self.remove_member, self.advance
+            environment, job, control, events, self.remove_member, self.advance
         )
+        self.inherited = InheritedDisputes(environment, job, control, self._adjudicator, disputes)
         self.planner = Planner(job.spec, fleet, control, self.advance)
         self._launcher = Launcher(
             environment, job, term, fleet, self.dispatchers, self._adjudicator, self.advance
         )
         self._retired: dict[bytes, RetiredAttempt] = {}
+        self._dormant: dict[bytes, RetiredAttempt] = {}
+        self._traced_steps: dict[bytes, Step] = {}  # Refused while a sum was checked or traced.
         self._histories: defaultdict[int, VersionHistory] = defaultdict(VersionHistory)
         self._wait_reason: str | None = None
         self._is_saving = self._is_committing = self._is_advancing = self._is_stale = False
@@ -120,10 +127,17 @@ class Pipeline:
 
     def remove_member(self, name: str) -> None:
         member = self._fleet.remove_member(name)
-        if member and member.address is None:
+        is_excluded = name in self._adjudicator.excluded_names
+        if is_excluded or (member and member.address is None):
             names = (other for step in self.steps for other in step.attempt.dispatcher_names)
             for dispatcher in dict.fromkeys(names):
-                self.dispatchers.send_order(dispatcher, Departure(name))
+                self.dispatchers.send_order(dispatcher, Departure(name, is_excluded))
+        for step in self.steps if is_excluded else ():
+            step.handle_exclusion(name, self._adjudicator.excluded_names)
+
+    def get_relayed_step(self, step_id: bytes) -> Step | None:
+        """Return the step if it reads the replies of relays."""
+        return self.steps_by_id.get(step_id) or self._traced_steps.get(step_id)
 
     def send_live_plans(self, member: Member) -> None:
         if self.steps:
@@ -139,6 +153,8 @@ class Pipeline:
             if step in self.steps and step.phase != "verified":
                 step.collection.relays.hedge(now)
                 self._handle_stall(step, now)
+        for step in self._traced_steps.values():
+            step.collection.relays.hedge(now)
         self.advance()
 
     def advance(self) -> None:
@@ -152,13 +168,19 @@ class Pipeline:
                 self._is_stale = False
                 self._handle_reports()
                 self._advance_steps()
+            self._adjudicator.store_disputes()
         finally:
             self._is_advancing = False
 
     def _advance_steps(self) -> None:
-        self._adjudicator.resume_inherited(self.saved.state.version)
+        self.inherited.start_next_case(self.saved.state.version)
+        for step_id, step in list(self._traced_steps.items()):
+            step.continue_traces()
+            if not step.is_tracing:
+                del self._traced_steps[step_id]
         for retired in list(self._retired.values()):
             self._advance_retired(retired)
+        self._expire_attempts()
         if self.dispatchers.lost_names:
             self._retry_without_dispatchers()
         if self._ending is not None:
@@ -172,7 +194,7 @@ class Pipeline:
                 return
         if self.is_started and (parent := self._find_parent()):
             self._plan_step(parent)
-        if self._is_saving or not self._adjudicator.are_exclusions_saved:
+        if self._is_saving or not self._adjudicator.is_durable:
             return
         if self.saved.state.version >= self.record.target_version:
             if not self._adjudicator.has_open_evidence(self.saved.state.version):
@@ -186,6 +208,8 @@ class Pipeline:
         now = self._environment.get_time()
         while self.dispatchers.reports:
             report = self.dispatchers.reports.popleft()
+            if report.step_id in self._dormant:
+                self._retired[report.step_id] = self._dormant.pop(report.step_id)
             if step := self.steps_by_id.get(report.step_id):
                 step.handle_report(report, now)
                 self._handle_report(step.attempt, step.verifier, report, now)
@@ -246,7 +270,7 @@ class Pipeline:
         slice_count = self.planner.choose_slice_count(placement, self._job.layout.padded_length)
         live_steps = [s.attempt.plan.step_id for s in self.steps if s.phase != "verified"]
         step = self._launcher.create_step(parent, placement, slice_count, live_steps)
-        plan = step.attempt.plan
+        plan, step.attempt.traced_steps = step.attempt.plan, tuple(self._traced_steps)
         self.steps.append(step)
         self.steps_by_id[plan.step_id] = step
         self.inbox.open_step(plan.step_id, slice_count, plan.live_steps)
@@ -341,12 +365,13 @@ class Pipeline:
     def _discard_steps(self, start: int) -> None:
         for index, step in reversed(list(enumerate(self.steps))[start:]):
             is_parent_verified = index == 0 or self.steps[index - 1].has_final_scales
+            step.cancel()
             if is_parent_verified:
-                step.collection.dispute_repairs()
                 step.open_disputes()
+                if step.is_tracing:
+                    self._traced_steps[step.attempt.plan.step_id] = step
             if self._ending:  # Otherwise the next plan ends it, and workers keep their gradients.
                 step.attempt.send_to_all_groups(Release(step.attempt.plan.step_id, is_final=True))
-            step.cancel()
             self._histories[step.version].add_attempt(step)
             self._retire_step(step, is_parent_verified, None)
 
@@ -361,9 +386,14 @@ class Pipeline:
         self._retired[step_id] = RetiredAttempt(
             step.attempt, step.verifier, is_parent_verified, revision
         )
-        for key in list(self._retired)[:-RETIRED_ATTEMPT_COUNT]:
-            if self._retired[key].verifier.is_settled:
-                del self._retired[key]
+
+    def _expire_attempts(self) -> None:
+        for key, retired in list(self._retired.items())[:-RETIRED_ATTEMPT_COUNT]:
+            if not retired.verifier.has_open_cases and key not in self._traced_steps:
+                retired.verifier.recomputer.retire(keeps_weights=False)
+                self._dormant[key] = self._retired.pop(key)
+        for key in list(self._dormant)[: -LATE_STEP_COUNT - MAX_UNSAVED_STEPS]:
+            del self._dormant[key]
 
     def _advance_retired(self, retired: RetiredAttempt) -> None:
         verifier, version = retired.verifier, retired.attempt.plan.version
@@ -387,7 +417,7 @@ class Pipeline:
             step.has_final_scales
             and step.is_verified
             and step.verifier.is_settled
-            and self._adjudicator.are_exclusions_saved
+            and self._adjudicator.is_durable
         )
 
     def _save_step(self, step: Step) -> None:
@@ -446,7 +476,7 @@ class Pipeline:
             return
         # Evidence is judged first, unless that needs a store that does not answer.
         has_evidence = self._adjudicator.has_open_evidence(self.saved.state.version)
-        if has_evidence and not self._adjudicator.outage:
+        if (has_evidence or self._traced_steps) and not self._adjudicator.outage:
             return
         self.is_ended = True
         record = replace(self.record, state=state, message=message, invalid_version=invalid_version)

@@ -33,7 +33,7 @@ class AuditCapacity:
         return min(int(self._concurrency * step_seconds / seconds), self.max_cached_count)
 
 
-@dataclass
+@dataclass(eq=False)
 class Request:
     results: Results
     missing: set[int]
@@ -67,6 +67,10 @@ class Recomputer:
             if len(self._cache) + len(self._running) < self._capacity.max_cached_count:
                 self._start_shard(shard)
 
+    def has_started(self, shard: int) -> bool:
+        """Return whether a request for shard would start no computation."""
+        return shard in self._cache or shard in self._running
+
     def request(self, shards: Iterable[int], callback: Callable[[Results | None], None]) -> None:
         """callback gets None if the parent cannot be restored."""
         shards = list(shards)
@@ -81,7 +85,8 @@ class Recomputer:
             self._weights = None
 
     def _serve_requests(self) -> None:
-        for request in [request for request in self._requests if not request.missing]:
+        # A callback may make another request.
+        while request := next((item for item in self._requests if not item.missing), None):
             self._requests.remove(request)
             request.callback(request.results)
         if self._weights is not None:
@@ -99,7 +104,7 @@ class Recomputer:
         self._serve_requests()
 
     def _start_shard(self, shard: int) -> None:
-        if shard not in self._cache and shard not in self._running and self._weights is not None:
+        if not self.has_started(shard) and self._weights is not None:
             self._running.add(shard)
             compute = partial(self._compute_shard, self._weights, shard)
             self._environment.submit(self._capacity.executor, compute, partial(self._accept, shard))

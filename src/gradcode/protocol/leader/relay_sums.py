@@ -83,8 +83,7 @@ class Merge:
 
 @dataclass(frozen=True)
 class TraceResult:
-    wrong_sums: dict[int, IntegerArray]  # By group.
-    remainder: IntegerArray  # The sum of the other groups.
+    remainder: bytes  # The packed sum of the other groups.
     proof: FaultProof | None
 
 
@@ -112,22 +111,22 @@ def read_trace(
         compute_short_digest(payloads[traced.group]) != traced.digest for traced in reply.groups
     ):
         return None
-    try:
-        wrong_sums = {group: unpack_integers(data, length) for group, data in payloads.items()}
-    except ValueError:
-        return None
     remainder = trace.rejected.unpack_values(length).copy()
-    for group, values in wrong_sums.items():
+    for group, payload in payloads.items():
+        try:
+            values = unpack_integers(payload, length)
+        except ValueError:
+            return None
         remainder -= values
         # No parts decode to such a value, and a repair would mistake it for a wraparound.
         if (magnitude := max(int(values.max()), -int(values.min()))) > prime // 2:
             reason = f"signed a sum of slice {task.slice_index} that is no residue modulo {prime}"
             details = {"group": group, "largest_magnitude": magnitude}
             proof = FaultProof(signer, reason, statement, reply.signature, details)
-            return TraceResult(wrong_sums, remainder, proof)
-    other_groups = [group for group in trace.rejected.groups if group not in wrong_sums]
+            return TraceResult(b"", proof)
+    other_groups = [group for group in trace.rejected.groups if group not in payloads]
     if not trace.claims.find_wrong_segments(remainder, other_groups, segments):
-        return TraceResult(wrong_sums, remainder, None)
+        return TraceResult(pack_integers(remainder), None)
     # Fingerprints are linear, so this follows from the relay's two statements alone.
     proof = FaultProof(
         signer,
@@ -136,4 +135,4 @@ def read_trace(
         task.header.signature,
         {"trace_statement": statement, "trace_signature": reply.signature, "trace": trace.request},
     )
-    return TraceResult(wrong_sums, remainder, proof)
+    return TraceResult(b"", proof)

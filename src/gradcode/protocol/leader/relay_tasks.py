@@ -211,10 +211,13 @@ class RelayTasks:
         return max(self.decodable_at.get(group, default) for group in task.groups)
 
     def _list_missing_groups(self, task: RelayTask) -> list[int]:
-        return [group for group in task.groups if group in self._sums.missing[task.slice_index]]
+        """Return the groups whose sums the leader expects from the relay."""
+        missing = self._sums.missing[task.slice_index] - self._sums.withdrawn_groups
+        return [group for group in task.groups if group in missing]
 
     def _send_plans(self, tasks: Iterable[RelayTask], idle_relays: Iterable[Member] = ()) -> None:
         plan = self._attempt.plan
+        live_steps = (*self._attempt.traced_steps, *plan.live_steps)
         orders: dict[str, dict[int, tuple[int, ...]]] = {relay.name: {} for relay in idle_relays}
         merges: defaultdict[str, dict[int, MergeOrder]] = defaultdict(dict)
         for task in tasks:
@@ -223,7 +226,7 @@ class RelayTasks:
                 merges[task.relay.name][task.slice_index] = self.merges.create_order(task)
         for name, slices in orders.items():
             order = RelayPlan(
-                plan.step_id, plan.slice_count, slices, plan.live_steps, plan.version, merges[name]
+                plan.step_id, plan.slice_count, slices, live_steps, plan.version, merges[name]
             )
             self._attempt.environment.send(name, order)
 
@@ -239,7 +242,7 @@ class RelayTasks:
             task.state = "delivered"
             del self._open_tasks[task]
             self.merges.handle_direct_sum(task, payload)
-            if missing:
+            if not self._sums.missing[task.slice_index].isdisjoint(header.groups):
                 self._sums.add_sum(PartialSum(task.slice_index, header.groups, payload, task))
                 self._record_suspect_parts(task, header)
         self._advance()
@@ -274,10 +277,11 @@ class RelayTasks:
                 parts = traced.parts[: 4 * len(evidence.members)]
                 claim = RelayClaim(*signed, trace.reply.signature, index, traced.digest, parts)
                 evidence.relay_claims.append(claim)
-                if traced.group in missing:
-                    values = result.wrong_sums[traced.group]
-                    self._sums.add_sum(PartialSum(index, (traced.group,), values, "decoded"))
-            groups = tuple(g for g in trace.rejected.groups if g not in result.wrong_sums)
+                self._sums.suspect_groups[traced.group] = True
+                if traced.group in missing - self._sums.withdrawn_groups:
+                    payload = trace.payloads[traced.group]
+                    self._sums.add_sum(PartialSum(index, (traced.group,), payload, "decoded"))
+            groups = tuple(g for g in trace.rejected.groups if g not in trace.payloads)
             if not missing.isdisjoint(groups):
                 self._sums.add_sum(PartialSum(index, groups, result.remainder, task))
         self._advance()

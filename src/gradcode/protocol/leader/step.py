@@ -4,7 +4,7 @@ collecting -> checking -> auditing -> verified. A sum that fails its check leads
 from there to checking under a new key. The optimizer runs on each slice during the first phase.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass
 from functools import partial
 from typing import Literal
@@ -13,8 +13,8 @@ from gradcode.protocol.dispatch_messages import Blockage, GroupReport
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.candidate import CandidateStream, find_wrong_segments
 from gradcode.protocol.leader.collection import Collection
+from gradcode.protocol.leader.correction import Correction
 from gradcode.protocol.leader.disputes import Verdict
-from gradcode.protocol.leader.relay_sums import PartialSum
 from gradcode.protocol.leader.verifier import Verifier
 from gradcode.protocol.messages import Release
 from gradcode.schema.task import FloatArray
@@ -24,7 +24,7 @@ from gradcode.verification.check import Check
 from gradcode.verification.summary import Claims
 
 Phase = Literal["collecting", "checking", "auditing", "correcting", "verified"]
-WrongSums = list[tuple[PartialSum, tuple[int, ...]]]
+DEPLETED_FRACTION = 0.25  # Of a group's members, excluded during an attempt.
 
 
 @dataclass(frozen=True)
@@ -59,11 +59,11 @@ class Step:
         self._parent = parent
         self._advance = advance
         self._stream: CandidateStream | None = None
-        self._wrong_segments: set[int] = set()
-        self._right_sums: set[PartialSum] = set()  # Under the revision of the check below.
-        self._diagnosed_revision = 0
-        self._recomputing_groups: set[int] = set()
-        self._is_busy = False  # A check or a diagnosis runs.
+        self._correction: Correction | None = None
+        self._judged_groups: set[int] = set()  # A verdict on their messages is pending.
+        self._ordered_copies: set[tuple[str, int]] = set()  # By worker and shard.
+        self._false_copies: set[tuple[str, int]] = set()
+        self._is_checking = False
 
     @property
     def candidate(self) -> Candidate | None:
@@ -75,14 +75,34 @@ class Step:
         check, match = self.check, self.match
         return bool(check and match and not check.unverified and match.revision == check.revision)
 
+    @property
+    def is_tracing(self) -> bool:
+        """Whether a check or a trace may still expose the signer of a wrong sum."""
+        is_correcting = self._correction and not self._correction.is_idle
+        return bool(self._is_checking or is_correcting or self.collection.sums.disputed_groups)
+
     def handle_report(self, report: GroupReport, now: float) -> None:
         self.traffic[report.group] = (report.sender_count, report.sender_bytes, report.max_bytes)
         self.is_over_budget |= report.is_over_budget
         if report.blockage:
             self.blockages[report.group] = (report.blockage, now)
-        if self.phase == "collecting" and any(r.header.kind == "first" for r in report.rounds):
+        if self.phase == "collecting" and report.is_cut:
             self.milestones["compute"] = now
         self.collection.handle_report(report, now)
+        self._ordered_copies.update(report.ordered_copies)
+        self._recompute_false_sums()
+        for shard, checksums in report.checksums.items():
+            self.verifier.judge_checksums(shard, checksums, partial(self._add_false_copies, shard))
+
+    def handle_exclusion(self, name: str, excluded_names: Set[str]) -> None:
+        """Take the work of a depleted group from it, since the whole fleet would wait for it."""
+        for group, placed in enumerate(() if self.verifier.is_closed else self.attempt.groups):
+            remaining_names = placed.by_name.keys() - excluded_names
+            is_depleted = len(remaining_names) <= (1 - DEPLETED_FRACTION) * len(placed.members)
+            if is_depleted and name in placed.by_name:
+                self.verifier.move_audits(group, remaining_names)
+                if self.awaits_workers(group) and group not in self.collection.relays.decodable_at:
+                    self._recompute_group(group)
 
     def advance(self, is_parent_verified: bool, may_build: bool) -> None:
         """may_build is whether the memory for one more candidate is free."""
@@ -93,8 +113,11 @@ class Step:
         )
         if is_parent_verified:
             self.open_disputes()
-        if self.phase == "correcting":
-            self._correct_sum()
+        if self._correction:
+            self._correction.diagnose_sums()
+            if self._correction.is_finished:
+                self.phase, self._correction = "collecting", None
+                self.milestones["correction"] = now
         if self.phase == "collecting" and collection.is_complete:
             if "upload" not in self.milestones:
                 self.milestones["upload"] = now
@@ -117,7 +140,9 @@ class Step:
                 self.phase = "verified"
                 self.milestones["audit"] = now
                 self.verifier.is_closed = True
-                collection.sums.by_slice = [[] for _ in attempt.slices]
+                collection.free_sums()
+                while collection.sums.suspect_groups:
+                    self.verifier.release_evidence(collection.sums.suspect_groups.popitem()[0])
                 attempt.send_to_all_groups(Release(attempt.plan.step_id, is_final=True))
         if self.phase == "checking":
             self._start_check()
@@ -125,17 +150,34 @@ class Step:
     def open_disputes(self) -> None:
         self.verifier.open_disputes()
         self.verifier.exclude(self.collection.relays.proofs)
-        self._recompute_disputed_groups()
+        sums = self.collection.sums
+        # No repair will explain these wrong sums.
+        sums.disputed_groups |= sums.suspect_groups.keys() & sums.withdrawn_groups
+        for group in sorted(sums.disputed_groups - self._judged_groups):
+            self._recompute_group(group)
+            self._judge_group(group)
+        for group, has_changed in sums.suspect_groups.items():
+            if has_changed:
+                sums.suspect_groups[group] = False
+                self.verifier.hold_evidence(sums.evidence[group])
+
+    def continue_traces(self) -> None:
+        """Call after cancel, in place of advance, while is_tracing."""
+        self.open_disputes()
+        if self._correction:
+            self._correction.diagnose_sums()
 
     def awaits_workers(self, group: int) -> bool:
         sums = self.collection.sums
-        is_disputed = group in sums.disputed_groups or group in self._recomputing_groups
+        is_disputed = group in sums.disputed_groups or group in sums.withdrawn_groups
         return not is_disputed and bool(sums.list_missing_slices(group))
 
     def cancel(self) -> None:
         if self._stream:
             self._stream.cancel()
         self.verifier.is_closed = True
+        # No sum is needed any more, so none is repaired or rerouted.
+        self.collection.sums.withdrawn_groups.update(range(len(self.attempt.groups)))
 
     def _is_settled(self) -> bool:
         return self.verifier.is_settled and not self.collection.sums.disputed_groups
@@ -143,7 +185,7 @@ class Step:
     def _get_claims(self) -> Claims | None:
         """Return the accepted summaries, if nothing that is known may still change them."""
         check = self.check
-        if check is None or check.unaccepted or check.conflicts or self._is_busy:
+        if check is None or check.unaccepted or check.conflicts or self._is_checking:
             return None
         return check.get_claims(self.attempt.layout)
 
@@ -151,7 +193,7 @@ class Step:
         attempt, candidate, check = self.attempt, self.candidate, self.check
         if candidate is None or check is None or (claims := self._get_claims()) is None:
             return
-        self._is_busy, revision = True, check.revision
+        self._is_checking, revision = True, check.revision
 
         def check_sum() -> set[int] | Match:
             if wrong_segments := find_wrong_segments(attempt, candidate, claims):
@@ -162,92 +204,72 @@ class Step:
             return Match(claims, revision, ratios)
 
         def accept_result(result: set[int] | Match) -> None:
-            self._is_busy = False
+            self._is_checking = False
             if isinstance(result, Match):
+                if self.verifier.is_closed:
+                    return
                 self.phase, self.match = "auditing", result
                 attempt.environment.stage_payload(candidate.encode_payload(result.ratios))
                 self.milestones["fingerprints"] = attempt.environment.get_time()
                 attempt.send_to_all_groups(Release(attempt.plan.step_id, is_final=False))
             elif revision == check.revision:
-                self.phase, self._stream, self._wrong_segments = "correcting", None, result
-                self._right_sums, self._diagnosed_revision = set(), revision
+                self.phase, self._stream = "correcting", None
+                self._correction = Correction(
+                    attempt, self.collection, check, result, self._advance
+                )
                 self.rejected_count += 1
-                self._prefetch_lying_groups()
+                self._recompute_lying_groups(check)
             self._advance()
 
         attempt.environment.submit("check", check_sum, accept_result)
 
-    def _find_lying_groups(self) -> set[int]:
-        names = self.verifier.liar_names
-        groups = enumerate(self.attempt.groups)
-        return {group for group, placement in groups if not names.isdisjoint(placement.by_name)}
-
-    def _prefetch_lying_groups(self) -> None:
+    def _recompute_lying_groups(self, check: Check) -> None:
         """A worker that signed a wrong fingerprint has probably sent a wrong message too."""
-        for group in sorted(self._find_lying_groups()):
-            rounds = self.collection.sums.evidence[group].rounds.values()
-            if any(not self.verifier.liar_names.isdisjoint(r.combinations) for r in rounds):
-                self.verifier.recomputer.prefetch(self.attempt.spec.get_group_shards(group))
+        for shard, signers in sorted(check.signers.items()):
+            wrong = (names for digest, names in signers.items() if digest != check.accepted[shard])
+            self._add_false_copies(shard, [name for names in wrong for name in names])
 
-    def _correct_sum(self) -> None:
-        """Find the wrong partial sums. The old key may reject, but only a new one accepts."""
-        attempt, collection, check = self.attempt, self.collection, self.check
-        if collection.relays.is_tracing or check is None or self._is_busy:
-            return
-        if check.revision != self._diagnosed_revision:
-            self._right_sums, self._diagnosed_revision = set(), check.revision
-            self._wrong_segments = set(range(attempt.layout.segment_count))
-        unchecked = [
-            partial_sum
-            for index, segments in enumerate(attempt.slices)
-            if not self._wrong_segments.isdisjoint(segments)
-            for partial_sum in collection.sums.by_slice[index]
-            if partial_sum not in self._right_sums
-        ]
-        if not unchecked:
-            if collection.is_complete:
-                self.phase = "collecting"
-                self.milestones["correction"] = attempt.environment.get_time()
-        elif claims := self._get_claims():
-            self._is_busy = True
-            diagnose = partial(self._diagnose, unchecked, claims)
-            attempt.environment.submit("check", diagnose, partial(self._reject_sums, claims))
+    def _add_false_copies(self, shard: int, names: list[str]) -> None:
+        self._false_copies.update((name, shard) for name in names)
+        self._recompute_false_sums()
 
-    def _diagnose(self, partial_sums: list[PartialSum], claims: Claims) -> WrongSums:
-        results = []
-        for partial_sum in partial_sums:
-            segments = self.attempt.slices[partial_sum.slice_index]
-            values = partial_sum.unpack_values(self.attempt.layout.get_length(segments))
-            results.append(
-                (partial_sum, claims.find_wrong_segments(values, partial_sum.groups, segments))
-            )
-        return results
+    def _recompute_false_sums(self) -> None:
+        for _, shard in () if self.match else sorted(self._false_copies & self._ordered_copies):
+            self._recompute_group(shard // self.attempt.spec.shards_per_group)
 
-    def _reject_sums(self, claims: Claims, results: WrongSums) -> None:
-        self._is_busy, now = False, self.attempt.environment.get_time()
-        lying_groups = self._find_lying_groups()
-        for partial_sum, segments in results:
-            if not segments:
-                self._right_sums.add(partial_sum)
-            elif partial_sum in self.collection.sums.by_slice[partial_sum.slice_index]:
-                may_repair = lying_groups.isdisjoint(partial_sum.groups)
-                self.collection.reject_sum(partial_sum, segments, claims, may_repair, now)
-        self._advance()
+    def _recompute_group(self, group: int) -> None:
+        def accept_sums(verdict: Verdict) -> None:
+            if verdict.group_sums and not self.verifier.is_closed:
+                self.collection.accept_recomputed_sums(group, verdict.group_sums)
 
-    def _recompute_disputed_groups(self) -> None:
-        sums = self.collection.sums
-        for group in sorted(sums.disputed_groups - self._recomputing_groups):
-            sums.disputed_groups.remove(group)
-            self._recomputing_groups.add(group)
-            self.verifier.recompute_group(
-                sums.take_evidence(group), partial(self._accept_group, group)
-            )
+        if group not in self.collection.sums.withdrawn_groups:
+            self.attempt.event_counts["recomputed_groups"] += 1
+            self.collection.withdraw_group(group)
+            self.verifier.compute_group_sums(group, accept_sums)
+
+    def _judge_group(self, group: int) -> None:
+        sums, check = self.collection.sums, self.check
+
+        def close_evidence(results: object) -> None:
+            """The traces that arrived during the recomputation need no second one."""
+            sums.reset_evidence(group)
+            sums.suspect_groups.pop(group, None)
+            self.verifier.release_evidence(group)
+            if self.check is check:
+                sums.disputed_groups.discard(group)
+
+        evidence = sums.evidence[group]
+        sums.disputed_groups.remove(group)
+        self._judged_groups.add(group)
+        if group in sums.suspect_groups:
+            sums.suspect_groups[group] = False
+        self.verifier.recomputer.request(self.attempt.spec.get_group_shards(group), close_evidence)
+        self.verifier.judge_group(evidence, partial(self._accept_group, group))
 
     def _accept_group(self, group: int, verdict: Verdict) -> None:
-        self._recomputing_groups.remove(group)
+        self._judged_groups.remove(group)
         accuser = self.collection.relays.accusers.pop(group, None)
-        if accuser and not verdict.proofs and group not in self._find_lying_groups():
+        has_liar = not self.verifier.liar_names.isdisjoint(self.attempt.groups[group].by_name)
+        if accuser and not verdict.proofs and not has_liar:
             now = self.attempt.environment.get_time()
             self.attempt.fleet.add_penalty(accuser, now, 2, "it reported a false parity error")
-        if verdict.group_sums and not self.verifier.is_closed:
-            self.collection.accept_recomputed_sums(group, verdict.group_sums)

@@ -1,24 +1,29 @@
 """The attestations of one attempt, and the recomputations that complete or contradict them."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from functools import partial
 from typing import Any
 
 from gradcode.protocol.dispatch_messages import AuditOrder, GroupReport, KeyOrder
-from gradcode.protocol.leader.adjudicator import Adjudicator
+from gradcode.protocol.leader.adjudicator import Adjudicator, Case
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.audits import AuditDeal
+from gradcode.protocol.leader.conflicts import ConflictQueue
 from gradcode.protocol.leader.disputes import (
     Dispute,
     FaultProof,
     GroupEvidence,
     Verdict,
+    create_dispute,
     prove_false_attestations,
 )
-from gradcode.protocol.leader.recomputer import Recomputer
+from gradcode.protocol.leader.recomputer import Recomputer, Results
 from gradcode.protocol.messages import ErrorReport
-from gradcode.training.shard import ShardFailure
+from gradcode.training.shard import ShardFailure, ShardResult
 from gradcode.verification.check import KEY_SIZE, Check
+from gradcode.verification.summary import compute_checksum
+
+FALSE_CHECKSUM_PENALTY = 2  # A checksum is not signed, so it proves nothing.
 
 
 class Verifier:
@@ -37,12 +42,19 @@ class Verifier:
         self._open_count = 0  # Disputes that must end before the save.
         self._open_report_count = 0
         self._settling: set[tuple[bytes, int]] = set()  # By key and shard.
-        self._disputed: dict[tuple[bytes, int], int] = {}  # With the number of attestations stored.
+        signer_count = attempt.spec.config.coding.signer_count
+        self._conflicts = ConflictQueue(adjudicator, signer_count, self._add_conflict)
+        self._held_cases: dict[int, Case] = {}  # By group.
         self._error_reports: list[tuple[int, str, ErrorReport]] = []
 
     @property
     def is_settled(self) -> bool:
         return not self._open_count and not any(check.conflicts for check in self.checks.values())
+
+    @property
+    def has_open_cases(self) -> bool:
+        """Whether a dispute is open, even one that the save does not wait for."""
+        return bool(self._open_count or self._conflicts.open)
 
     @property
     def has_error_reports(self) -> bool:
@@ -81,11 +93,26 @@ class Verifier:
             self._send_counts(shard, self.deal.trust_shard(shard))
         self._settle_trusted_shards(shards)
 
+    def move_audits(self, group: int, remaining_names: Set[str]) -> None:
+        """Deal to other groups the foreign shards that remaining_names have not signed."""
+        check = next(reversed(self.checks.values()), None)
+        counts = self.deal.signer_counts[group]
+        for shard in sorted(counts.keys() - self._attempt.spec.get_group_shards(group)):
+            signers = {item.signer.name for item in check.attestations[shard]} if check else set()
+            if (missing_count := counts[shard] - len(signers & remaining_names)) > 0:
+                changed = self.deal.handle_shortfall(group, shard, missing_count)
+                self._send_counts(shard, [group, *changed])
+
     def open_disputes(self) -> None:
         """Call only when the parent is verified, so that any later leader can recompute it."""
         for check in self.checks.values():
             for shard in sorted(check.conflicts):
-                self._open_conflict(check, shard)
+                if (digest := check.get_recomputed_digest(shard)) is not None:
+                    check.conflicts.remove(shard)
+                    self.exclude(prove_false_attestations(check.attestations[shard], shard, digest))
+        for shard in self._conflicts.start_cases(self.checks.values(), self.is_closed):
+            if not self.is_closed:
+                self._send_counts(shard, self.deal.trust_shard(shard))
         while self._error_reports:
             group, name, report = self._error_reports.pop()
             signer = self._attempt.groups[group].by_name[name].identity
@@ -93,10 +120,50 @@ class Verifier:
             self._open_report_count += 1
             self._submit(dispute, partial(self._overrule_report, name, report))
 
-    def recompute_group(self, evidence: GroupEvidence, callback: Callable[[Verdict], None]) -> None:
-        shards = tuple(self._attempt.spec.get_group_shards(evidence.group))
-        key = next(reversed(self.checks), None)
-        self._submit(self._create_dispute(shards, key=key, group=evidence), callback)
+    def judge_checksums(
+        self, shard: int, checksums: dict[str, bytes], callback: Callable[[list[str]], None]
+    ) -> None:
+        """Recompute shard, and pass callback the workers that reported another checksum."""
+
+        def compare_checksums(results: Results | None) -> None:
+            if results and isinstance(result := results[shard], ShardResult):
+                expected, now = compute_checksum(result.quantized), attempt.environment.get_time()
+                names = [name for name, checksum in checksums.items() if checksum != expected]
+                for name in names:
+                    attempt.event_counts["false_checksums"] += 1
+                    reason = f"it reported a wrong checksum of shard {shard}"
+                    attempt.fleet.add_penalty(name, now, FALSE_CHECKSUM_PENALTY, reason)
+                callback(names)
+
+        attempt = self._attempt
+        self.recomputer.request([shard], compare_checksums)
+
+    def compute_group_sums(self, group: int, callback: Callable[[Verdict], None]) -> None:
+        shards = tuple(self._attempt.spec.get_group_shards(group))
+
+        def accept_verdict(verdict: Verdict) -> None:
+            if not self.is_closed:  # A cached shard needs no audit.
+                self.trust_shards(filter(self.recomputer.has_started, shards))
+            callback(verdict)
+
+        self._submit(self._create_dispute(shards, needs_sums=True), accept_verdict)
+
+    def hold_evidence(self, evidence: GroupEvidence) -> None:
+        """Store the messages of a wrong sum that may prove to be a wraparound."""
+        if case := self._held_cases.get(evidence.group):
+            self._adjudicator.update_case(case)
+        else:
+            self._held_cases[evidence.group] = self._adjudicator.add_case(
+                self._create_group_dispute(evidence), self.recomputer, lambda verdict: None
+            )
+
+    def release_evidence(self, group: int) -> None:
+        if case := self._held_cases.pop(group, None):
+            self._adjudicator.dismiss_case(case)
+
+    def judge_group(self, evidence: GroupEvidence, callback: Callable[[Verdict], None]) -> None:
+        self.release_evidence(evidence.group)
+        self._submit(self._create_group_dispute(evidence), callback)
 
     def exclude(self, proofs: Iterable[FaultProof]) -> None:
         plan = self._attempt.plan
@@ -106,10 +173,12 @@ class Verifier:
                 self._attempt.event_counts["convictions"] += 1
                 self._adjudicator.exclude(proof, plan.version, plan.parent_id)
 
-    def _create_dispute(self, shards: tuple[int, ...], **evidence: Any) -> Dispute:
-        plan = self._attempt.plan
-        context = (plan.version, plan.parent_id, plan.scales, plan.slice_count)
-        return Dispute(self._attempt.spec.job_id, *context, shards, **evidence)
+    def _create_dispute(self, shards: tuple[int, ...], **fields: Any) -> Dispute:
+        return create_dispute(self._attempt.spec.job_id, self._attempt.plan, shards, **fields)
+
+    def _create_group_dispute(self, evidence: GroupEvidence) -> Dispute:
+        shards = tuple(self._attempt.spec.get_group_shards(evidence.group))
+        return self._create_dispute(shards, key=next(reversed(self.checks), None), group=evidence)
 
     def _send_counts(self, shard: int, groups: Iterable[int]) -> None:
         for group in groups:
@@ -128,19 +197,15 @@ class Verifier:
                 self._settling.add((key, shard))
                 self._submit(self._create_dispute((shard,), key=key))
 
-    def _open_conflict(self, check: Check, shard: int) -> None:
-        attestations, cell = check.attestations[shard], (check.key, shard)
-        if (digest := check.get_recomputed_digest(shard)) is not None:
-            check.conflicts.remove(shard)
-            self.exclude(prove_false_attestations(attestations, shard, digest))
-        elif cell not in self._disputed:
-            self._disputed[cell] = len(attestations)
-            self._submit(self._create_dispute((shard,), key=check.key, attestations=attestations))
-            if not self.is_closed:
-                self._send_counts(shard, self.deal.trust_shard(shard))
-        elif self._disputed[cell] < len(attestations):  # The dispute shares this list.
-            self._disputed[cell] = len(attestations)
-            self._adjudicator.store_disputes()
+    def _add_conflict(self, check: Check, shard: int) -> Case:
+        attestations = check.attestations[shard]
+        dispute = self._create_dispute((shard,), key=check.key, attestations=attestations)
+
+        def accept_verdict(verdict: Verdict) -> None:
+            del self._conflicts.open[check.key, shard]
+            self._apply_verdict(dispute, verdict)
+
+        return self._adjudicator.add_case(dispute, self.recomputer, accept_verdict)
 
     def _submit(self, dispute: Dispute, callback: Callable[[Verdict], None] | None = None) -> None:
         is_blocking = dispute.has_evidence
@@ -152,7 +217,8 @@ class Verifier:
             if callback:
                 callback(verdict)
 
-        self._adjudicator.submit(dispute, self.recomputer, accept_verdict)
+        case = self._adjudicator.add_case(dispute, self.recomputer, accept_verdict)
+        self._adjudicator.start_case(case)
 
     def _apply_verdict(self, dispute: Dispute, verdict: Verdict) -> None:
         self.exclude(verdict.proofs)

@@ -1,6 +1,6 @@
 """A relay's state machine: decodes its slices of each group, and sends the leader their sum."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -44,6 +44,7 @@ from gradcode.protocol.statements import encode_trace_statement
 from gradcode.schema.job import JobSpec
 from gradcode.verification.fingerprint import compute_fingerprints
 
+MAX_RETAINED_TRACE_COUNT = 32
 Frame = tuple[Message, Buffer]
 
 
@@ -74,6 +75,7 @@ class RelayCore:
         self._inbox = PartInbox(environment, spec, self._layout, self._accept_part)
         self.merger = SumMerger(environment, self._layout, self.create_merged_sum)
         self._steps: dict[bytes, defaultdict[int, SliceState]] = {}
+        self._trace_replies: deque[Message] = deque(maxlen=MAX_RETAINED_TRACE_COUNT)
         self.request_receipts: Callable[[], None] = self.send_receipts  # A node may batch them.
 
     def handle_message(self, message: RelayOrder) -> None:
@@ -92,10 +94,17 @@ class RelayCore:
         else:
             segments = self._inbox.steps[message.step_id].slices[message.slice_index]
             trace = partial(self._trace, message, segments, dict(slices[message.slice_index].sums))
-            self.environment.submit("coding", trace, self._send_frames)
+            self.environment.submit("coding", trace, self._send_trace)
 
     def handle_part(self, sender: Identity, header: Part, payload: Buffer) -> None:
         self._inbox.handle_part(sender, header, payload)
+
+    def resend_traces(self, previous: "RelayCore | None") -> None:
+        """Give a new leader the signed parts that its predecessor may not have stored."""
+        if previous and previous.spec.job_id == self.spec.job_id:
+            self._trace_replies = previous._trace_replies
+            for reply in self._trace_replies:
+                self.environment.send(LEADER, reply)
 
     def send_receipts(self) -> None:
         for dispatcher, receipt in self._inbox.take_receipts():
@@ -176,6 +185,7 @@ class RelayCore:
         reply = TraceReply(trace.step_id, trace.slice_index, tuple(groups), signature)
         return [(reply, b""), *frames]
 
-    def _send_frames(self, frames: list[Frame]) -> None:
+    def _send_trace(self, frames: list[Frame]) -> None:
+        self._trace_replies.extend(reply for reply, _ in frames[:1])
         for frame in frames:
             self.environment.send(LEADER, *frame)

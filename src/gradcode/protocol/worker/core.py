@@ -34,7 +34,7 @@ from gradcode.schema.task import FloatArray
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 from gradcode.transport.frames import get_wire_size
-from gradcode.verification.summary import summarize_shard
+from gradcode.verification.summary import compute_checksum, summarize_shard
 
 # An audit of version N runs after the critical shards of N + 1, while the worker would otherwise
 # wait for the network, and before those of N + 2.
@@ -83,7 +83,7 @@ class Computation:
 
 
 class WorkerCore:
-    """gradcode.testing overrides compute_shard, encode_slice, summarize_shard and send_frame."""
+    """gradcode.testing overrides the five methods from compute_shard to send_frame."""
 
     def __init__(self, environment: Environment, job: JobResources, name: str) -> None:
         self.environment = environment
@@ -131,7 +131,7 @@ class WorkerCore:
         self.steps = {}
         self._advance()
 
-    # These four run the worker's side of the protocol. The first three run in executors.
+    # These five run the worker's side of the protocol. The first three run in executors.
 
     def compute_shard(
         self, step: WorkerStep, weights: FloatArray, shard: int
@@ -148,6 +148,9 @@ class WorkerCore:
         self, step: WorkerStep, key: bytes, shard: int, result: ShardResult
     ) -> bytes:
         return summarize_shard(self.job.layout, key, result)
+
+    def compute_checksum(self, shard: QuantizedShard) -> bytes:
+        return compute_checksum(shard)
 
     def send_frame(
         self, step: WorkerStep, destination: str, message: Message, payload: Buffer = b""
@@ -262,7 +265,9 @@ class WorkerCore:
         if not step.reported and shard in step.assignment.shards[: step.assignment.critical_count]:
             self._prefetch_batch(step.plan.version + 1, shard)  # The next step starts with it too.
         step.reported.add(shard)
-        self.send_frame(step, step.plan.dispatcher, Progress(step.plan.step_id, shard, seconds))
+        checksum = self.compute_checksum(step.results[shard].quantized)
+        progress = Progress(step.plan.step_id, shard, seconds, checksum)
+        self.send_frame(step, step.plan.dispatcher, progress)
 
     def _schedule_computation(self) -> None:
         needed = [
