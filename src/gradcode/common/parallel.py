@@ -34,9 +34,14 @@ def use_one_thread() -> None:
     _local.thread_count = 1
 
 
-def is_limited_to_one_thread() -> bool:
-    """Return whether this thread has called use_one_thread."""
-    return hasattr(_local, "thread_count")
+@contextmanager
+def limit_to_one_thread() -> Iterator[None]:
+    """Apply use_one_thread inside the block, on a thread that has not called it."""
+    use_one_thread()
+    try:
+        yield
+    finally:
+        del _local.thread_count
 
 
 def get_thread_count() -> int:

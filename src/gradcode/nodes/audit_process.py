@@ -1,178 +1,164 @@
-"""Computes a coordinator's audits of a small model in child processes.
+"""A child process that computes shards for a coordinator, and the parent's end of it.
 
-Audit threads compete with the leader's event loop for the interpreter lock, which slows every
-phase of a short step (journal/small-steps.md). A child is only an accelerator: whatever it cannot
-compute, the calling thread computes itself.
+The parent sends a request, and answers the child's reads until the result arrives. The weights and
+the result's arrays are in shared memory.
 """
 
-import logging
 import mmap
 import os
+import pickle
 import subprocess
 import sys
 import threading
-import weakref
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache, partial
 from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
+from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode._native.arrays import allocate_array
-from gradcode.common.parallel import get_thread_count, is_limited_to_one_thread
-from gradcode.compression.layout import Layout
-from gradcode.data.blobs import has_remote_dataset
+from gradcode._native.arrays import CACHE_LINE_SIZE, allocate_array
+from gradcode.errors import GradcodeError
 from gradcode.nodes.fork_server import SINGLE_THREAD_BLAS, exit_with_parent
-from gradcode.nodes.probe import RELEASE_DIGEST
-from gradcode.nodes.runtime import configure_allocator
+from gradcode.nodes.probe import ProbeResult, compute_probe, describe_difference
+from gradcode.nodes.runtime import configure_allocator, trim_heap
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import BlobReader, FloatArray
-from gradcode.tasks.forecaster import ForecastTask
-from gradcode.tasks.registry import create_task
-from gradcode.training.numerics import QuantizedShard
+from gradcode.schema.task import BlobReader, FloatArray, Task
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 
-logger = logging.getLogger(__name__)
-MIN_THREAD_COUNT = 4
-MAX_PARAMETER_COUNT = 1 << 23  # Each child holds its own copy of the weights.
-WARMUP_SHARD_COUNT = 2  # For each thread, so that a single dispute starts no process.
-REPLY_TIMEOUT_SECONDS = 5.0
+START_TIMEOUT_SECONDS = 600.0
+MIN_REPLY_TIMEOUT_SECONDS, REPLY_TIMEOUT_FACTOR = 5.0, 5  # The factor is of the probe's time.
 NICENESS = 19  # Audits are off the critical path.
+MAX_OOM_SCORE = "1000"  # The kernel kills such a process first when memory runs out.
 
 
-def map_vectors(descriptor: int, layout: Layout) -> tuple[FloatArray, NDArray[np.int16]]:
-    """Return the weights and the quantized values that a parent and its child share."""
-    values_size = 2 * layout.padded_length
-    os.ftruncate(descriptor, values_size + 4 * layout.parameter_count)
-    memory = np.frombuffer(mmap.mmap(descriptor, 0), np.uint8)
-    return memory[values_size:].view(np.float32), memory[:values_size].view(np.int16)
+@dataclass(frozen=True)
+class JoinRequest:
+    spec: JobSpec
+    create_task: Callable[[JobSpec, BlobReader], Task]
+    probe_scales: FloatArray
+    uses_parent_batches: bool
+
+
+def map_memory(descriptor: int, size: int = 0, offset: int = 0) -> NDArray[np.uint8]:
+    return np.frombuffer(mmap.mmap(descriptor, size, offset=offset), np.uint8)
 
 
 class AuditProcess:
-    """The parent's end, for one thread. The child ends with this object or with that thread."""
+    """For one thread at a time. The child ends with the thread that creates this object."""
 
-    def __init__(self, job: JobResources, read_blob: BlobReader) -> None:
-        self._spec, self._read_blob = job.spec, read_blob
-        self._is_ready = False
+    def __init__(
+        self, weights_descriptor: int, result_size: int, readers: Mapping[str, Callable[..., Any]]
+    ) -> None:
+        """readers holds the functions "read_blob" and "load_batch", which the child calls."""
+        self._readers = readers
+        self._timeout = START_TIMEOUT_SECONDS
         self._connection, child_end = Pipe()
-        with child_end, open(os.memfd_create("audit"), "rb") as memory:
-            descriptors = (child_end.fileno(), memory.fileno())
-            self._weights, self._values = map_vectors(memory.fileno(), job.layout)
+        with child_end, open(os.memfd_create("audit result"), "r+b") as file:
+            file.truncate(result_size)
+            self._result_memory = map_memory(file.fileno())
+            descriptors = (child_end.fileno(), weights_descriptor, file.fileno())
             self.process = subprocess.Popen(
                 [sys.executable, "-P", "-m", __name__, *map(str, (*descriptors, os.getpid()))],
                 stdin=subprocess.DEVNULL,
                 env=os.environ | SINGLE_THREAD_BLAS,
                 pass_fds=descriptors,
             )
-        weakref.finalize(self, _stop_process, self.process)
+
+    def run_join_test(self, request: JoinRequest, digest: str, checks: Mapping[str, str]) -> None:
+        """Load the job in the child. Raise unless its probe has this digest and these checks."""
+        probe: ProbeResult = self._call_child(request)
+        name = "quantized gradient digest"
+        expected, actual = {**checks, name: digest}, {**probe.checks, name: probe.digest}
+        if difference := describe_difference(expected, actual):
+            raise GradcodeError(difference)
+        self._timeout = max(MIN_REPLY_TIMEOUT_SECONDS, REPLY_TIMEOUT_FACTOR * probe.seconds)
 
     def compute_shard(
-        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
-    ) -> ShardResult | None:
-        """Return None while the child starts, or if the shard fails. Raise if the child fails."""
-        connection = self._connection
-        if not self._is_ready:
-            if not connection.poll():
-                return None
-            if connection.recv() != RELEASE_DIGEST:
-                raise OSError("the installed release differs from the running one")
-            connection.send_bytes(msgspec.msgpack.encode(self._spec))
-            self._is_ready = True
-        np.copyto(self._weights, weights)
-        connection.send((version, shard, scales))
-        while connection.poll(REPLY_TIMEOUT_SECONDS):
-            match connection.recv():
-                case str(digest):
-                    connection.send_bytes(self._read_blob(digest))
-                case (energies, loss):
-                    values = allocate_array(len(self._values), np.int16)
-                    np.copyto(values, self._values)
-                    return ShardResult(QuantizedShard(values, energies), loss)
-                case _:
-                    return None
-        raise TimeoutError(f"no reply within {REPLY_TIMEOUT_SECONDS} s")
-
-
-def _stop_process(process: subprocess.Popen[bytes]) -> None:
-    process.kill()
-    process.wait()
-
-
-class AuditThreadState(threading.local):
-    shard_count = 0
-    child: AuditProcess | None = None
-
-
-class OffloadingJobResources(JobResources):
-    """Gives each audit thread a child process. A thread whose child fails gets no other."""
-
-    def __init__(self, spec: JobSpec, read_blob: BlobReader) -> None:
-        super().__init__(spec, create_task(spec, read_blob))
-        self._read_blob = read_blob
-        self.thread_state = AuditThreadState()
-
-    def compute_shard(
-        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+        self, weights_offset: int, version: int, shard: int, scales: FloatArray
     ) -> ShardResult | ShardFailure:
-        state = self.thread_state
-        state.shard_count += is_limited_to_one_thread()
-        try:
-            # A new interpreter builds only the built-in class, not a subclass of this process.
-            if state.shard_count == WARMUP_SHARD_COUNT and type(self.task) is ForecastTask:
-                state.child = AuditProcess(self, self._read_blob)
-            if state.child and (
-                result := state.child.compute_shard(weights, version, shard, scales)
-            ):
-                return result
-        except Exception as error:  # Of the child or of read_blob, which fails again below.
-            logger.warning("an audit thread continues without its process: %s", repr(error))
-            state.child = None
-        return super().compute_shard(weights, version, shard, scales)
+        data, ranges = self._call_child((weights_offset, version, shard, scales))
+        memory = allocate_array(ranges[-1].stop if ranges else 0, np.uint8)
+        np.copyto(memory, self._result_memory[: len(memory)])
+        return pickle.loads(data, buffers=[memory[part] for part in ranges])
+
+    def stop(self) -> None:
+        """Any thread may call this. It does not wait."""
+        self.process.kill()
+        threading.Thread(target=self.process.wait, daemon=True).start()
+
+    def _call_child(self, request: object) -> Any:
+        connection = self._connection
+        connection.send(request)
+        while connection.poll(self._timeout):
+            reader_name, value = connection.recv()
+            if reader_name is None:
+                return value
+            reply = b""  # The child then reports a failed shard.
+            with suppress(Exception):
+                # Unlike connection.send, this does not move PyTorch tensors to shared memory.
+                reply = pickle.dumps(self._readers[reader_name](*value))
+            connection.send_bytes(reply)
+        raise TimeoutError(f"no reply within {self._timeout:.1f} s")
 
 
-def create_coordinator_resources(spec: JobSpec, read_blob: BlobReader) -> JobResources:
-    # Each child would import PyTorch, or download a remote dataset into a cache of its own.
-    if (
-        get_thread_count() >= MIN_THREAD_COUNT
-        and spec.inputs.parameter_count <= MAX_PARAMETER_COUNT
-        and spec.config.model.factory is None
-        and not has_remote_dataset(spec.inputs)
-    ):
-        return OffloadingJobResources(spec, read_blob)
-    return JobResources(spec, create_task(spec, read_blob))
+def _export_result(result: object, memory: NDArray[np.uint8]) -> tuple[bytes, list[slice]]:
+    """Return the pickle of result, and the ranges of memory that hold its out-of-band buffers."""
+    ranges: list[slice] = []
+
+    def store_buffer(buffer: pickle.PickleBuffer) -> bool:
+        """Return True for a buffer that does not fit, and therefore stays in the pickle."""
+        data, start = np.frombuffer(buffer.raw(), np.uint8), ranges[-1].stop if ranges else 0
+        start += -start % CACHE_LINE_SIZE
+        if start + len(data) > len(memory):
+            return True
+        ranges.append(slice(start, start + len(data)))
+        memory[ranges[-1]] = data
+        return False
+
+    return pickle.dumps(result, 5, buffer_callback=store_buffer), ranges
 
 
-def serve_parent(connection: Connection, memory_descriptor: int) -> None:
+def serve_parent(connection: Connection, weights_descriptor: int, result_descriptor: int) -> None:
     lock = threading.Lock()
 
-    def read_blob(digest: str) -> bytes:
+    def call_parent(reader_name: str, *arguments: object) -> Any:
         with lock:
-            connection.send(digest)
-            return connection.recv_bytes()
+            connection.send((reader_name, arguments))
+            if not (reply := connection.recv_bytes()):
+                raise OSError(f"{reader_name}{arguments} has failed in the parent process")
+        return pickle.loads(reply)
 
-    connection.send(RELEASE_DIGEST)
-    spec = msgspec.msgpack.decode(connection.recv_bytes(), type=JobSpec)
-    request = connection.recv()  # It precedes the reply to any read_blob.
-    job = JobResources(spec, create_task(spec, read_blob))
-    weights, values = map_vectors(memory_descriptor, job.layout)
+    request: JoinRequest = connection.recv()
+    task = request.create_task(request.spec, partial(call_parent, "read_blob"))
+    if request.uses_parent_batches:
+        task.load_batch = partial(call_parent, "load_batch")  # type: ignore[method-assign]
+    job = JobResources(request.spec, task)
+    probe = compute_probe(job, task.create_weights(), request.probe_scales)
+    trim_heap()
+    connection.send((None, probe))
+    map_weights = cache(partial(map_memory, weights_descriptor, 4 * job.layout.parameter_count))
+    result_memory = map_memory(result_descriptor)
     while True:
-        result = job.compute_shard(weights, *request)
-        if isinstance(result, ShardResult):
-            np.copyto(values, result.quantized.values)
-            connection.send((result.quantized.energies, result.loss))
-        else:
-            connection.send(None)
-        request = connection.recv()
+        offset, *arguments = connection.recv()
+        result = job.compute_shard(map_weights(offset).view(np.float32), *arguments)
+        connection.send((None, _export_result(result, result_memory)))
+        del result  # The next shard reuses its memory.
 
 
 def main() -> None:
-    connection_descriptor, memory_descriptor, parent_pid = map(int, sys.argv[1:])
+    connection_descriptor, *memory_descriptors, parent_pid = map(int, sys.argv[1:])
     exit_with_parent(parent_pid)
     os.nice(NICENESS)
+    with suppress(OSError):  # A container may mount /proc read-only.
+        Path("/proc/self/oom_score_adj").write_text(MAX_OOM_SCORE)
     configure_allocator()
     with suppress(EOFError, ConnectionError, KeyboardInterrupt):
-        serve_parent(Connection(connection_descriptor), memory_descriptor)
+        serve_parent(Connection(connection_descriptor), *memory_descriptors)
 
 
 if __name__ == "__main__":

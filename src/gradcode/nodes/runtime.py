@@ -7,16 +7,18 @@ import os
 import signal
 import sys
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from math import inf
 from typing import Protocol, TypeVar
 
 import uvloop
 
 from gradcode.common.hashing import Buffer
-from gradcode.common.parallel import use_one_thread
+from gradcode.common.parallel import limit_to_one_thread, use_one_thread
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Executor
 from gradcode.protocol.messages import Message
@@ -26,13 +28,16 @@ M_TRIM_THRESHOLD, M_MMAP_MAX, M_ARENA_MAX = -1, -4, -8
 # A kernel thread that returns to Python must not wait 5 ms for the interpreter lock.
 SWITCH_INTERVAL_SECONDS = 0.0005
 MAX_TICK_DELAY_SECONDS = 0.005
+# A shorter coding task runs on the event loop, since two handoffs between threads take as long.
+MAX_INLINE_SECONDS = 0.0015
 # Gradients yield the processor to encoding, transfers and updates, which a step waits for.
 GRADIENT_NICENESS = 10
+# The next step does not wait for these, so they start after the queued frames have been written.
+BACKGROUND_EXECUTORS = ("audit", "check", "batch")
 # A kernel that waited for the shared pool would queue behind a gradient.
 INITIALIZERS: dict[Executor, Callable[[], object]] = {
     "gradient": partial(os.nice, GRADIENT_NICENESS),  # On Linux, of this thread and its pool.
     "audit": use_one_thread,
-    "coding": use_one_thread,
 }
 
 
@@ -95,6 +100,8 @@ class NodeEnvironment:
             for name, count in thread_counts.items()
         }
         self.failure: asyncio.Future[None] = self._loop.create_future()
+        self._coding_seconds: dict[str, float] = {}  # The last CPU time, by function name.
+        self._inline_tasks: deque[Callable[[], None]] = deque()
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -111,11 +118,48 @@ class NodeEnvironment:
         function: Callable[[], Result],
         callback: Callable[[Result], None],
     ) -> None:
+        if executor in BACKGROUND_EXECUTORS:
+            submit = partial(self._submit_to_thread, executor, function, callback)
+            self._loop.call_soon(self.run_event, submit)
+        elif executor == "coding":
+            self._submit_coding_task(function, callback)
+        else:
+            self._submit_to_thread(executor, function, callback)
+
+    def _submit_to_thread(
+        self, executor: Executor, function: Callable[[], Result], callback: Callable[[Result], None]
+    ) -> None:
         def schedule_callback(future: Future[Result]) -> None:
             self.post_event(lambda: callback(future.result()))
 
         if not self.failure.done():
             self.executors[executor].submit(function).add_done_callback(schedule_callback)
+
+    def _submit_coding_task(
+        self, function: Callable[[], Result], callback: Callable[[Result], None]
+    ) -> None:
+        name = getattr(function, "func", function).__qualname__
+
+        def run_task() -> Result:
+            started_at = time.thread_time()
+            with limit_to_one_thread():
+                result = function()
+            self._coding_seconds[name] = time.thread_time() - started_at
+            return result
+
+        if self._coding_seconds.get(name, inf) > MAX_INLINE_SECONDS:
+            self._submit_to_thread("coding", run_task, callback)
+            return
+        if not self._inline_tasks:
+            self._loop.call_soon(self._run_inline_task)
+        self._inline_tasks.append(lambda: callback(run_task()))
+
+    def _run_inline_task(self) -> None:
+        """Run one task for each iteration of the loop, so that the sockets are served between."""
+        self.run_event(self._inline_tasks[0])
+        self._inline_tasks.popleft()
+        if self._inline_tasks:
+            self._loop.call_soon(self._run_inline_task)
 
     def post_event(self, handler: Callable[[], None]) -> None:
         """Schedule run_event(handler) on the event loop, from any thread."""

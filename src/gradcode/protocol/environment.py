@@ -46,7 +46,7 @@ class LeaderEnvironment(Environment, Protocol):
     def publish_chunk(
         self, parent_id: str, index: int, chunk: Buffer, relay_names: Sequence[str]
     ) -> None:
-        """Push a chunk of parent_id's update to the workers. Any thread may call this.
+        """Push a chunk of parent_id's update to the workers.
 
         Workers expect chunk index from relay index modulo the length of their directory, and
         from the leader if it is empty. A later chunk with the same index replaces this one.

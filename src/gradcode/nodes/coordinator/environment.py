@@ -12,11 +12,13 @@ from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_thread_count
 from gradcode.history.reader import HistoryError, restore_checkpoint
 from gradcode.nodes.chunk_feed import ChunkFeed
+from gradcode.nodes.coordinator.audit_pool import count_audit_processes
 from gradcode.nodes.coordinator.staging import PayloadStager
 from gradcode.nodes.coordinator.standby import LoadedJob
 from gradcode.nodes.coordinator.weight_server import WeightServer
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.leader.recomputer import AuditCapacity
 from gradcode.protocol.messages import Message, UpdateChunk, UpdateManifest
 from gradcode.schema.records import CONTROL_STREAM, ControlState, VersionRecord
 from gradcode.schema.task import FloatArray
@@ -83,7 +85,16 @@ class LeadershipEnvironment(NodeEnvironment):
         self.chunk_feed = ChunkFeed(send)  # For the workers without relays.
 
     def set_job(self, job: LoadedJob | None) -> None:
+        if self._job:
+            self._job.resources.stop_pool()
         self._job = job
+        if (
+            job
+            and not self.failure.done()
+            and AuditCapacity(self, job.resources).executor == "audit"
+        ):
+            count = count_audit_processes(job.resources.spec, self.audit_thread_count)
+            job.resources.start_pool(count, job.probe_scales, job.probe_digest, job.probe_checks)
         self.weights = WeightServer(lambda: job.checkpoint) if job else None
         self.chunk_feed.clear_chunks()
 
@@ -93,13 +104,10 @@ class LeadershipEnvironment(NodeEnvironment):
     def publish_chunk(
         self, parent_id: str, index: int, chunk: Buffer, relay_names: Sequence[str]
     ) -> None:
-        def send_chunk() -> None:
-            header = UpdateChunk(parent_id, index)
-            for name in relay_names:
-                self.send(name, header, chunk)
-            self.chunk_feed.add_chunk(header, chunk)
-
-        self.post_event(send_chunk)
+        header = UpdateChunk(parent_id, index)
+        for name in relay_names:
+            self.send(name, header, chunk)
+        self.chunk_feed.add_chunk(header, chunk)
 
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         if self.weights:
@@ -189,5 +197,7 @@ class LeadershipEnvironment(NodeEnvironment):
 
     def close(self) -> None:
         super().close()
+        if self._job:
+            self._job.resources.stop_pool()
         for task in self._tasks:
             task.cancel()

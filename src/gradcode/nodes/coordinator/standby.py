@@ -16,20 +16,20 @@ from functools import partial
 
 from gradcode.errors import GradcodeError
 from gradcode.history.reader import apply_entry, read_input_blob, restore_checkpoint
-from gradcode.nodes.audit_process import create_coordinator_resources
+from gradcode.nodes.coordinator.audit_pool import OffloadingJobResources
 from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.nodes.runtime import trim_heap
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.storage.replica import Replica
+from gradcode.tasks.registry import create_task
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.chain import (
     Checkpoint,
     create_checkpoint,
     encode_checkpoint,
 )
-from gradcode.training.shard import JobResources
 
 logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.2
@@ -41,7 +41,7 @@ MAX_STANDBY_LAG_SECONDS = 5.0
 
 @dataclass
 class LoadedJob:
-    resources: JobResources
+    resources: OffloadingJobResources
     probe_scales: FloatArray
     probe_digest: str
     probe_checks: dict[str, str]
@@ -52,7 +52,7 @@ class LoadedJob:
 
 def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
     try:
-        resources = create_coordinator_resources(spec, read_blob)
+        resources = OffloadingJobResources(spec, create_task(spec, read_blob), read_blob)
         checkpoint = create_checkpoint(resources.numerics, resources.task)
     except GradcodeError:
         raise

@@ -1,0 +1,173 @@
+"""Computes a leader's audits in child processes.
+
+Audit threads compete with the leader's event loop for the interpreter lock, and those of a PyTorch
+model take turns (journal/small-steps.md). A child is only an accelerator: whatever it cannot
+compute, the calling thread computes itself.
+"""
+
+import logging
+import mmap
+import os
+import threading
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+import numpy as np
+import psutil
+
+from gradcode.data.blobs import has_remote_dataset
+from gradcode.nodes.audit_process import AuditProcess, JoinRequest, map_memory
+from gradcode.protocol.leader.audits import select_trusted_shards
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import BlobReader, FloatArray, Task
+from gradcode.training.shard import JobResources, ShardFailure, ShardResult
+
+logger = logging.getLogger(__name__)
+MIN_AUDIT_THREAD_COUNT = 3
+MAX_SHARDS_PER_THREAD = 4  # In one step that latency limits.
+MEMORY_FRACTION = 0.25  # Of the available memory, if each child is as large as its parent.
+
+
+def count_audit_processes(spec: JobSpec, audit_thread_count: int) -> int:
+    """Return 0 for a job in which the leader recomputes only the occasional shard."""
+    if audit_thread_count < MIN_AUDIT_THREAD_COUNT:
+        return 0
+    shard_count = len(select_trusted_shards(spec, MAX_SHARDS_PER_THREAD * audit_thread_count))
+    memory_bytes = int(MEMORY_FRACTION * psutil.virtual_memory().available)
+    return min(shard_count, audit_thread_count, memory_bytes // psutil.Process().memory_info().rss)
+
+
+@dataclass
+class WeightSlot:
+    offset: int
+    weights: FloatArray
+    get_source: Callable[[], FloatArray | None] = lambda: None
+    user_count: int = 0
+
+
+class SharedWeights:
+    """One copy in shared memory of each weight vector that children compute on. Thread-safe."""
+
+    def __init__(self) -> None:
+        self.descriptor = os.memfd_create("audit weights")
+        weakref.finalize(self, os.close, self.descriptor)
+        self._slots: list[WeightSlot] = []
+        self._lock = threading.Lock()
+
+    @contextmanager
+    def share_weights(self, weights: FloatArray) -> Iterator[int]:
+        """Yield the offset of a copy of weights, which must be immutable."""
+        with self._lock:
+            slot = next((slot for slot in self._slots if slot.get_source() is weights), None)
+            if slot is None:
+                slot = self._find_free_slot(weights.nbytes)
+                np.copyto(slot.weights, weights)
+                slot.get_source = weakref.ref(weights)
+            slot.user_count += 1
+        try:
+            yield slot.offset
+        finally:
+            with self._lock:
+                slot.user_count -= 1
+
+    def _find_free_slot(self, size: int) -> WeightSlot:
+        if slot := next((slot for slot in self._slots if not slot.user_count), None):
+            return slot
+        offset = len(self._slots) * (size + -size % mmap.ALLOCATIONGRANULARITY)
+        os.ftruncate(self.descriptor, offset + size)
+        memory = map_memory(self.descriptor, size, offset)
+        self._slots.append(WeightSlot(offset, memory.view(np.float32)))
+        return self._slots[-1]
+
+
+class AuditPool:
+    """A child is used once it has passed the join test. One that fails is not replaced."""
+
+    def __init__(self, job: JobResources, read_blob: BlobReader, process_count: int) -> None:
+        """Call on the event loop's thread, since the children end with the calling thread."""
+        self._weights = SharedWeights()
+        readers: dict[str, Callable[..., object]] = {
+            "read_blob": lambda digest: bytes(read_blob(digest)),
+            "load_batch": job.task.load_batch,
+        }
+        result_size = 3 * job.layout.padded_length  # Only written pages take memory.
+        self.children: list[AuditProcess] = []
+        self.idle_children: deque[AuditProcess] = deque()
+        self._is_closed = False
+        try:
+            for _ in range(process_count):
+                self.children.append(AuditProcess(self._weights.descriptor, result_size, readers))
+        except OSError as error:
+            logger.warning("cannot start an audit process: %s", error)
+
+    def start_join_tests(
+        self, request: JoinRequest, digest: str, checks: Mapping[str, str]
+    ) -> None:
+        def run_join_test(child: AuditProcess) -> None:
+            with self._release_child(child):
+                child.run_join_test(request, digest, checks)
+
+        for child in self.children:
+            threading.Thread(target=run_join_test, args=[child], daemon=True).start()
+
+    def compute_shard(
+        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+    ) -> ShardResult | ShardFailure | None:
+        """Return None if no child is idle, or if the child fails."""
+        with (
+            suppress(IndexError),
+            self._release_child(child := self.idle_children.pop()),
+            self._weights.share_weights(weights) as offset,
+        ):
+            return child.compute_shard(offset, version, shard, scales)
+        return None
+
+    def close(self) -> None:
+        self._is_closed = True
+        for child in self.children:
+            child.stop()
+
+    @contextmanager
+    def _release_child(self, child: AuditProcess) -> Iterator[None]:
+        """Make child idle after the block. After an exception, stop it instead."""
+        try:
+            yield
+            self.idle_children.append(child)
+        except Exception as error:
+            if not self._is_closed:
+                logger.warning("audits continue without one of their processes: %s", repr(error))
+            child.stop()
+
+
+class OffloadingJobResources(JobResources):
+    def __init__(self, spec: JobSpec, task: Task, read_blob: BlobReader) -> None:
+        super().__init__(spec, task)
+        self._read_blob = read_blob
+        self.pool: AuditPool | None = None
+
+    def start_pool(
+        self, process_count: int, scales: FloatArray, digest: str, checks: Mapping[str, str]
+    ) -> None:
+        """scales, digest and checks are those of this process's probe."""
+        self.stop_pool()
+        self.pool = AuditPool(self, self._read_blob, process_count)
+        # Each child would download a remote dataset into a cache of its own.
+        is_remote = has_remote_dataset(self.spec.inputs)
+        request = JoinRequest(self.spec, type(self.task), scales, uses_parent_batches=is_remote)
+        self.pool.start_join_tests(request, digest, checks)
+
+    def stop_pool(self) -> None:
+        if self.pool:
+            self.pool.close()
+        self.pool = None
+
+    def compute_shard(
+        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+    ) -> ShardResult | ShardFailure:
+        result = (pool := self.pool) and pool.compute_shard(weights, version, shard, scales)
+        if isinstance(result, ShardResult):
+            return result
+        return super().compute_shard(weights, version, shard, scales)
