@@ -73,3 +73,8 @@ of two windows lost, before a future ratio of 0.69, which ruled out "at least ha
 On the final horizons the gate passes all eleven sets. One is a wrong pass: monthly M1 validates at
 0.99 and scores 1.16. Wrong rejections remain possible: the first of the chained flights jobs failed
 at 1.30, and I did not score its future.
+
+Six more sets and three earlier dates of the eleven gave two wrong rejections in 39 jobs. Prisoners
+validated at 1.34 on a single window and scored 0.75; flights at 1.16 on three and scored 0.84. A
+margin that passes both would also pass some of the overfitted weekly models above (1.1 to 2.9), so
+it stays at 10%.

@@ -77,8 +77,49 @@ The default job on the last horizons, which none of the above used.
 | Flights | 0.95 | 0.94 |
 
 An earlier run, with another shard count and dataset format, gave 0.72 on quarterly M1 and 0.95 on
-house sales, and the same side of 1 everywhere. Monthly M1 remains a miss. I did not tune against it,
-since that would spend the test.
+house sales, and the same side of 1 everywhere.
+
+## Monthly M1
+
+On the last horizon the model wins 64% of the series. One noisy series, MRF1, has 16% of the volume
+and stops growing at the origin. It costs 0.041 of WAPE, more than the whole gap of 0.031. The network
+extrapolates a trend in proportion to a window's scale, which for a noisy series is mostly noise.
+
+That diagnosis read the test window. The options were then compared only on the three earlier
+horizons of the eleven sets and of two synthetic freight tables (200k parameters, 200 steps of 1,024,
+float gradients). A second seed left the first row's mean unchanged.
+
+| Change, each by itself | Geometric mean of 39 ratios |
+| --- | --- |
+| None | 0.754 |
+| **A scale of at least 10% of the mean**; 20%; 30% | **0.744**; 0.746; 0.748 |
+| Loss weighted by the scale over the mean | 0.748 |
+| Noise added to the context | 0.749 |
+| 0.3 times the decay; a decay of at least 30 | 0.753; 0.771 |
+| One more season of context; no context shorter than a season | 0.760; 0.764 |
+| Square roots of the targets | 0.761 |
+| A fifth of the windows mirrored | 0.770 |
+
+| Beside the 10% | Mean |
+| --- | --- |
+| Loss weighted by the root of the scale over the mean | 0.740, too little for its code |
+| The baseline moved to the last season's level | 0.745 |
+| The forecast's level shrunk toward seasonal naive's by 1 / (1 + k × relative noise²), k = 16; 64 | 0.743; 0.747. Costs 3 to 12% on the freight tables. |
+
+On forecasts of the default job, a fixed blend with 15, 30 or 50% of seasonal naive gave 0.763, 0.789
+and 0.833 against 0.754, and still lost to it on at least three of 37 horizons.
+
+Jobs of revision 3 use the 10%. The last horizons were scored once, after that choice:
+
+| Table | Before | After |
+| --- | --- | --- |
+| M1 monthly; M1 quarterly; M3 monthly | 1.16; 0.88; 0.84 | **1.13**; 0.52; 0.81 |
+| The other eight | | Within 0.03 |
+| New: M1 yearly; M3 yearly; M3 other | 0.72; 0.96; 0.70 | 0.73; 0.98; 0.75 |
+| New: tourism yearly; visitor nights; prisoners | 0.91; 1.24; 0.87 | 0.91; **1.23**; 0.75 |
+
+So the gain on new sets is under 1%, and monthly M1 remains a miss. Visitor nights is another, on
+which LightGBM scores 1.27. No variant beat seasonal naive on all 39 horizons.
 
 ## Clipping and the cosine schedule
 

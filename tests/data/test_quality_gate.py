@@ -21,6 +21,7 @@ from gradcode.common.hashing import compute_digest
 from gradcode.data.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.quality import judge_quality
+from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.validation import compute_validation_metrics
 
 GATED = TrainingConfig(quality_gate=True)
@@ -76,6 +77,17 @@ def test_revision_1_keeps_its_weights_and_its_export(tmp_path):
         compute_digest((tmp_path / "model/model.json").read_bytes())
         == "8bae3356e7c4217cf05fc6f08901569e5b13d08a4aa595ff50cf0b372c00b47a"
     )
+
+
+@pytest.mark.parametrize(("revision", "expected_scale"), [(2, 10), (3, 100)])
+def test_least_scale_of_a_small_table_depends_on_the_revision(tmp_path, revision, expected_scale):
+    table = write_csv(tmp_path / "table.csv", [("a", get_date(day), 1000) for day in range(99)])
+    spec = create_spec(tmp_path / "run", table, revision=revision)
+    assert np.allclose(open_task(spec).load_batch(1, 0).scales, expected_scale)
+    export_model(spec, tmp_path / "model")
+    description = load_model(str(tmp_path / "model")).description
+    assert description.format_version == revision
+    assert 1000 * description.architecture.features.min_relative_scale == expected_scale
 
 
 @pytest.fixture(scope="module")

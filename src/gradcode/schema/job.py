@@ -10,7 +10,7 @@ from gradcode.errors import InputError
 from gradcode.redaction import redact_struct
 from gradcode.schema.config import JobConfig, Precision, Routing
 
-JOB_REVISION = 2
+JOB_REVISION = 3
 DEFAULT_GROUP_SIZE = 16
 TARGET_SHARD_SAMPLES = 512
 MAX_SHARD_FACTOR = 8

@@ -12,6 +12,9 @@ from gradcode.schema.task import FloatArray
 MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
 MAX_TARGET = 100.0
 MIN_RELATIVE_SCALE = 0.01
+# With the lower limit, the growth of a smooth series is many scales long, and a network with few
+# examples applies it to noisy series too (journal/small-tables.md).
+SMALL_TABLE_MIN_RELATIVE_SCALE = 0.1
 MIN_SCALE = 1e-30
 YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
@@ -31,6 +34,7 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     # The network predicts the difference from a mean of the last seasons, so that weight decay
     # shrinks the forecast toward that mean. It is for small tables (journal/small-tables.md).
     has_seasonal_baseline: bool = False
+    min_relative_scale: float = MIN_RELATIVE_SCALE  # A window's least scale, over its mean.
 
     @property
     def covariate_length(self) -> int:
@@ -122,7 +126,7 @@ def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     lags[is_absent] = 0
     magnitudes = np.abs(centers)
     deviations = np.abs(lags).sum(axis=1, keepdims=True) / counts
-    scales = np.maximum(deviations, MIN_RELATIVE_SCALE * magnitudes)
+    scales = np.maximum(deviations, spec.min_relative_scale * magnitudes)
     # A history of zeros has no scale: its forecast is zero, and it does not enter the loss.
     has_scale = scales > MIN_SCALE
     divisors = np.where(has_scale, scales, np.float32(1))

@@ -14,7 +14,11 @@ from gradcode.errors import InputError
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader, FloatArray
-from gradcode.tasks.forecast_features import FeatureSpec, choose_context_length
+from gradcode.tasks.forecast_features import (
+    SMALL_TABLE_MIN_RELATIVE_SCALE,
+    FeatureSpec,
+    choose_context_length,
+)
 from gradcode.tasks.forecast_model import ForecastModel, load_model
 from gradcode.tasks.forecast_network import Architecture, Network, choose_architecture
 from gradcode.tasks.forecast_regularization import choose_weight_decay, estimate_table_size
@@ -127,6 +131,8 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     size = estimate_table_size(dataset, features.season_length)
     if model is None:
         features = replace(features, has_seasonal_baseline=revision > 1 and size.is_small)
+        if revision > 2 and size.is_small:
+            features = replace(features, min_relative_scale=SMALL_TABLE_MIN_RELATIVE_SCALE)
         shape = dataset.manifest.series_count, dataset.manifest.max_series_length
         network = Network(
             choose_architecture(features, *shape, config.model.parameters, config.model.quantiles)

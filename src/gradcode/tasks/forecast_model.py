@@ -11,13 +11,13 @@ from gradcode.data.windows import Windows
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecast_features import FeatureSpec, build_batch
+from gradcode.tasks.forecast_features import MIN_RELATIVE_SCALE, FeatureSpec, build_batch
 from gradcode.tasks.forecast_network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
 TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.
 WEIGHTS_FILE = "model.safetensors"
-SEASONAL_BASELINE_VERSION = 2
+SEASONAL_BASELINE_VERSION, RELATIVE_SCALE_VERSION = 2, 3
 
 
 class ModelDescription(Struct, frozen=True):
@@ -38,6 +38,8 @@ class ForecastModel(Struct, frozen=True):
 
 def choose_export_version(features: FeatureSpec) -> int:
     """Return the lowest format_version whose readers forecast correctly with features."""
+    if features.min_relative_scale != MIN_RELATIVE_SCALE:
+        return RELATIVE_SCALE_VERSION
     return SEASONAL_BASELINE_VERSION if features.has_seasonal_baseline else 1
 
 
@@ -78,7 +80,7 @@ def load_model(location: str) -> ForecastModel:
             f"{location} is not an export of the built-in forecaster: it has no {DESCRIPTION_FILE}"
         )
     path = f"{directory}/{DESCRIPTION_FILE}"
-    description = decode_document(data, ModelDescription, path, SEASONAL_BASELINE_VERSION)
+    description = decode_document(data, ModelDescription, path, RELATIVE_SCALE_VERSION)
     network = Network(description.architecture)
     path = f"{directory}/{WEIGHTS_FILE}"
     if (data := read_file(directory, WEIGHTS_FILE)) is None:
