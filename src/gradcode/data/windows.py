@@ -148,23 +148,23 @@ class WindowReader:
         return int(origins.min()) - self.context_length, int(origins.max()) + self.horizon
 
     def _cut_windows(self, panel: Panel, rows: IntegerArray, origins: IntegerArray) -> Windows:
-        row_list = rows.tolist()
-        low, (start, stop) = min(row_list), self._get_span(origins)
-        values = self.dataset.read_values(panel, slice(low, max(row_list) + 1), start, stop)
+        low, (start, stop) = int(rows.min()), self._get_span(origins)
+        values = self.dataset.read_values(panel, slice(low, int(rows.max()) + 1), start, stop)
         length = self.context_length + self.horizon
         # A sliding window view as [row, window, channel, time], without its costly validation.
         shape = (values.shape[1], stop - start - length + 1, len(values), length)
         strides = [values.strides[axis] for axis in (1, 2, 0, 2)]
         views = np.ndarray(shape, np.float32, values, strides=strides)
         windows = views[rows - low, origins - (start + self.context_length)]
+        row_list, static_values, ids = rows.tolist(), panel.header.static_values, panel.header.ids
         return Windows(
             rows + panel.first_series,
             origins,
             windows[:, 0, : self.context_length],
             windows[:, 0, self.context_length :],
             windows[:, 1:],
-            [panel.header.static_values[row] for row in row_list],
-            [panel.header.ids[row] for row in row_list],
+            [static_values[row] for row in row_list],
+            [ids[row] for row in row_list],
             panel.is_signed[rows],
         )
 
