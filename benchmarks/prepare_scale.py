@@ -78,7 +78,7 @@ def main():
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         location, day_path = Path(directory, "dataset"), Path(directory, "day.parquet")
         seconds, cpu_seconds, gigabytes = run_prepare(table, location)
-        size, ratios, durations = measure_size(location), [], []
+        size, written_sizes, ratios, durations = measure_size(location), [], [], []
         print(
             f"{table.name}: {measure_size(table) / 1e9:.2f} GB to {size / 1e9:.2f} GB in "
             f"{seconds:.2f} s, {cpu_seconds:.0f} CPU s, {gigabytes:.1f} GB in one process"
@@ -89,11 +89,13 @@ def main():
             write_rows(day_path, range(lane_count), range(day, day + 1), "date")
             durations.append(run_prepare(day_path, location, "--append")[0])
             previous_size, size = size, measure_size(location)
-            ratios.append((size - previous_size) / day_path.stat().st_size)
+            written_sizes.append(size - previous_size)
+            ratios.append(written_sizes[-1] / day_path.stat().st_size)
         if ratios:
             print(
-                f"  a day of {day_path.stat().st_size / 1e6:.1f} MB: {np.median(durations):.2f} s, "
-                f"writes {np.mean(ratios):.2f}x its size, at most {max(ratios):.2f}x"
+                f"  a day of {day_path.stat().st_size / 1e6:.3f} MB: {np.median(durations):.2f} s, "
+                f"writes {np.mean(ratios):.2f}x its size, at most {max(ratios):.2f}x and "
+                f"{max(written_sizes) / 1e6:.2f} MB; {sum(r > 5 for r in ratios)} days exceed 5x"
             )
 
 
