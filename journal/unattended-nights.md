@@ -19,8 +19,10 @@ after they had expired. It now checks the recorded incidents.
 Retries were first timed in multiples of the measured latencies. A hanging store raised those to 5 s,
 and one job waited 100 s after the store had returned. A retry now comes within 4 s.
 
-Known limit: if the store hangs, steps take well under 5 s, and enough workers have their blocks
-cached to form a group, the others are penalized once.
+That still blamed a worker whose read hung while enough others had their blocks: it was late long
+before the breaker opened. A worker now reports a read that has taken 0.4 s. Dropping its penalties
+would let a liar delay every step for free, so they count as before and keep it out of steps for a
+while. Only the label changes: `syncing` and a `store_delay` event, and no incident.
 
 ## The block cache
 

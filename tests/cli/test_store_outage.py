@@ -1,12 +1,15 @@
 """A store that hangs or fails delays a job on real processes, and no node is blamed."""
 
 import threading
+import time
 
+import psutil
 import pytest
 from cli.cli_fixtures import SMALL_JOB, WORKER_COUNT, run_command, wait_until
 from mock_store import serve_directory
 
 from gradcode import Client
+from gradcode.data.circuit_breaker import WAIT_SECONDS
 from gradcode.data.disk_cache import SIZE_VARIABLE
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
@@ -63,3 +66,41 @@ def test_job_waits_for_the_store_while_it_steps_and_while_nodes_load_it(tmp_path
         wait_for_versions()
         assert all(map(cluster.is_running, cluster.names("worker")))
         assert "incompatible" not in client.get_status().event_counts
+
+
+def test_worker_whose_read_hangs_is_not_blamed_while_the_others_continue(tmp_path, monkeypatch):
+    monkeypatch.setenv(SIZE_VARIABLE, "0")
+    (tmp_path / "job.toml").write_text(SMALL_JOB)
+    run_command("generate", tmp_path / "history.parquet", "--series=100000", "--days=60")
+    run_command("prepare", tmp_path / "history.parquet", tmp_path / "store" / "dataset")
+    with (
+        serve_directory(tmp_path / "store") as store,
+        LocalCluster(tmp_path / "cluster", 2 * WORKER_COUNT) as cluster,
+    ):
+        client = Client(cluster.directory, timeout=120)
+        overrides = [f"data.path={store.url}/dataset", "training.steps=100000"]
+        overrides += ["coding.trusted_audits=false", "coding.max_colluders=3"]
+        client.submit(load_job_config(tmp_path / "job.toml", overrides), 2 * WORKER_COUNT)
+        next(client.watch_versions(first=10))
+        first_request, is_answering, ports = threading.Lock(), threading.Event(), []
+
+        def hang_first_request(client_port):
+            if first_request.acquire(blocking=False):
+                ports.append(client_port)
+                is_answering.wait()
+
+        store.on_client_request = hang_first_request
+        wait_until(lambda: ports)
+        version = client.get_ledger().saved_version
+        [name] = [n for n in cluster.names("worker") if ports[0] in list_ports(cluster.get_pid(n))]
+        time.sleep(2 * WAIT_SECONDS)  # Before and after the circuit breaker opens.
+        status = client.get_status()
+        is_answering.set()
+        incidents = [item for item in status.incidents if item.name == name]
+        assert [item for item in incidents if item.last_version > version] == []
+        assert status.saved_version > version + 3
+        assert f"{name} waits for the dataset's store" in [item.message for item in status.events]
+
+
+def list_ports(pid):
+    return [connection.laddr.port for connection in psutil.Process(pid).net_connections("tcp")]

@@ -1,12 +1,14 @@
 """Makes reads from a store that hangs or fails slowly fail at once, until it answers again."""
 
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 
 from gradcode.common.hashing import Buffer
 from gradcode.schema.task import BlobReader
 
 WAIT_SECONDS = 5.0
+DELAY_SECONDS = 0.4  # Below the least time after which a dispatcher reports a blocked step.
 MAX_PENDING_COUNT = 64  # Bounds the running reads without a caller, and the unclaimed results.
 
 
@@ -14,11 +16,14 @@ class CircuitBreaker:
     """A read outlives its caller's wait, and the next call for the digest gets its result.
 
     The breaker opens when a read fails or outlasts WAIT_SECONDS, and closes when one succeeds or
-    finds no such blob. While it is open, calls start a read but do not wait for it. Thread-safe.
+    finds no such blob. While it is open, calls start a read but do not wait for it. A call runs
+    on_delay if the breaker is open, or once it has waited for DELAY_SECONDS. Thread-safe.
     """
 
-    def __init__(self, read_blob: BlobReader) -> None:
-        self._read_blob = read_blob
+    def __init__(
+        self, read_blob: BlobReader, on_delay: Callable[[], object] = lambda: None
+    ) -> None:
+        self._read_blob, self._on_delay = read_blob, on_delay
         self._pending: dict[str, Future[Buffer]] = {}
         self._error: str | None = None  # Why the breaker is open.
         self._lock = threading.Lock()
@@ -32,7 +37,9 @@ class CircuitBreaker:
                     raise OSError(error)
                 future = Future()
                 threading.Thread(target=self._run_read, args=[digest, future], daemon=True).start()
-        if wait([future], 0 if error else WAIT_SECONDS).done:
+        if error or not wait([future], min(DELAY_SECONDS, WAIT_SECONDS)).done:
+            self._on_delay()
+        if wait([future], 0 if error else WAIT_SECONDS - DELAY_SECONDS).done:
             return future.result()
         with self._lock:
             self._pending[digest] = future

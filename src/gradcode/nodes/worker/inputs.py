@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 
 from gradcode.common.hashing import Buffer
@@ -41,8 +42,9 @@ async def retry_during_outage(
 
 
 class InputSource:
-    def __init__(self, downloader: Downloader) -> None:
-        self._downloader = downloader
+    def __init__(self, downloader: Downloader, on_store_delay: Callable[[], None]) -> None:
+        """on_store_delay runs in the event loop whenever a remote store delays a read."""
+        self._downloader, self._on_store_delay = downloader, on_store_delay
         self._disk_cache = open_block_cache()
         self._memory_cache = BlobCache(MEMORY_CACHE_BYTES)
 
@@ -51,7 +53,8 @@ class InputSource:
         loop, read_from_location = asyncio.get_running_loop(), open_input_reader(inputs)
         is_remote = has_remote_dataset(inputs)
         if is_remote:
-            read_from_location = CircuitBreaker(read_from_location).read_blob
+            on_delay = partial(loop.call_soon_threadsafe, self._on_store_delay)
+            read_from_location = CircuitBreaker(read_from_location, on_delay).read_blob
 
         def read_blob(digest: str) -> Buffer:
             data: Buffer | None = self._disk_cache.read_blob(digest)

@@ -42,9 +42,11 @@ from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.registry import create_task
 from gradcode.training.shard import JobResources
 from gradcode.transport.connection import FrameLimits
+from gradcode.transport.frames import get_wire_size
 
 logger = logging.getLogger(__name__)
 RELAY_LIMITS = FrameLimits(max_header_size=1024, max_payload_size=16 << 20)
+DELAY_REPORT_INTERVAL_SECONDS = 3.0
 
 
 class Worker:
@@ -55,7 +57,8 @@ class Worker:
         self._relays: list[Link] = []
         self._relay_links: dict[str, Link] = {}
         self._downloader = Downloader(self._list_sources, self._charge_request)
-        self._inputs = InputSource(self._downloader)
+        self._inputs = InputSource(self._downloader, self._report_store_delay)
+        self._next_delay_report_at = 0.0
         self._spec: JobSpec | None = None
         self._job_task: asyncio.Task[None] | None = None
         self._core: WorkerCore | None = None
@@ -146,6 +149,14 @@ class Worker:
         # The downloads of a worker that is still joining belong to no step.
         if self._core and any(step.is_ready for step in self._core.steps.values()):
             self._core.download_request_bytes += size
+
+    def _report_store_delay(self) -> None:
+        now = self._environment.get_time()
+        if self._core and now >= self._next_delay_report_at:
+            self._next_delay_report_at = now + DELAY_REPORT_INTERVAL_SECONDS
+            probe = Probe(self._core.job.spec.job_id, "", 0.0, "", "delayed", is_unavailable=True)
+            self._charge_request(get_wire_size(probe, 0))
+            self._coordinators.send_to_leader(probe)
 
     def _handle_offer(self, offer: JobOffer) -> None:
         if offer.spec is None or offer.spec != self._spec:

@@ -248,7 +248,11 @@ class LeaderCore:
 
     def _handle_probe(self, member: Member, probe: Probe) -> None:
         record = self.pipeline.record
-        if member.is_compatible or probe.job_id != record.spec.job_id:
+        if probe.job_id != record.spec.job_id:
+            return
+        if member.is_compatible:
+            if probe.is_unavailable and record.spec.inputs.dataset_location and not member.address:
+                self.fleet.record_store_delay(member, self._environment.get_time())
             return
         if probe.is_unavailable:
             member.outage = describe_outage(probe.error[:MAX_DETAIL_LENGTH])

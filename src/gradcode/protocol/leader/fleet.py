@@ -15,6 +15,10 @@ POINTS_FORGIVEN_PER_VERSION = 0.05
 # A worker is shown as slow from the first share of overdue tasks, until it falls to the second.
 SLOW_SHARE, RECOVERED_SHARE = 0.65, 0.3
 MAX_PROBATION_SECONDS = 600.0
+STORE_DELAY_SECONDS = (
+    15.0  # For how long a reported delay of the dataset's store explains lateness.
+)
+STORE_DELAY_REASON = "the dataset's store has delayed its reads"
 
 
 class Member:
@@ -28,6 +32,7 @@ class Member:
         self.is_connected = True
         self.is_compatible = address is not None  # Relays take no probe.
         self.outage = ""  # Why it cannot load the job now.
+        self.store_delay_until = 0.0
         self.has_synced = False
         self.unacknowledged_since: float | None = None
         self.shard_seconds: float | None = None  # By its dispatcher's clock.
@@ -72,6 +77,12 @@ class Fleet:
         member.is_compatible = True
         self.revision += 1
 
+    def record_store_delay(self, member: Member, now: float) -> None:
+        """The report is not verifiable, so it changes how lateness is shown, not the placement."""
+        if now >= member.store_delay_until:
+            self._add_event("store_delay", f"{member.name} waits for the dataset's store")
+        member.store_delay_until = now + STORE_DELAY_SECONDS
+
     def record_acknowledgement(self, member: Member) -> None:
         self.revision += not member.has_synced
         member.has_synced, member.unacknowledged_since = True, None
@@ -93,6 +104,8 @@ class Fleet:
             else:
                 self.await_acknowledgement(member, planned_at)
             was_slow, member.shard_seconds = member.is_slow, worker.shard_seconds
+            if planned_at < member.store_delay_until:
+                continue
             member.is_slow = worker.overdue_share > (RECOVERED_SHARE if was_slow else SLOW_SHARE)
             if member.is_slow and not was_slow:
                 self._add_event("slow", f"{member.name} is slow: {self._describe_speed(member)}")
@@ -104,8 +117,14 @@ class Fleet:
         points = self._points[name] = min(self._points.get(name, 0) + weight, MAX_POINTS)
         if points >= PROBATION_POINTS:
             seconds = min(self.timings.latencies.step * 2**points, MAX_PROBATION_SECONDS)
+            member = self.get_member(name)
+            if member and now < member.store_delay_until:
+                reason = STORE_DELAY_REASON
+            elif member:  # A node that has left is shown as on probation only if it reconnects.
+                self._add_event(
+                    "probation", f"{name} is on probation for {seconds:.1f} s: {reason}"
+                )
             self._probations[name] = (now + seconds, reason)
-            self._add_event("probation", f"{name} is on probation for {seconds:.1f} s: {reason}")
 
     def forgive_penalties(self, now: float) -> None:
         """Call once per version."""
@@ -151,9 +170,12 @@ class Fleet:
         if member.address is None and not member.has_synced:
             return "syncing", ""
         if self.is_on_probation(member.name, now):
-            return "probation", self._probations[member.name][1]
+            reason = self._probations[member.name][1]
+            return "syncing" if reason == STORE_DELAY_REASON else "probation", reason
         if self.is_silent(member, now):
             return "probation", "it has acknowledged no plan for several steps"
+        if now < member.store_delay_until:
+            return "syncing", STORE_DELAY_REASON
         return ("slow", self._describe_speed(member)) if member.is_slow else ("active", "")
 
     def _describe_speed(self, member: Member) -> str:
