@@ -147,7 +147,7 @@ def test_replay_starts_after_the_pruned_payloads(spec, tmp_path, call_main):
 
 @pytest.mark.parametrize(
     ("precision", "revision", "expected_status", "exceeds_true_bound"),
-    [("mixed", 2, 0, False), ("int16", 2, 0, True), ("int16", 1, 1, True)],
+    [("mixed", 3, 0, False), ("mixed", 2, 0, False), ("int16", 2, 0, True), ("int16", 1, 1, True)],
 )
 def test_bound_is_checked_against_the_gradient_for_which_it_was_stated(
     job_file, tmp_path, call_main, precision, revision, expected_status, exceeds_true_bound
@@ -159,3 +159,11 @@ def test_bound_is_checked_against_the_gradient_for_which_it_was_stated(
     output = call_main("replay", tmp_path, "--json", expected_status=expected_status)
     assert (json.loads(output.out)["max_reference_error_ratio"] > 1) == exceeds_true_bound
     assert ("reproduced exactly" in output.err) == (expected_status == 1)
+
+
+def test_every_exceeded_bound_is_reported(spec, tmp_path, call_main, monkeypatch):
+    monkeypatch.setattr("gradcode.compression.quantizer.ERROR_BOUND_FACTOR", 0.5)
+    write_history(tmp_path, spec)
+    report = json.loads(call_main("replay", tmp_path, "--json", expected_status=1).out)
+    expected = [f"the error of version {version}" for version in range(1, STEP_COUNT + 1)]
+    assert [violation.partition(" is ")[0] for violation in report["violations"]] == expected

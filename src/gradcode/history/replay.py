@@ -102,7 +102,7 @@ async def replay_versions(
 ) -> None:
     """Check the versions that report names, and add violations to it.
 
-    The first exceeded bound is reported and the replay continues; any other violation ends it.
+    Each exceeded bound is reported and the replay continues; any other violation ends it.
     The saved payloads give each step's parent cheaply, so the steps are recomputed concurrently.
     """
     numerics, loop = Numerics(spec), asyncio.get_running_loop()
@@ -119,7 +119,7 @@ async def replay_versions(
         version, future = pending.popleft()
         ratios = await future
         ratio = ratios.get_stated_ratio(spec)
-        if not ratio <= 1 and not report.violations:
+        if not ratio <= 1:
             report.violations.append(ratios.describe_violation(spec, version))
         report.max_error_ratio = max(report.max_error_ratio, ratio)
         if ratios.reference is not None:
