@@ -1,41 +1,35 @@
 """Train the forecaster in one process and compare its steps with the float64 gradient.
 
-Prints one JSON line. A segment ratio is a segment's error over its bound; `strict` ratios take
-every ReLU and pinball branch from the float64 pass alone, however near its argument is to zero.
+Prints one JSON line. A segment ratio is a segment's error over its bound. Besides the
+evenly spaced versions, it compares each one whose scales are unusually fine for its gradient.
 """
 
 import argparse
 import json
 import tempfile
 from pathlib import Path
-from unittest.mock import patch
 
 import numpy as np
 
 from gradcode.common.parallel import set_thread_count
+from gradcode.compression.quantizer import measure_energies
 from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
-from gradcode.tasks import forecast_reference
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 
+MAXIMUM_DECAY = 0.99  # Per step, of the running maximum of a segment's mean squared integer.
+
 
 def measure_version(numerics, task, state, result):
     payload = result.payload
-
-    def measure_ratio(gradient):
-        errors = numerics.measure_errors(payload.total, state.version + 1, payload.scales, gradient)
-        return np.max(errors / numerics.compute_error_bounds(payload.scales))
-
     reference = chain.compute_reference_gradient(numerics, task, state)
-    with patch.object(forecast_reference, "KINK_TOLERANCE", 0):
-        strict_reference = chain.compute_reference_gradient(numerics, task, state)
+    errors = numerics.measure_errors(payload.total, state.version + 1, payload.scales, reference)
     kernel_error = np.linalg.norm(result.unquantized_gradient - reference)
     return {
-        "segment_ratio": measure_ratio(reference),
-        "strict_segment_ratio": measure_ratio(strict_reference),
+        "segment_ratio": np.max(errors / numerics.compute_error_bounds(payload.scales)),
         "kernel_error": kernel_error / np.linalg.norm(reference),
     }
 
@@ -45,14 +39,20 @@ def measure_run(spec, task, sample_count):
     checkpoint = chain.create_checkpoint(numerics, task)
     sampled_versions = set(np.linspace(1, step_count, sample_count).round().tolist())
     samples, bound_fractions, refined_versions = [], [], []
+    max_mean_square = overflow_count = 0
     for version in range(1, step_count + 1):
         result = chain.compute_step(numerics, task, checkpoint)
         scales = result.payload.scales
-        if (scales < numerics.get_scales(checkpoint.state, checkpoint.previous_ratios)).any():
+        predicted_scales = numerics.get_scales(checkpoint.state, checkpoint.previous_ratios)
+        overflow_count += bool((scales > predicted_scales).any())
+        if (scales < predicted_scales).any():
             refined_versions.append(version)
         bound = np.linalg.norm(numerics.compute_error_bounds(scales))
         bound_fractions.append(bound / np.linalg.norm(result.unquantized_gradient))
-        if version in sampled_versions:
+        energies = measure_energies(numerics.layout, result.payload.total)
+        mean_square = np.max(energies / numerics.layout.lengths)
+        max_mean_square = max(MAXIMUM_DECAY * max_mean_square, mean_square)
+        if version in sampled_versions or mean_square == max_mean_square:
             samples.append(measure_version(numerics, task, checkpoint.state, result))
         checkpoint = chain.advance_checkpoint(numerics, checkpoint, result.payload)
     columns = {name: np.array([sample[name] for sample in samples]) for name in samples[0]}
@@ -60,7 +60,8 @@ def measure_run(spec, task, sample_count):
     return {
         "refined_versions": refined_versions,
         "versions_over_bound": int(np.sum(columns["segment_ratio"] > 1)),
-        "strict_versions_over_bound": int(np.sum(columns["strict_segment_ratio"] > 1)),
+        "compared_version_count": len(samples),
+        "overflow_count": overflow_count,
     } | {
         f"{name}_median_max": np.percentile(values, [50, 100]).round(5).tolist()
         for name, values in columns.items()

@@ -7,6 +7,8 @@ from numerics_fixtures import REGIONS, QuadraticTask, create_spec
 
 from gradcode import coding
 from gradcode._native import compute_layer, multiply_matrices
+from gradcode._native.arrays import Workspace
+from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import set_thread_count
 from gradcode.schema.job import Region
@@ -29,6 +31,12 @@ for shape in (70, 530, 600), (900, 300, 70):
         options = {"multiplier": 0.3, "addend": product, "mask": product[::-1], "relu": True}
         product = compute_layer(a.copy(a_order), b.copy(b_order), precision="int16", **options)
         print_digest("int16 product", product.data)
+    print_digest("row squares", sum_row_squares(a).data)
+
+a = rng.standard_normal((900, 992), np.float32)
+print_digest("float64 product", multiply_float64(rng.standard_normal((3, 900)).clip(0), a).data)
+ties = rectify_rows(a, 1e-3, Workspace())
+print_digest("rectified rows", b"".join(array.tobytes() for array in (a, *ties)))
 
 for reference, optimizer in ("none", "adam"), ("diana", "sgd"):
     regions = (*REGIONS, Region("extra", 32768))

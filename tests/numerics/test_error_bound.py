@@ -32,6 +32,14 @@ def test_bound_holds_at_the_finest_scales():
     assert measure_run(*settings)["versions_over_bound"] == 0
 
 
+def test_bound_holds_when_inactive_units_become_active():
+    """At this learning rate, segments lose and regain their gradient, and their scales overflow."""
+    settings = ["model.parameters=500000", "training.batch_size=64", "training.steps=500"]
+    report = measure_run(*settings, "training.learning_rate=0.03", "--samples=500")
+    assert report["overflow_count"] > 0
+    assert report["versions_over_bound"] == 0
+
+
 def test_int16_exceeds_the_bound():
     report = measure_run("compression.prime=4093", "model.precision=int16", "training.steps=40")
     assert report["versions_over_bound"] > 0

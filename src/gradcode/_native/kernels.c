@@ -1,6 +1,7 @@
 /* Compiled once per instruction set, with KERNEL_TABLE defined as the name of the table. */
 #include "kernels.h"
 
+#include "branches.h"
 #include "field.h"
 #include "fingerprint.h"
 #include "int16_matrix.h"
@@ -11,6 +12,7 @@
 #include "rotation.h"
 
 const KernelTable KERNEL_TABLE = {
+    sum_row_squares,   rectify_rows,        multiply_float64,
     multiply_matrices, encode_blocks,       decode_blocks,   lift_residues,     pack_integers,
     unpack_integers,   compute_fingerprint, measure_energy,  quantize_segments, dequantize_segment,
     optimize_segment,  skip_values,         add_terms,       update_segment,    multiply_int16,

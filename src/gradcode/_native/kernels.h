@@ -127,6 +127,9 @@ typedef struct {
 enum { OUT_OF_MEMORY = -2 };
 
 typedef struct {
+  void (*sum_row_squares)(Matrix a, double *sums);
+  void (*rectify_rows)(Matrix a, float tolerance, uint8_t *has_tie, uint8_t *is_tie);
+  void (*multiply_float64)(const double *a, long row_count, Matrix b, double *output);
   int (*multiply_matrices)(const Product *product);
   void (*encode_blocks)(const Code *code, uint8_t *message);
   long (*decode_blocks)(const Code *code, uint16_t *residues);

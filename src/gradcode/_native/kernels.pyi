@@ -146,3 +146,12 @@ def receive_tls_records(session: bytes, output: Buffer, /) -> tuple[int, int, in
 
 def send_tls_records(session: bytes, data: Buffer, /) -> tuple[int, int, bytes]:
     """Return a status, the bytes of data that were encrypted, and their unsent records."""
+
+def sum_row_squares(a: NDArray, sums: NDArray, /) -> None:
+    """Write the sum of squares of each row of a to the float64 sums."""
+
+def rectify_rows(a: NDArray, tolerance: float, has_tie: NDArray, is_tie: NDArray, /) -> None:
+    """Apply ReLU to a. Write a flag for each row, and for each value of the rows with a tie."""
+
+def multiply_float64(a: NDArray, row_count: int, b: NDArray, output: NDArray, /) -> None:
+    """Add a @ b to output. a and output are contiguous float64, and b is float32."""

@@ -1,6 +1,7 @@
 /* Python bindings: check every bound, release the GIL and call the selected kernels.
    kernels.pyi documents the arguments. Callers check element types and alignment. */
 #include "binding.h"
+#include "branch_bindings.h"
 #include "matrix_bindings.h"
 #include "tls_records.h"
 
@@ -329,6 +330,9 @@ static int select_kernels(void) {
 #define METHOD(name) {#name, name, METH_VARARGS}
 static PyMethodDef methods[] = {
     METHOD(multiply_matrices),
+    METHOD(sum_row_squares),
+    METHOD(rectify_rows),
+    METHOD(multiply_float64),
     METHOD(encode_blocks),
     METHOD(decode_blocks),
     METHOD(lift_residues),

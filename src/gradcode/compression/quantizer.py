@@ -21,6 +21,9 @@ from gradcode.schema.task import FloatArray, GradientPart
 ERROR_BOUND_FACTOR = 1.3
 # Below this limit, dither alone would use most of a shard's range.
 MIN_VALUE_LIMIT = 8
+# With model.precision = "mixed", a shard's integers stay within the resolution of the int16
+# products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
+MIXED_VALUE_LIMIT = 1023
 # Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
 MIN_CHUNK_SEGMENTS = 8
 MAX_CHUNK_SEGMENTS = 256
@@ -61,6 +64,8 @@ def compute_value_limit(spec: JobSpec) -> int:
             f"coding.shards_per_group = {spec.shards_per_group} is too large for "
             f"compression.prime = {spec.code.prime}"
         )
+    if spec.has_strict_bound and spec.precision == "mixed":
+        return min(limit, MIXED_VALUE_LIMIT)
     return limit
 
 

@@ -12,7 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.common.parallel import run_in_ranges
-from gradcode.compression.quantizer import NonFiniteGradient, Quantizer, measure_energies
+from gradcode.compression.quantizer import (
+    MIXED_VALUE_LIMIT,
+    NonFiniteGradient,
+    Quantizer,
+    measure_energies,
+)
 from gradcode.schema.task import FloatArray
 
 Variances = NDArray[np.float64]
@@ -33,9 +38,9 @@ MIN_NORM_TO_BOUND = 2.4
 # Variances far below the dither's cannot be measured, so one refinement divides by at most this.
 MAX_REFINEMENT_FACTOR = 8
 MAX_REFINEMENT_COUNT = 8
-# With model.precision = "mixed", a shard's integers stay within the resolution of the int16
-# products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
-MIXED_VALUE_LIMIT = 1023
+# Of the largest scale. The bound of a segment of inactive ReLU units must still cover the float32
+# error of one that is barely active (journal/mixed-precision.md).
+MIN_SCALE_FRACTION = 2.0**-20
 MIN_SEGMENTS_PER_THREAD = 16
 
 
@@ -74,6 +79,8 @@ class ScaleRule:
 
     def _convert_to_scales(self, group_variances: Variances) -> FloatArray:
         scales = 2 * HEADROOM / self._spec.code.prime * np.sqrt(group_variances)
+        if self._spec.has_strict_bound:
+            scales = np.maximum(scales, MIN_SCALE_FRACTION * scales.max())
         return np.clip(scales, MIN_SCALE, MAX_SCALE).astype(np.float32)
 
     def _estimate_variances(self, energies: Variances, noise_variance: float) -> Variances:

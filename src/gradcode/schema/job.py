@@ -73,6 +73,11 @@ class JobSpec(Struct, frozen=True):
         return self.config.model.precision or "mixed"
 
     @property
+    def has_strict_bound(self) -> bool:
+        """Whether the error bound is against a gradient whose every branch float64 selects."""
+        return self.revision >= 3 and self.precision != "int16" and not self.config.model.factory
+
+    @property
     def routing(self) -> Routing:
         is_large = self.inputs.parameter_count >= MIN_MERGED_PARAMETER_COUNT
         return self.config.coding.routing or ("merged" if is_large else "site")

@@ -11,6 +11,7 @@ from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import multiply_masked, multiply_sparse, prepare_factors
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray, GradientPart
+from gradcode.tasks.forecast_branches import BranchResolver
 
 NamedParts = Iterator[tuple[str, GradientPart]]
 
@@ -33,9 +34,10 @@ class BackwardPass:
         precision: Precision,
         get_gradient: Callable[[str], FloatArray],
         workspace: Workspace,
+        resolver: BranchResolver | None,
     ) -> None:
         self._matrices, self._activations, self._precision = matrices, activations, precision
-        self._get_gradient, self._workspace = get_gradient, workspace
+        self._get_gradient, self._workspace, self._resolver = get_gradient, workspace, resolver
         self._multiply = partial(compute_layer, precision=get_dense_precision(precision))
 
     def propagate_output(self, slopes: FloatArray) -> NamedParts:
@@ -51,9 +53,17 @@ class BackwardPass:
         hidden_gradient = workspace.get_array("hidden gradient", hidden.shape)
         down_operands = state_gradient, self._matrices[down].T, hidden_gradient
         up_operands = hidden_gradient, self._matrices[up].T
+
+        def resolve_ties() -> None:
+            if self._resolver:
+                self._resolver.correct_hidden_gradient(
+                    block, state, state_gradient, self._matrices[down], multiplier, hidden_gradient
+                )
+
         if self._precision == "mixed":
             factors, packing = prepare_factors(hidden.T, state_gradient, False, workspace, down)
             multiply_masked(*down_operands, multiplier, hidden, workspace, packing)
+            resolve_ties()
             yield down, factors
             factors, packing = prepare_factors(hidden_gradient.T, state, True, workspace, up)
             multiply_sparse(
@@ -63,6 +73,7 @@ class BackwardPass:
         else:
             yield down, self._multiply(hidden.T, state_gradient, self._get_gradient(down))
             self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
+            resolve_ties()
             yield up, self._multiply(state.T, hidden_gradient, self._get_gradient(up))
             self._state_gradient = self._multiply(*up_operands, state, addend=state_gradient)
 

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
+from gradcode._native.branches import multiply_float64
 from gradcode._native.sparse import expand_factors, multiply_sparse
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import run_in_chunks
@@ -22,6 +23,7 @@ from gradcode.schema.config import QUANTILES, Precision
 from gradcode.schema.job import Region
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
 from gradcode.tasks.forecast_backward import BackwardPass, get_dense_precision
+from gradcode.tasks.forecast_branches import BranchResolver
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
 WIDTH_MULTIPLE = 32
@@ -82,14 +84,18 @@ def _fill_uniform(values: FloatArray, seed: int, deviation: float, start: int, s
 
 
 class Network:
-    """Computes on flat weights; its only mutable state is each thread's scratch memory."""
+    """Computes on flat weights; its only mutable state is each thread's scratch memory.
 
-    def __init__(self, architecture: Architecture) -> None:
-        self.architecture = architecture
+    jump_limit is that of BranchResolver. With None, gradients take the branches of the products.
+    """
+
+    def __init__(self, architecture: Architecture, jump_limit: float | None = None) -> None:
+        self.architecture, self._jump_limit = architecture, jump_limit
         self._workspace = Workspace()
         width, hidden_width = architecture.width, architecture.hidden_width
         self._feature_count = architecture.features.feature_count
         self._quantiles = np.array(architecture.quantiles, np.float32)
+        self._output_quantiles = np.tile(self._quantiles, architecture.features.horizon)
         input_width = self._feature_count + architecture.embedding_width
         self.shapes = {"input": (input_width, width)}
         for block in range(architecture.block_count):
@@ -130,7 +136,11 @@ class Network:
         return weights
 
     def run_forward(
-        self, matrices: dict[str, FloatArray], batch: ForecastBatch, precision: Precision
+        self,
+        matrices: dict[str, FloatArray],
+        batch: ForecastBatch,
+        precision: Precision,
+        resolver: BranchResolver | None = None,
     ) -> tuple[FloatArray, list[FloatArray]]:
         """Return [sample, horizon, quantile] and the input of each matrix product.
 
@@ -150,7 +160,10 @@ class Network:
         for block in range(self.architecture.block_count):
             up, down = f"block{block}.up", f"block{block}.down"
             hidden = get_output(up)
-            multiply(state, matrices[up], hidden, multiplier=self.block_multiplier, relu=True)
+            multiplier = self.block_multiplier
+            multiply(state, matrices[up], hidden, multiplier=multiplier, relu=resolver is None)
+            if resolver:
+                resolver.apply_relu(hidden)
             activations += [state, hidden]
             operands = hidden, matrices[down], get_output(down)
             if precision == "mixed":
@@ -160,6 +173,24 @@ class Network:
         activations.append(state)
         outputs = multiply(state, matrices["output"], multiplier=self.output_multiplier)
         return outputs.reshape(len(outputs), -1, len(self._quantiles)), activations
+
+    def compute_float64_layer(
+        self,
+        matrices: dict[str, FloatArray],
+        batch: ForecastBatch,
+        samples: NDArray[np.intp],
+        last_block: int | None,
+    ) -> NDArray[np.float64]:
+        """Return the arguments of the ReLU of last_block, or the outputs if that is None."""
+        embeddings = matrices["embedding"][batch.series[samples]].astype(np.float64)
+        inputs = np.hstack([batch.features[samples], EMBEDDING_MULTIPLIER * embeddings])
+        state = self.input_multiplier * multiply_float64(inputs, matrices["input"])
+        for block in range(self.architecture.block_count):
+            hidden = self.block_multiplier * multiply_float64(state, matrices[f"block{block}.up"])
+            if block == last_block:
+                return hidden
+            state += multiply_float64(np.maximum(hidden, 0), matrices[f"block{block}.down"])
+        return self.output_multiplier * multiply_float64(state, matrices["output"])
 
     def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
         """Return [sample, horizon, quantile] in the data's units, sorted so that none cross."""
@@ -212,15 +243,31 @@ class Network:
     ) -> tuple[float, Iterator[tuple[str, GradientPart]]]:
         """Return the loss and the backward pass, which yields each matrix's gradient."""
         matrices = self.split_weights(weights)
-        outputs, activations = self.run_forward(matrices, batch, precision)
-        errors = outputs - batch.targets[:, :, None]
-        slopes = (errors > 0) - self._quantiles
-        slopes *= batch.has_target[:, :, None] * np.float32(1 / (batch_size * outputs[0].size))
+        resolver = None
+        if self._jump_limit is not None:
+            compute = partial(self.compute_float64_layer, matrices, batch)
+            depth = sum(self.shapes["input"])  # Of the input layer's sums and of one later layer's.
+            resolver = BranchResolver(compute, depth, self._jump_limit, self._workspace)
+        outputs, activations = self.run_forward(matrices, batch, precision, resolver)
+        outputs = outputs.reshape(len(outputs), -1)
+        targets, has_target = (
+            values.repeat(len(self._quantiles), 1) for values in (batch.targets, batch.has_target)
+        )
+        errors = outputs - targets
+        if resolver:
+            product = activations[-1], matrices["output"], self.output_multiplier
+            is_above = resolver.compare_outputs(*product, outputs, targets, has_target)
+        else:
+            is_above = errors > 0
+        slopes = is_above - self._output_quantiles
+        slopes *= has_target * np.float32(1 / (batch_size * outputs.shape[1]))
         # Workers sign the loss. Unlike sum, cumsum has one order in every release of NumPy.
         loss = float((slopes * errors).cumsum(dtype=np.float64)[-1])
         slopes *= self.output_multiplier
-        backward = BackwardPass(matrices, activations, precision, get_gradient, self._workspace)
-        return loss, self._run_backward(backward, slopes.reshape(len(slopes), -1), batch)
+        backward = BackwardPass(
+            matrices, activations, precision, get_gradient, self._workspace, resolver
+        )
+        return loss, self._run_backward(backward, slopes, batch)
 
     def _run_backward(
         self, backward: BackwardPass, slopes: FloatArray, batch: ForecastBatch

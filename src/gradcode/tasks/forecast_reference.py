@@ -12,13 +12,11 @@ KINK_TOLERANCE = 2.0**-16
 
 
 def _select_branches(
-    arguments: NDArray, magnitudes: NDArray, float32_arguments: FloatArray
+    arguments: NDArray, magnitudes: NDArray, float32_arguments: FloatArray | None
 ) -> NDArray[np.bool_]:
-    """Return arguments > 0, except where float32 cannot resolve the sign.
-
-    There the slope of either branch is a subgradient at float32 resolution, and the float32
-    forward pass selects one (journal/mixed-precision.md).
-    """
+    """Return arguments > 0, but the sign of float32_arguments, if given, near zero."""
+    if float32_arguments is None:
+        return np.asarray(arguments > 0)
     tolerances = KINK_TOLERANCE * np.sqrt(np.mean(np.square(magnitudes), axis=1, keepdims=True))
     return np.where(np.abs(arguments) <= tolerances, float32_arguments, arguments) > 0
 
@@ -29,32 +27,40 @@ def add_reference_gradient(
     batch: ForecastBatch,
     gradient: NDArray[np.float64],
     batch_size: int,
+    is_strict: bool,
 ) -> None:
-    """Add the batch's gradient, divided by batch_size, to gradient."""
+    """Add the batch's gradient, divided by batch_size, to gradient.
+
+    With is_strict, float64 selects every branch. Without it, a float32 forward pass selects those
+    that it cannot resolve, as the bound of a job before revision 3 assumes.
+    """
     matrices, gradients = network.split_weights(weights), network.split_weights(gradient)
-    float32_outputs, float32_inputs = network.run_forward(matrices, batch, "float32")
     sample_count, feature_count = batch.features.shape
     blocks = [f"block{index}" for index in range(network.architecture.block_count)]
+    quantiles = np.array(network.architecture.quantiles)
+    targets, has_target = (
+        np.repeat(values, len(quantiles), axis=1) for values in (batch.targets, batch.has_target)
+    )
+    float32_arguments = {}
+    if not is_strict:
+        float32_outputs, float32_inputs = network.run_forward(matrices, batch, "float32")
+        float32_arguments = dict(zip(blocks, float32_inputs[2::2], strict=True))
+        float32_arguments["loss"] = float32_outputs.reshape(sample_count, -1) - targets
 
     embeddings = EMBEDDING_MULTIPLIER * matrices["embedding"][batch.series].astype(float)
     inputs = {"input": network.input_multiplier * np.hstack([batch.features, embeddings])}
     state = inputs["input"] @ matrices["input"]
     slopes = {}
-    for block, float32_hidden in zip(blocks, float32_inputs[2::2], strict=True):
+    for block in blocks:
         arguments = state @ matrices[f"{block}.up"]
-        is_active = _select_branches(arguments, arguments, float32_hidden)
+        is_active = _select_branches(arguments, arguments, float32_arguments.get(block))
         slopes[block] = network.block_multiplier * is_active
         inputs[f"{block}.up"], inputs[f"{block}.down"] = state, slopes[block] * arguments
         state = state + inputs[f"{block}.down"] @ matrices[f"{block}.down"]
     inputs["output"] = state
     outputs = network.output_multiplier * (state @ matrices["output"])
 
-    quantiles = np.array(network.architecture.quantiles)
-    targets, has_target = (
-        np.repeat(values, len(quantiles), axis=1) for values in (batch.targets, batch.has_target)
-    )
-    float32_errors = float32_outputs.reshape(sample_count, -1) - targets
-    is_above = _select_branches(outputs - targets, outputs, float32_errors)
+    is_above = _select_branches(outputs - targets, outputs, float32_arguments.get("loss"))
     loss_slopes = (is_above - np.tile(quantiles, batch.targets.shape[1])) * has_target
     loss_slopes *= network.output_multiplier / (batch_size * outputs.shape[1])
 

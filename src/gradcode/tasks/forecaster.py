@@ -14,6 +14,7 @@ from gradcode.data.sources import merge_dataset_config
 from gradcode.data.windows import WindowReader, Windows
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, GradientPart
+from gradcode.tasks.forecast_branches import choose_jump_limit
 from gradcode.tasks.forecast_features import ForecastBatch, build_batch
 from gradcode.tasks.forecast_inputs import read_manifest
 from gradcode.tasks.forecast_model import (
@@ -35,7 +36,7 @@ class ForecastTask:
         self._spec, self._read_blob = spec, read_blob
         self._manifest = read_manifest(spec.inputs, read_blob)
         self.features = self._manifest.architecture.features
-        self.network = Network(self._manifest.architecture)
+        self.network = Network(self._manifest.architecture, choose_jump_limit(spec))
         self.dataset = Dataset(self._manifest.dataset, read_blob)
         self._reader = WindowReader(
             self.dataset, self.features.context_length, self.features.horizon
@@ -64,8 +65,8 @@ class ForecastTask:
     def add_reference_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: NDArray[np.float64]
     ) -> None:
-        batch_size = self._spec.config.training.batch_size
-        add_reference_gradient(self.network, weights, batch, gradient, batch_size)
+        batch_size, is_strict = self._spec.config.training.batch_size, self._spec.revision >= 3
+        add_reference_gradient(self.network, weights, batch, gradient, batch_size, is_strict)
 
     def iterate_validation_forecasts(
         self, weights: FloatArray

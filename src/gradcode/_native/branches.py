@@ -1,0 +1,51 @@
+"""Kernels for branches that float32 cannot resolve. Matrices must have contiguous rows."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode._native import kernels
+from gradcode._native.arrays import Workspace
+from gradcode.common.parallel import run_in_ranges
+from gradcode.schema.task import FloatArray
+
+# Fewer values take less time to read than a thread takes to wake.
+MIN_PARALLEL_VALUES = 1 << 18
+
+
+class Ties(NamedTuple):
+    rows: NDArray[np.intp]  # The rows that have a tie.
+    is_tie: NDArray[np.bool_]  # For each value of those rows.
+
+
+def sum_row_squares(a: FloatArray) -> NDArray[np.float64]:
+    """Return the sum of squares of each row, in float32 precision."""
+    sums = np.empty(len(a))
+    kernels.sum_row_squares(a, sums)
+    return sums
+
+
+def rectify_rows(a: FloatArray, tolerance: float, workspace: Workspace) -> Ties:
+    """Apply ReLU in place. A tie had a magnitude below tolerance times its row's RMS."""
+    has_tie, is_tie = np.empty(len(a), bool), workspace.get_array("ties", a.shape, bool)
+
+    def rectify_range(start: int, stop: int) -> None:
+        kernels.rectify_rows(a[start:stop], tolerance, has_tie[start:stop], is_tie[start:stop])
+
+    run_in_ranges(rectify_range, len(a), -(-MIN_PARALLEL_VALUES // a.shape[1]))
+    (rows,) = has_tie.nonzero()
+    return Ties(rows, is_tie[rows])
+
+
+def multiply_float64(a: NDArray[np.float64], b: FloatArray) -> NDArray[np.float64]:
+    """Return a @ b, summed in float64 in order of increasing depth. It suits an a of few rows."""
+    a, result = np.ascontiguousarray(a, np.float64), np.empty((len(a), b.shape[1]))
+
+    def multiply_columns(start: int, stop: int) -> None:
+        sums = np.zeros((len(a), stop - start))
+        kernels.multiply_float64(a, len(a), b[:, start:stop], sums)
+        result[:, start:stop] = sums
+
+    run_in_ranges(multiply_columns, b.shape[1], -(-MIN_PARALLEL_VALUES // len(b)))
+    return result

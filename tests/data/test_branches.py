@@ -1,0 +1,100 @@
+"""The gradient takes the float64 branch where float32 cannot resolve an argument's sign."""
+
+import numpy as np
+import pytest
+from data.data_fixtures import create_spec, open_task, run_command
+from msgspec.structs import replace
+
+from gradcode._native.arrays import Workspace
+from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
+from gradcode.tasks.forecast_network import Network
+from gradcode.training import chain
+from gradcode.training.numerics import Numerics
+
+
+@pytest.fixture(scope="module", params=["mixed", "float32"])
+def spec(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("branches")
+    run_command("generate", directory / "history.parquet", "--series", 40, "--days", 300)
+    model = {"parameters": 500_000, "precision": request.param}
+    return create_spec(directory / "inputs", directory / "history.parquet", model=model)
+
+
+def create_pinball_ties(network, matrices, batch):
+    outputs, _ = network.run_forward(matrices, batch, "float32")
+    batch.targets[:] = outputs[:, :, 1]
+
+
+def create_relu_ties(network, matrices, batch, sample_count=32, unit_count=32):
+    """Make the first units of each block orthogonal to the states of the first samples."""
+    for block in range(network.architecture.block_count):
+        states = network.run_forward(matrices, batch, "float32")[1][1 + 2 * block]
+        basis, _ = np.linalg.qr(states[:sample_count].T.astype(float))
+        columns = matrices[f"block{block}.up"][:, :unit_count]
+        columns -= basis @ (basis.T @ columns)
+        others = matrices[f"block{block}.up"][:, unit_count:]
+        others *= -np.sign(states[0] @ others)  # Inactive for sample 0.
+
+
+@pytest.mark.parametrize("create_ties", [create_pinball_ties, create_relu_ties])
+def test_only_revision_3_agrees_with_float64_at_ties(spec, create_ties):
+    task, old_task = open_task(spec), open_task(replace(spec, revision=2))
+    weights, batch = task.create_weights(), task.load_batch(1, 0)
+    create_ties(task.network, task.network.split_weights(weights), batch)
+
+    def measure_error(computing_task, reference_task):
+        gradient, reference = np.empty_like(weights), np.zeros(len(weights))
+        computing_task.compute_gradient(weights, batch, gradient)
+        reference_task.add_reference_gradient(weights, batch, reference)
+        return np.linalg.norm(gradient - reference) / np.linalg.norm(reference)
+
+    assert measure_error(task, task) < 1e-3
+    assert measure_error(old_task, task) > 3e-2
+    assert measure_error(old_task, old_task) < 1e-3
+
+
+def test_tie_is_resolved_only_if_its_jump_exceeds_the_limit(spec, monkeypatch):
+    task, resolved_samples = open_task(spec), []
+    weights, batch = task.create_weights(), task.load_batch(1, 0)
+    create_relu_ties(task.network, task.network.split_weights(weights), batch, 1, 1)
+    compute_layer = Network.compute_float64_layer
+
+    def record_samples(network, matrices, batch, samples, block):
+        resolved_samples.extend(samples)
+        return compute_layer(network, matrices, batch, samples, block)
+
+    monkeypatch.setattr(Network, "compute_float64_layer", record_samples)
+    task.compute_gradient(weights, batch, np.empty_like(weights))
+    assert resolved_samples.count(0) == (2 if spec.precision == "float32" else 0)
+    resolved_samples.clear()
+    batch.has_target[1:] = False  # The sample with the ties now gives the whole gradient.
+    task.compute_gradient(weights, batch, np.empty_like(weights))
+    assert 0 in resolved_samples
+
+
+def test_bound_holds_for_segments_of_barely_active_units(spec, monkeypatch):
+    """Only ties are active, so the gradient of each `down` matrix is rounding error."""
+    task, numerics = open_task(spec), Numerics(spec)
+    weights, batch = task.create_weights(), task.load_batch(1, 0)
+    batch.has_target[1:] = False
+    monkeypatch.setattr(task, "load_batch", lambda version, shard: batch)
+    create_relu_ties(task.network, task.network.split_weights(weights), batch, 1)
+    monkeypatch.setattr(task, "create_weights", lambda: weights)
+    checkpoint = chain.create_checkpoint(numerics, task)
+    payload = chain.compute_step(numerics, task, checkpoint).payload
+    reference = chain.compute_reference_gradient(numerics, task, checkpoint.state)
+    errors = numerics.measure_errors(payload.total, 1, payload.scales, reference)
+    assert max(errors / numerics.compute_error_bounds(payload.scales)) <= 1
+
+
+def test_kernels_agree_with_numpy():
+    generator = np.random.default_rng(0)
+    a, b = generator.normal(size=(3, 77)).clip(0), generator.standard_normal((77, 96), np.float32)
+    np.testing.assert_allclose(multiply_float64(a, b[:, 1:]), a @ b[:, 1:], atol=1e-13)
+    energies = np.square(b, dtype=float).sum(axis=1)
+    np.testing.assert_allclose(sum_row_squares(b), energies, rtol=1e-6)
+    is_tie, rectified = np.abs(b) < 0.01 * np.sqrt(energies[:, None] / 96), b.copy()
+    ties = rectify_rows(rectified, 0.01, Workspace())
+    assert ties.rows.tolist() == np.flatnonzero(is_tie.any(axis=1)).tolist()
+    assert np.array_equal(ties.is_tie, is_tie[ties.rows])
+    assert np.array_equal(rectified, b.clip(0))
