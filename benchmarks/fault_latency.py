@@ -11,6 +11,7 @@ versions after the fault with its limit:
   spread          ten colluders anywhere: likewise
   messages        ten colluders in one group, who forge only their coded messages: likewise
   power_loss      the leader and its etcd member freeze, and close no connection: 5 s
+  site_loss       the same with every node of its site, one of three: 5 s
 
 These faults of the leader last until the end. Their limit is 10 s until the rate is back at 80%:
 
@@ -100,9 +101,9 @@ def run_leader_case(
     """Return the records and the Unix time at which the fault began."""
     config = replace(spec.config, training=replace(spec.config.training, steps=10**6))
     with tempfile.TemporaryDirectory(prefix="fault-latency-") as directory:
-        relay_count = get_relay_count(options, spec)
+        relay_count, site_count = get_relay_count(options, spec), 3 if case == "site_loss" else 1
         cluster = LocalCluster(
-            directory, options.workers, relay_count, preload_modules=[PRELOAD_MODULE]
+            directory, options.workers, relay_count, site_count, preload_modules=[PRELOAD_MODULE]
         )
         with start_job(cluster, replace(spec, config=config), parse_faults({})):
             next(cluster.client.watch_versions(WARMUP_VERSIONS))
@@ -135,7 +136,7 @@ def report_leader_case(case: str, records: list[VersionRecord], fault_time: floa
     )
     longest = max(new - old for old, new in pairwise(times) if new > 0)
     is_in_time = (
-        longest <= 5 if case == "power_loss" else recovery_seconds <= RECOVERY_LIMIT_SECONDS
+        longest <= 5 if case.endswith("_loss") else recovery_seconds <= RECOVERY_LIMIT_SECONDS
     )
     print(
         f"{case:10} {1 / clean_rate:8.3f} {longest:8.3f}  recovered at {recovery_seconds:.1f} s, "

@@ -5,7 +5,7 @@ Unlike the other simulations, it has bandwidth limits, random pauses and cancell
 
 import argparse
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, fields
 from functools import partial
 from itertools import pairwise
@@ -26,6 +26,7 @@ from simulation.schedule import Schedule
 GROUP_SIZE, SITE_COUNT, WORKERS_PER_DISPATCHER = 16, 3, 40
 WARMUP_VERSION_COUNT = 8
 STRAGGLER_FACTOR = 5
+UNREACHABLE_SECONDS, TAKEOVER_SECONDS = 1.75, 2.3  # After a power loss.
 CANCELLATION_POINT_COUNT = 8  # In one gradient.
 
 
@@ -41,6 +42,7 @@ class FleetModel:
     shard_seconds: float = 0.05
     speed_ratio: float = 2.0  # Of the fastest machine to the slowest.
     straggler_share: float = 0.02
+    late_reply_share: float = 0.0  # Of the messages, which take STRAGGLER_FACTOR times as long.
     pause_seconds: float = 0.04  # The mean.
     paused_share: float = 0.09  # Of a worker's time.
     download_seconds: float = 0.07
@@ -110,6 +112,8 @@ class OneCoreWorker(WorkerProcess):
         """Parts leave one after the other, so a pause delays the rest of the message."""
         frame = create_part()
         seconds = self.simulation.get_message_share(frame[1]) * self._model.upload_seconds
+        if derive_seed(self.name, frame[0].step_id) % 1000 < 1000 * self._model.late_reply_share:
+            seconds *= STRAGGLER_FACTOR
         start = max(self.clock.now, self._busy_until["coding"])
         self._busy_until["coding"] = start + seconds * self.compute_factor * self.latency_factor
         self.call_later(self._busy_until["coding"] - self.clock.now, partial(callback, frame))
@@ -150,6 +154,27 @@ class FleetSimulation(Simulation):
         elif isinstance(message, Ready):
             self.ready_seconds.append(now - self.history.plans[message.step_id].issued_at[1])
         return seconds
+
+    def cut_off(self, names: Collection[str], includes_leader: bool) -> None:
+        """Stop the nodes without closing a connection. Coordinators miss their heartbeats."""
+        for name in names:
+            self.clients[name].pause()
+
+        def report_names() -> None:
+            self.leader.core.fleet.unreachable_names = frozenset(names)
+
+        def take_over() -> None:
+            for client in self.clients.values():
+                client.disconnect(0)
+            self._start_leader()
+            for name in names:
+                self.clients[name].connect()
+            report_names()
+
+        self.leader.is_alive = not includes_leader
+        self.clock.call_later(UNREACHABLE_SECONDS, report_names)
+        if includes_leader:
+            self.clock.call_later(TAKEOVER_SECONDS, take_over)
 
     def list_intervals(self, first_version: int = WARMUP_VERSION_COUNT) -> list[float]:
         """Return the seconds between the versions from first_version on."""

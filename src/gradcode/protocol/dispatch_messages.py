@@ -76,6 +76,7 @@ class Blockage(Struct, frozen=True, array_like=True):
 
     missing_names: tuple[str, ...]
     is_final: bool  # No hedge is left within this attempt.
+    awaits_update: bool = False  # Most members have not acknowledged the plan.
 
 
 class WorkerMeasurement(Struct, frozen=True, array_like=True):

@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 UNKNOWN_LATENCY_SECONDS = 1.0
+# Workers that wait for an update together with most of their group get this much more time.
+MAX_SHARED_DELAY_SECONDS = 8.0
 TIMER_SLACK_SECONDS = 0.01
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.05
 

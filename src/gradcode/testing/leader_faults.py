@@ -18,6 +18,7 @@ import psutil
 
 from gradcode.nodes.coordinator.sessions import Sessions
 from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.pki.credentials import Credentials
 from gradcode.storage.database import Database
 
 PRELOAD_MODULE = "gradcode.testing.preload_leader_faults"
@@ -74,13 +75,24 @@ def _list_host_processes(cluster: LocalCluster, name: str) -> list[psutil.Proces
 
 
 @contextmanager
-def freeze_host(cluster: LocalCluster, name: str) -> Iterator[None]:
+def _freeze_hosts(cluster: LocalCluster, names: list[str]) -> Iterator[None]:
     """Like a power loss, this closes no connection."""
     with ExitStack() as stack:
-        for process in _list_host_processes(cluster, name):
+        for process in [p for name in names for p in _list_host_processes(cluster, name)]:
             process.suspend()
             stack.callback(process.resume)
         yield
+
+
+def freeze_host(cluster: LocalCluster, name: str) -> AbstractContextManager[None]:
+    return _freeze_hosts(cluster, [name])
+
+
+def freeze_site(cluster: LocalCluster, name: str) -> AbstractContextManager[None]:
+    """Freeze the coordinator, and every worker and relay at its site."""
+    site = Credentials.load(cluster.get_credentials_directory(name)).identity.site
+    nodes = [node.name for node in cluster.client.get_status().nodes if node.site == site]
+    return _freeze_hosts(cluster, [name, *filter(cluster.is_running, nodes)])
 
 
 @contextmanager
@@ -125,6 +137,7 @@ def starve_process(cluster: LocalCluster, name: str) -> Iterator[None]:
 
 LEADER_FAULTS: dict[str, Callable[[LocalCluster, str], AbstractContextManager[None]]] = {
     "power_loss": freeze_host,
+    "site_loss": freeze_site,
     "isolation": partial(_create_marker, "isolated"),
     "slow_disk": partial(_create_marker, "slow-disk"),
     "pauses": pause_periodically,

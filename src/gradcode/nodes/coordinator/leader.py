@@ -341,6 +341,7 @@ class Leader:
             raise
         term, self._final_status = self._leadership.term, None
         self._core = LeaderCore(self._environment, term, self.control, self.events, start)
+        self._core.fleet.unreachable_names = self._sessions.unreachable_names
         self._meter.take_bytes()
         self._offer_job()
         self._environment.start_task(self._run_ticks(self._core), lambda: None)
@@ -372,6 +373,7 @@ class Leader:
     async def _run_ticks(self, core: LeaderCore) -> None:
         while not (core.pipeline.is_ended and self.control.saved is self.control.latest):
             await wait_for_tick(core.tick_seconds)
+            core.fleet.unreachable_names = self._sessions.unreachable_names
             core.handle_tick()
         self._final_status, self._core = self._get_own_status(), None
         self._environment.set_job(None)

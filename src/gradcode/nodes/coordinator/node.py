@@ -41,7 +41,7 @@ logger = logging.getLogger(__name__)
 MAX_DEFAULT_THREADS = 16
 REPORT_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 2.0
-MAX_MISSED_HEARTBEATS = 2  # Of a node that counts as reached.
+MAX_SILENT_SECONDS = 2.5  # Of a node that counts as reached.
 # After a failure of its own, a coordinator lets the others win the next term.
 FAILURE_BACKOFF_SECONDS = 3.0
 
@@ -207,7 +207,7 @@ class Coordinator:
         if job is None or job.state != "running":
             return None
         reached_count = sum(
-            session.silent_heartbeats <= MAX_MISSED_HEARTBEATS
+            session.silent_seconds <= MAX_SILENT_SECONDS
             for session in self._sessions.by_name.values()
             if session.connection.peer.role != "coordinator"
         )

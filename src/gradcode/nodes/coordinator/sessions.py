@@ -5,7 +5,7 @@ import logging
 from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, count
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -43,6 +43,8 @@ INPUT_CACHE_BYTES = 256 << 20
 MAX_QUEUED_REQUESTS = 4096
 EMPTY_DENYLIST = Denylist(())
 MAX_HOST_LENGTH = 253
+CHECKS_PER_HEARTBEAT = 4
+UNREACHABLE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 MAX_CONNECTIONS_WITHOUT_HELLO = 4  # For each identity.
 
 
@@ -57,7 +59,7 @@ class Session:
     connection: Connection
     address: RelayAddress | None
     release: str = ""
-    silent_heartbeats: int = 0
+    silent_seconds: float = 0.0  # Counted, so a pause of this process adds nothing.
     denylist: Denylist = EMPTY_DENYLIST
     is_syncing: bool = False
     requested_digests: deque[str] = field(default_factory=deque)
@@ -100,6 +102,8 @@ class Sessions:
         self._relay_checks: dict[Connection, asyncio.Task[None]] = {}
         self._unreachable_names: set[str] = set()  # Each is logged once.
         self.by_name: dict[str, Session] = {}
+        self.unreachable_names: frozenset[str] = frozenset()  # Their heartbeats have stopped.
+        self._silent_names: frozenset[str] = frozenset()
         self.handler: SessionHandler | None = None
 
     def send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
@@ -134,7 +138,7 @@ class Sessions:
             if isinstance(message, Hello) and self._remove_new_connection(connection):
                 self._handle_hello(connection, message)
             return
-        session.silent_heartbeats = 0
+        session.silent_seconds = 0.0
         if isinstance(message, BlobRequest):
             self._serve_blobs(session, message.digests[:MAX_REQUEST_DIGESTS])
         elif self.handler and not isinstance(message, Heartbeat | Hello):
@@ -142,16 +146,13 @@ class Sessions:
 
     async def run(self) -> None:
         try:
-            while True:
-                await asyncio.sleep(HEARTBEAT_SECONDS)
-                self.enforce_denials()
-                for session in self.by_name.values():
-                    session.connection.send(Heartbeat())
-                    session.silent_heartbeats += 1
-                    silent_seconds = (session.silent_heartbeats - 1) * HEARTBEAT_SECONDS
-                    if self._failure_timeout and silent_seconds > self._failure_timeout:
-                        logger.info("%s sent nothing for %.0f s", session.name, silent_seconds)
-                        session.connection.close()
+            for index in count(1):
+                await asyncio.sleep(HEARTBEAT_SECONDS / CHECKS_PER_HEARTBEAT)
+                self._check_silence()
+                if index % CHECKS_PER_HEARTBEAT == 0:
+                    self.enforce_denials()
+                    for session in self.by_name.values():
+                        session.connection.send(Heartbeat())
         finally:
             for connection in chain(self._connections.values(), *self._new_connections.values()):
                 connection.close()
@@ -169,6 +170,21 @@ class Sessions:
             if session.address and session.denylist != denylist:
                 session.denylist = denylist
                 session.connection.send(denylist)
+
+    def _check_silence(self) -> None:
+        for session in self.by_name.values():
+            session.silent_seconds += HEARTBEAT_SECONDS / CHECKS_PER_HEARTBEAT
+        if not self._failure_timeout:
+            return
+        silent = [s for s in self.by_name.values() if s.silent_seconds >= UNREACHABLE_SECONDS]
+        names = frozenset(session.name for session in silent)
+        # Nodes that were lost together are reported together, once no further one falls silent.
+        is_complete, self._silent_names = names <= self._silent_names, names
+        self.unreachable_names = names if is_complete else names & self.unreachable_names
+        for session in silent:
+            if session.silent_seconds > self._failure_timeout + HEARTBEAT_SECONDS:
+                logger.info("%s sent nothing for %.0f s", session.name, session.silent_seconds)
+                session.connection.close()
 
     def _find_denial(self, name: str) -> str | None:
         control = self._get_control()

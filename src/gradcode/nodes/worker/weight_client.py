@@ -60,6 +60,7 @@ class WeightClient:
 
     def handle_chunk(self, source: str, header: UpdateChunk, chunk: Buffer) -> None:
         if self._receiver and self._receiver.parent_id == header.parent_id:
+            self._core.release_weights()
             self._receiver.handle_chunk(source, header.index, chunk)
 
     def handle_reply(self, reply: SyncReply) -> None:

@@ -7,7 +7,7 @@ from gradcode.compression.layout import Layout
 from gradcode.protocol.dispatch_messages import GroupOrder, GroupReport, Penalty
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import Plan
-from gradcode.protocol.timing import Latencies, compute_timeout
+from gradcode.protocol.timing import MAX_SHARED_DELAY_SECONDS, Latencies, compute_timeout
 from gradcode.schema.job import CONTROL_BITS, JobSpec
 
 # A worker's clock starts at the latest at this multiple of the time that half its group needed.
@@ -49,15 +49,27 @@ class GroupAttempt:
         self.signer_counts = dict.fromkeys(self.own_shards, 0) | self.order.signer_counts
         self.report = GroupReport(self.plan.step_id, self.group)
         self._control_allowance = CONTROL_BITS * self.spec.budgeted_parameter_count / 16
-        self._ready_deadline = self.started_at + compute_timeout(
-            self.latencies.ready, FLEET_READY_FACTOR
-        )
+        self._ready_timeout = compute_timeout(self.latencies.ready, FLEET_READY_FACTOR)
+        self._ready_deadline = self.started_at + self._ready_timeout + MAX_SHARED_DELAY_SECONDS
+        self._has_quorum = False
 
     def record_ready(self, name: str, now: float) -> None:
         self.ready_at[name] = now
-        if len(self.ready_at) == len(self.members) // 2 + 1:
-            deadline = self.started_at + READY_FACTOR * (now - self.started_at)
-            self._ready_deadline = min(self._ready_deadline, deadline)
+        self.update_ready_deadline(now)
+
+    def update_ready_deadline(self, now: float) -> None:
+        coding, timeout = self.spec.config.coding, READY_FACTOR * (now - self.started_at)
+        if 2 * len(self.ready_at) <= len(self.members) - len(self.dropped):
+            unready_count = len(self.members.keys() - self.ready_at.keys() - self.dropped)
+            if unready_count > coding.max_stragglers + coding.max_liars:
+                return
+            timeout = max(timeout, self._ready_timeout)
+        self._has_quorum = True
+        self._ready_deadline = min(self._ready_deadline, self.started_at + timeout)
+
+    def awaits_update(self, now: float) -> bool:
+        """Return whether so many members lack the parent that the cause is probably shared."""
+        return not self._has_quorum and now < self._ready_deadline
 
     def get_start_time(self, name: str) -> float:
         """Return when the worker could start to compute, as far as it cannot delay that itself."""

@@ -112,6 +112,7 @@ class GroupStep:
         is_active = self.phase != "closed" and attempt.is_available(name)
         match message:
             case Ready() if name not in attempt.ready_at:
+                self._progress_at = now if attempt.awaits_update(now) else self._progress_at
                 attempt.record_ready(name, now)
                 if is_active:
                     self._scheduler.handle_ready(attempt, name, now)
@@ -129,6 +130,7 @@ class GroupStep:
     def remove_worker(self, name: str, now: float, is_excluded: bool = False) -> None:
         if self.phase != "closed" and name in self.attempt.members:
             self.attempt.dropped.add(name)
+            self.attempt.update_ready_deadline(now)
             if is_excluded:
                 self._excluded_names.add(name)
                 for collector in self._collectors:
@@ -291,6 +293,11 @@ class GroupStep:
                 for holders in attempt.holders.values()
             )
             if not is_final and now - self._progress_at <= attempt.latencies.stall_timeout:
+                return
+            if not is_final and attempt.awaits_update(now):
+                unready = tuple(name for name in attempt.members if name not in attempt.ready_at)
+                attempt.report.blockage = Blockage(unready, is_final=False, awaits_update=True)
+                attempt.is_report_due, self._blockage_at = True, now
                 return
             late = [n for n in attempt.members if self._scheduler.queues[n].is_stalled]
         elif self.rounds.is_blocked and not self.rounds.may_recover(now):

@@ -78,6 +78,7 @@ class LeaderCore:
             start.disputes,
         )
         self._quiet_seconds = TAKEOVER_QUIET_SECONDS if start.is_takeover else NEW_JOB_QUIET_SECONDS
+        self._is_takeover = start.is_takeover
         self._last_join_at = environment.get_time()
         # Only a name's first join and first probe delay the start; a restart loop must not.
         self._joined_names: set[str] = set()
@@ -159,11 +160,14 @@ class LeaderCore:
     def handle_tick(self) -> None:
         now, pipeline = self._environment.get_time(), self.pipeline
         if not pipeline.is_started:
-            compatible_count = len(self.fleet.list_compatible_workers())
-            is_probing = compatible_count < len(self.fleet.workers)
+            known_count = len(self.fleet.list_compatible_workers())
+            if self._is_takeover:  # These will not answer.
+                lost = filter(None, map(self.fleet.workers.get, self.fleet.unreachable_names))
+                known_count += sum(not member.is_compatible for member in lost)
+            is_probing = known_count < len(self.fleet.workers)
             quiet_seconds = self._quiet_seconds * (3 if is_probing else 1)
             pipeline.is_started = (
-                compatible_count >= pipeline.record.expected_worker_count
+                known_count >= pipeline.record.expected_worker_count
                 or now - self._last_join_at > quiet_seconds
             )
         self._check_deadline()

@@ -2,6 +2,8 @@
 
 from collections import Counter, deque
 from dataclasses import dataclass, field
+from math import ceil, floor
+from operator import itemgetter
 
 from gradcode.protocol.dispatch_messages import (
     DispatcherStatus,
@@ -142,15 +144,24 @@ class Dispatchers:
     def _assign_groups(self, placement: Placement, usable: list[RemoteDispatcher]) -> None:
         """Keep a group where it is while that is as good, since a move needs new connections."""
         assigned: dict[int, RemoteDispatcher] = {}
-        loads: Counter[RemoteDispatcher] = Counter()
-        for group, placed in enumerate(placement.groups if usable else ()):
-            candidates = [d for d in usable if d.site == placed.site] or usable
-            best = min(candidates, key=loads.__getitem__)
-            previous = self._assigned.get(group)
-            if previous and previous in candidates and loads[previous] <= loads[best]:
-                best = previous
-            assigned[group] = best
-            loads[best] += 1
+        loads: Counter[tuple[RemoteDispatcher, str]] = Counter()
+        site_counts = Counter(placed.site for placed in placement.groups)
+        options = []
+        for group, placed in enumerate(placement.groups):
+            local = [d for d in usable if d.site == placed.site]
+            for dispatcher in local or usable:
+                capacity = site_counts[placed.site] / len(local or usable)
+                absent_count = len(placed.by_name.keys() - dispatcher.attached)
+                cost = (self._assigned.get(group) is not dispatcher, absent_count)
+                options.append((cost, group, dispatcher, capacity))
+        options.sort(key=itemgetter(0))
+        # Every dispatcher gets its share of a site's groups before any gets one more.
+        for round_capacity in (floor, ceil):
+            for _, group, dispatcher, capacity in options:
+                key = (dispatcher, placement.groups[group].site)
+                if group not in assigned and loads[key] < round_capacity(capacity):
+                    assigned[group] = dispatcher
+                    loads[key] += 1
         self._assigned = assigned
 
     def _attach_group(

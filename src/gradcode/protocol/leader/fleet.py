@@ -7,7 +7,7 @@ from gradcode.pki.credentials import Identity
 from gradcode.protocol.dispatch_messages import GroupMeasurement
 from gradcode.protocol.leader.timings import Timings
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, RelayAddress
-from gradcode.protocol.timing import compute_timeout
+from gradcode.protocol.timing import MAX_SHARED_DELAY_SECONDS, compute_timeout
 from gradcode.schema.status import NodeState
 
 PROBATION_POINTS, MAX_POINTS = 2, 20
@@ -15,6 +15,7 @@ POINTS_FORGIVEN_PER_VERSION = 0.05
 # A worker is shown as slow from the first share of overdue tasks, until it falls to the second.
 SLOW_SHARE, RECOVERED_SHARE = 0.65, 0.3
 MAX_PROBATION_SECONDS = 600.0
+READY_FACTOR = 4
 STORE_DELAY_SECONDS = (
     15.0  # For how long a reported delay of the dataset's store explains lateness.
 )
@@ -48,6 +49,7 @@ class Fleet:
         self.relays: dict[str, Member] = {}
         self.departed: dict[str, Identity] = {}
         self.revision = 0  # Changes with anything but time that a placement depends on.
+        self.unreachable_names: frozenset[str] = frozenset()  # Connected, but without heartbeats.
         # Kept by name, so that reconnecting does not end a probation.
         self._points: dict[str, float] = {}
         self._probations: dict[str, tuple[float, str]] = {}  # The end and the reason.
@@ -98,11 +100,16 @@ class Fleet:
     ) -> None:
         for kind, seconds in measurement.seconds.items():
             self.timings.add_sample(kind, seconds)
+        # A delay that the worker shares with most of its group does not count against it.
+        shared_seconds = (
+            READY_FACTOR * measurement.seconds.get("ready", 0) or MAX_SHARED_DELAY_SECONDS
+        )
+        shared_seconds = max(0, shared_seconds - READY_FACTOR * self.timings.latencies.ready)
         for member, worker in zip(members, measurement.workers, strict=True):
             if worker.is_ready:
                 self.record_acknowledgement(member)
             else:
-                self.await_acknowledgement(member, planned_at)
+                self.await_acknowledgement(member, planned_at + shared_seconds)
             was_slow, member.shard_seconds = member.is_slow, worker.shard_seconds
             if planned_at < member.store_delay_until:
                 continue
@@ -111,12 +118,12 @@ class Fleet:
                 self._add_event("slow", f"{member.name} is slow: {self._describe_speed(member)}")
 
     def add_penalty(self, name: str, now: float, weight: float, reason: str) -> None:
-        """Record that a step waited for the node. Each further point doubles its probation."""
+        """Record that a step waited for the node. Each further point quadruples its probation."""
         if self.is_on_probation(name, now):
             return
         points = self._points[name] = min(self._points.get(name, 0) + weight, MAX_POINTS)
         if points >= PROBATION_POINTS:
-            seconds = min(self.timings.latencies.step * 2**points, MAX_PROBATION_SECONDS)
+            seconds = min(self.timings.latencies.step * 4 ** (points - 1), MAX_PROBATION_SECONDS)
             member = self.get_member(name)
             if member and now < member.store_delay_until:
                 reason = STORE_DELAY_REASON
@@ -136,17 +143,17 @@ class Fleet:
         }
 
     def is_on_probation(self, name: str, now: float) -> bool:
-        return name in self._probations and self._probations[name][0] > now
+        return self._is_penalized(name, now) or name in self.unreachable_names
 
     def is_silent(self, member: Member, now: float) -> bool:
         """Return whether a worker has ignored plans for several steps."""
         since, latencies = member.unacknowledged_since, self.timings.latencies
         return since is not None and (
-            now - since > 3 * latencies.step + compute_timeout(latencies.ready, 4)
+            now - since > 3 * latencies.step + compute_timeout(latencies.ready, READY_FACTOR)
         )
 
     def find_unreliable_names(self, now: float) -> frozenset[str]:
-        return frozenset(
+        return self.unreachable_names.union(
             [name for name in self._probations if self.is_on_probation(name, now)]
             + [member.name for member in self._unacknowledged if self.is_silent(member, now)]
         )
@@ -169,7 +176,7 @@ class Fleet:
             return "joining", member.outage
         if member.address is None and not member.has_synced:
             return "syncing", ""
-        if self.is_on_probation(member.name, now):
+        if self._is_penalized(member.name, now):
             reason = self._probations[member.name][1]
             return "syncing" if reason == STORE_DELAY_REASON else "probation", reason
         if self.is_silent(member, now):
@@ -177,6 +184,9 @@ class Fleet:
         if now < member.store_delay_until:
             return "syncing", STORE_DELAY_REASON
         return ("slow", self._describe_speed(member)) if member.is_slow else ("active", "")
+
+    def _is_penalized(self, name: str, now: float) -> bool:
+        return name in self._probations and self._probations[name][0] > now
 
     def _describe_speed(self, member: Member) -> str:
         typical_seconds = self.timings.latencies.shard

@@ -35,8 +35,11 @@ from gradcode.protocol.leader.saving import (
 )
 from gradcode.protocol.leader.stalls import (
     describe_outage,
+    find_unreachable_group,
     judge_blockage,
+    judge_partition,
     list_isolated_names,
+    list_unready_names,
     measure_stuck_seconds,
 )
 from gradcode.protocol.leader.step import Step
@@ -336,7 +339,11 @@ class Pipeline:
 
     def _handle_stall(self, step: Step, now: float) -> None:
         history, stall = self._histories[step.version], None
-        if step.blockages and not step.verifier.has_error_reports:
+        if (group := find_unreachable_group(step, history.backoff_factor, now)) is not None:
+            stall = judge_partition(step, group, self.planner.place_groups(now))
+        if not stall and step.blockages and not step.verifier.has_error_reports:
+            for name in list_unready_names(step, now):
+                self._fleet.add_penalty(name, now, 2, "a step could not finish without it")
             placement = self.planner.place_groups(now)
             stall = judge_blockage(step, placement, history.backoff_factor, now)
         if stall:

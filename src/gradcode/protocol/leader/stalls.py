@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from gradcode.protocol.dispatch_messages import Blockage
 from gradcode.protocol.leader.planner import Placement
 from gradcode.protocol.leader.step import Step
 from gradcode.protocol.timing import compute_timeout
@@ -10,6 +11,9 @@ from gradcode.protocol.timing import compute_timeout
 BLOCKAGE_SECONDS = 0.5
 # A phase is stuck after this multiple of the longest time that honest workers should need.
 STUCK_FACTOR = 2
+MIN_UNREACHABLE_SECONDS = 0.5  # Between two attempts that are refused for lost heartbeats.
+# Workers without the update are at fault after this multiple of the median group's duration.
+UNREADY_FACTOR = 3
 MAX_OUTAGE_RETRY_SECONDS = 4.0  # No multiple of a latency, which a slow store inflates.
 
 
@@ -18,6 +22,32 @@ class Stall:
     reason: str
     is_refusal: bool = False  # Otherwise the step waits.
     needs_backoff: bool = False  # The next attempt has the same workers.
+
+
+def find_unreachable_group(step: Step, backoff_factor: int, now: float) -> int | None:
+    """Return a group that has lost more nodes to a partition than its hedges can replace."""
+    attempt, coding = step.attempt, step.attempt.spec.config.coding
+    names, age = attempt.fleet.unreachable_names, now - attempt.started_at
+    if not names or age < MIN_UNREACHABLE_SECONDS * backoff_factor:
+        return None
+    for group, placed in enumerate(attempt.groups):
+        is_lost = len(names.intersection(placed.by_name)) > coding.max_stragglers + coding.max_liars
+        lost_relay_count = sum(relay.name in names for relay in placed.relays)
+        if (is_lost or lost_relay_count > max(1, len(placed.relays) / 4)) and step.awaits_workers(
+            group
+        ):
+            return group
+    return None
+
+
+def judge_partition(step: Step, group: int, placement: Placement | str) -> Stall | None:
+    if isinstance(placement, str):
+        return Stall(placement)
+    old, new = step.attempt.groups[group], placement.groups[group]
+    lost_names = step.attempt.fleet.unreachable_names
+    if (old.members, old.relays) == (new.members, new.relays) or lost_names & new.by_name.keys():
+        return None
+    return Stall(f"the heartbeats of too many nodes of group {group} have stopped", True, True)
 
 
 def judge_blockage(
@@ -44,7 +74,14 @@ def judge_blockage(
     if step.verifier.outage:
         reason = describe_outage(step.verifier.outage)
         timeout = min(timeout, MAX_OUTAGE_RETRY_SECONDS)
-    if any(placement.groups[group].members != attempt.groups[group].members for group in blocked):
+    if any(
+        placement.groups[group].members != attempt.groups[group].members
+        # A further worker would wait for the same update.
+        and not (
+            other.awaits_update and placement.groups[group].by_name.keys() >= {*other.missing_names}
+        )
+        for group, other in blocked.items()
+    ):
         return Stall(reason, is_refusal=True)
     is_final = any(blockage.is_final for blockage in blocked.values())
     is_due = is_final and now - attempt.started_at > timeout
@@ -56,7 +93,7 @@ def measure_stuck_seconds(step: Step, backoff_factor: int, now: float) -> float:
     attempt, timings = step.attempt, step.attempt.fleet.timings
     spec, latencies = attempt.spec, timings.latencies
     idle_seconds = now - max([attempt.started_at, *step.milestones.values()])
-    if idle_seconds < latencies.stall_timeout:
+    if idle_seconds < latencies.stall_timeout or _list_update_blockages(step, now):
         return 0.0
     copy_count = spec.code.holder_count + spec.config.coding.signer_count
     backlog = 4 + copy_count * spec.shard_count / max(1, len(attempt.fleet.workers))
@@ -76,6 +113,22 @@ def list_isolated_names(step: Step, now: float) -> list[str]:
     if step.verifier.outage or len(blockages) == len(step.attempt.groups):
         return []
     return [name for blockage in blockages for name in blockage.missing_names]
+
+
+def list_unready_names(step: Step, now: float) -> list[str]:
+    """Return the workers that lack the update long after most groups have sent their messages."""
+    attempt, times = step.attempt, sorted(step.collection.relays.decodable_at.values())
+    index = len(attempt.groups) // 2
+    if len(times) <= index:
+        return []
+    if now - attempt.started_at < UNREADY_FACTOR * (times[index] - attempt.started_at):
+        return []
+    return [name for b in _list_update_blockages(step, now) for name in b.missing_names]
+
+
+def _list_update_blockages(step: Step, now: float) -> list[Blockage]:
+    blockages = step.blockages.values()
+    return [b for b, at in blockages if b.awaits_update and now - at < BLOCKAGE_SECONDS]
 
 
 def describe_outage(detail: str) -> str:

@@ -40,6 +40,9 @@ from gradcode.verification.summary import compute_checksum, summarize_shard
 # wait for the network, and before those of N + 2.
 AUDIT_PRIORITY_OFFSET = 1.5
 MAX_DETAIL_LENGTH = 2000
+# With these parameter counts a worker keeps one more version for a failover. A smaller snapshot
+# is downloaded quickly, and a larger model is saved before its next update arrives.
+SPARE_WEIGHTS_RANGE = range(3_000_000, 32_000_000)
 
 
 @dataclass(eq=False)
@@ -92,6 +95,7 @@ class WorkerCore:
         self.steps: dict[bytes, WorkerStep] = {}
         self.weights: dict[str, FloatArray] = {}
         self.download_request_bytes = 0  # Charged to the next step.
+        self._spare_weights_count = int(job.layout.parameter_count in SPARE_WEIGHTS_RANGE)
         self._newest_plan: Plan | None = None
         self._computation: Computation | None = None
 
@@ -107,7 +111,16 @@ class WorkerCore:
     def select_base_weights(self, weights_id: str) -> FloatArray:
         """Return the weights that the next update applies to, and drop those that no step needs."""
         self.handle_weights(weights_id, weights := self.weights[weights_id])
+        self.release_weights()
         return weights
+
+    def release_weights(self) -> None:
+        """Free a buffer for the next update.
+
+        Until then the parent of a verified step stays, since a new leader plans on it if that step
+        was not saved.
+        """
+        self._drop_weights(self._spare_weights_count)
 
     def handle_message(self, message: WorkerOrder) -> None:
         if isinstance(message, Plan):
@@ -205,12 +218,15 @@ class WorkerCore:
                     self._report_shard(step, shard, 0.0)
             self._serve_orders(step)
             self._attest_results(step)
-        # The newest weights stay, as the base of the next update.
+        self._drop_weights(self._spare_weights_count + 1)
+        self._schedule_computation()
+
+    def _drop_weights(self, spare_count: int) -> None:
+        """Keep the weights of live steps, the newest ones and spare_count before those."""
         needed_ids = {step.plan.parent_id for step in self.steps.values()}
-        for weights_id in list(self.weights)[:-1]:
+        for weights_id in list(self.weights)[: -1 - spare_count]:
             if weights_id not in needed_ids:
                 del self.weights[weights_id]
-        self._schedule_computation()
 
     def _serve_orders(self, step: WorkerStep) -> None:
         for order in [o for o in step.orders if step.reported.issuperset(o.shards)]:
