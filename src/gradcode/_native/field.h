@@ -17,7 +17,30 @@ INLINE void reduce_block(int32_t *sums, int prime) {
   for (int i = 0; i < BLOCK_LENGTH; i++) sums[i] = reduce(sums[i], prime, inverse);
 }
 
-/* code->coefficients is [input_count, stripe_count]; the inputs are int16 vectors. */
+/* Return LANES values from index of an int8 or int16 vector, as int16 in the low half of a word. */
+INLINE i32v load_terms(const void *values, const int item_size, long index) {
+  if (item_size == 2) return load_halves((const uint16_t *)values + index);
+  const int8_t *source = (const int8_t *)values + index;
+#if LANES == 16
+  return (i32v)_mm512_cvtepi8_epi32(_mm_loadu_si128((const __m128i *)source));
+#elif LANES == 8
+  return (i32v)_mm256_cvtepi8_epi32(_mm_loadl_epi64((const __m128i *)source));
+#else
+  return (i32v){source[0], source[1], source[2], source[3]};
+#endif
+}
+
+INLINE void add_block(const void *values, const int item_size, long index, int32_t coefficient,
+                      int32_t *sums) {
+  prefetch_ahead((const char *)values + index * item_size, BLOCK_LENGTH * item_size);
+  UNROLL for (int i = 0; i < BLOCK_LENGTH; i += LANES) {
+    i32v terms = load_terms(values, item_size, index + i);
+    AT(i32v, sums + i) =
+        accumulate_pairs(AT(i32v, sums + i), terms, (i32v){0} + (coefficient & 0xffff));
+  }
+}
+
+/* code->coefficients is [input_count, stripe_count]; the inputs are int8 or int16 vectors. */
 static void encode_blocks(const Code *code, uint8_t *message) {
   for (long block = code->start; block < code->stop; block++) {
     int32_t sums[BLOCK_LENGTH] ALIGNED;
@@ -26,13 +49,14 @@ static void encode_blocks(const Code *code, uint8_t *message) {
     long stripe_count = MIN(code->stripe_count, code->vector_block_count - first);
     for (long input = 0; input < code->input_count; input++)
       for (long stripe = 0; stripe < stripe_count; stripe++) {
-        const int16_t *values =
-            (const int16_t *)code->inputs[input] + (first + stripe) * BLOCK_LENGTH;
+        long index = (first + stripe) * BLOCK_LENGTH;
         int32_t coefficient = code->coefficients[input * code->stripe_count + stripe];
         if (coefficient == 0) continue;
         if (term_count++ == MAX_INT16_TERMS) reduce_block(sums, code->prime), term_count = 1;
-        prefetch_ahead(values, BLOCK_LENGTH * sizeof *values);
-        for (int i = 0; i < BLOCK_LENGTH; i++) sums[i] += coefficient * values[i];
+        if (code->item_sizes[input] == 1)
+          add_block(code->inputs[input], 1, index, coefficient, sums);
+        else
+          add_block(code->inputs[input], 2, index, coefficient, sums);
       }
     reduce_block(sums, code->prime);
     pack_block((uint32_t *)sums, code->symbol_bits,

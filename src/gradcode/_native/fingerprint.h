@@ -5,13 +5,17 @@
 
 /* Keys lie in [-127, 128], so the at most 512 products of one lane fit in an int32. The
    block after source, from which values came, is prefetched. */
-INLINE void multiply_keys(const int16_t *values, const int16_t *keys, int64_t *products,
-                          const void *source, int item_size) {
-  i32v sums[KEY_COUNT] = {0};
+INLINE void multiply_keys(const void *values, const int16_t *keys, int64_t *products,
+                          const void *source, const int item_size) {
+  i32v sums[KEY_COUNT];
+  UNROLL for (int key = 0; key < KEY_COUNT; key++) sums[key] = (i32v){0};
   for (int i = 0; i < KEY_LENGTH; i += 2 * LANES) {
     prefetch_range(source, (KEY_LENGTH + i) * item_size, 2 * LANES * item_size);
-    UNROLL for (int key = 0; key < KEY_COUNT; key++) sums[key] +=
-        multiply_pairs(AT(i32v, values + i), AT(i32v, keys + key * KEY_LENGTH + i));
+    i32v pairs = load_pairs(values, MIN(item_size, 2), i);
+    UNROLL for (int key = 0; key < KEY_COUNT; key++) {
+      const i32v *factors = (const i32v *)(keys + key * KEY_LENGTH + i);
+      sums[key] = accumulate_loaded_pairs(sums[key], pairs, factors);
+    }
   }
   int32_t lanes[KEY_COUNT][LANES];
   UNROLL for (int key = 0; key < KEY_COUNT; key++) AT(i32v, lanes[key]) = sums[key];
@@ -36,7 +40,9 @@ static uint64_t compute_fingerprint(const void *values, int item_size, long leng
   __int128 sum = 0;
   for (long i = 0; i < length; i += KEY_LENGTH) {
     int64_t products[KEY_COUNT] = {0};
-    if (item_size == 2)
+    if (item_size == 1)
+      multiply_keys((const int8_t *)values + i, keys, products, (const int8_t *)values + i, 1);
+    else if (item_size == 2)
       multiply_keys((const int16_t *)values + i, keys, products, (const int16_t *)values + i, 2);
     else
       multiply_keys_int32((const int32_t *)values + i, keys, products);

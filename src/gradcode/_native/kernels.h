@@ -88,15 +88,18 @@ typedef struct {
   const float *scales;
   uint64_t dither_seed;
   int negate_dither;
-  int16_t *values;
+  void *values;
+  int item_size; /* Of values: 1 or 2. */
   /* A peak is a segment's largest magnitude before dither, in units of its scale, or NaN if the
-     rotated gradient is not finite. values and energies are meaningful only below 32767. */
+     rotated gradient is not finite. energies are meaningful only below 32767, and values only
+     within the range of their type. */
   float *energies, *peaks;
 } Quantization;
 
 /* A matrix over GF(prime), applied to the blocks from start to stop of each message. */
 typedef struct {
   const void **inputs;
+  const uint8_t *item_sizes; /* Of the vectors that are encoded: 1 or 2. */
   long input_count;
   const int32_t *coefficients;
   long row_count, stripe_count;

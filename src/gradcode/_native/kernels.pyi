@@ -108,6 +108,7 @@ def quantize_segments(
     dither_seed: int,
     negate_dither: bool,
     values: NDArray,
+    item_size: int,
     energies: NDArray,
     peaks: NDArray,
     /,

@@ -29,7 +29,7 @@ static long prepare_code(Code* code, Resources* resources, PyObject* inputs, lon
 
   code->input_count = PyTuple_Size(inputs);
   resources->inputs = calloc(code->input_count + 1, sizeof(Py_buffer));
-  code->inputs = resources->memory = calloc(code->input_count + 1, sizeof(void*));
+  code->inputs = resources->memory = calloc(code->input_count + 1, sizeof(void*) + 1);
   if (!resources->inputs || !code->inputs) return PyErr_NoMemory(), -1;
   for (long i = 0; i < code->input_count; i++, resources->input_count++) {
     if (PyObject_GetBuffer(PyTuple_GetItem(inputs, i), &resources->inputs[i], PyBUF_SIMPLE) < 0)
@@ -47,7 +47,12 @@ BINDING(encode_blocks) {
         &views[1], &code.start, &code.stop);
   REQUIRE((message_size = prepare_code(&code, &resources, vectors, length)) >= 0);
   REQUIRE(views[0].len == 4 * code.input_count * code.stripe_count && views[1].len == message_size);
-  for (long i = 0; i < code.input_count; i++) REQUIRE(resources.inputs[i].len == 2 * length);
+  uint8_t* item_sizes = (uint8_t*)(code.inputs + code.input_count); /* prepare_code leaves room. */
+  for (long i = 0; i < code.input_count; i++) {
+    item_sizes[i] = resources.inputs[i].len == length ? 1 : 2;
+    REQUIRE(resources.inputs[i].len == item_sizes[i] * length);
+  }
+  code.item_sizes = item_sizes;
   WITHOUT_GIL(kernels->encode_blocks(&code, views[1].buf));
   Py_RETURN_NONE;
 }
@@ -119,7 +124,7 @@ static long count_segments(const Py_buffer* table, long padded_length, long para
 BINDING(compute_fingerprints) {
   int item_size;
   PARSE("y*y*iy*y*w*", &views[0], &views[1], &item_size, &views[2], &views[3], &views[4]);
-  REQUIRE(item_size == 2 || item_size == 4);
+  REQUIRE(item_size == 1 || item_size == 2 || item_size == 4);
   PARSE_SEGMENTS(views[1].len / item_size, LONG_MAX);
   REQUIRE(views[2].len == 2 * KEY_COUNT * KEY_LENGTH && views[3].len == 8 * MULTIPLIER_COUNT);
   REQUIRE(views[4].len == 8 * segment_count);
@@ -175,10 +180,11 @@ BINDING(quantize_segments) {
   Quantization job;
   unsigned long long dither_seed;
   long parameter_count;
-  PARSE("y*y*y*O!Kpw*w*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &parts, &dither_seed,
-        &job.negate_dither, &views[4], &views[5], &views[6]);
+  PARSE("y*y*y*O!Kpw*iw*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &parts, &dither_seed,
+        &job.negate_dither, &views[4], &job.item_size, &views[5], &views[6]);
+  REQUIRE(job.item_size == 1 || job.item_size == 2);
   REQUIRE((parameter_count = get_gradient_parts(parts, &resources)) >= 0);
-  PARSE_ROTATION(views[4].len / 2, parameter_count);
+  PARSE_ROTATION(views[4].len / job.item_size, parameter_count);
   REQUIRE(views[5].len == 4 * segment_count && views[6].len == 4 * segment_count);
   job.segments = segments, job.segment_count = segment_count;
   job.parts = resources.memory, job.part_count = resources.input_count;

@@ -15,6 +15,11 @@ from gradcode._native.arrays import allocate_array
 MIN_POOLED_SIZE = 1 << 20
 
 
+def map_array(length: int, dtype: DTypeLike) -> NDArray:
+    """Return an array that takes memory only where it is written, and only while it is used."""
+    return np.frombuffer(mmap.mmap(-1, length * np.dtype(dtype).itemsize, mmap.MAP_PRIVATE), dtype)
+
+
 class ArrayPool:
     """Arrays of one length and type. Memory returns when an array and all its views are gone."""
 

@@ -53,6 +53,21 @@ INLINE i32v hash_counters(u32v counters, uint32_t key) {
   return (i32v)((counters ^ counters >> 15 ^ key) * 0x846ca68bu);
 }
 
+#define BYTE_WORD(lane, x) ((lane) % (LANES / 4) * 4 + (lane) / (LANES / 4))
+
+/* Return the values of two results of pack_halves as int8, in their original order. */
+INLINE i32v narrow_to_bytes(i32v first, i32v second) {
+#ifdef INTRINSIC
+  i32v words = (i32v)INTRINSIC(packs_epi16)((integer_register)first, (integer_register)second);
+  return SHUFFLE(words, words, BYTE_WORD, 0);
+#else
+  int8_t bytes[4 * LANES];
+  for (int i = 0; i < 4 * LANES; i++)
+    bytes[i] = (i < 2 * LANES ? first : second)[i % LANES] >> i / LANES % 2 * 16;
+  return AT(i32v, bytes);
+#endif
+}
+
 /* Run the stages across block_count transformed blocks, and round. next is prefetched. */
 INLINE void round_blocks(const int block_count, const Quantization* job, long index, float* blocks,
                          const float* next) {
@@ -62,7 +77,8 @@ INLINE void round_blocks(const int block_count, const Quantization* job, long in
   uint32_t key = job->dither_seed >> 32,
            counter = job->dither_seed + segment->offset * COUNTER_STEP;
   u32v first_counters = (u32v){EACH_LANE(LANE_INDEX, 0)} * COUNTER_STEP + counter;
-  int16_t* output = job->values + segment->offset;
+  int item_size = job->item_size;
+  char* output = (char*)job->values + segment->offset * item_size;
   i32v peaks = {0};
   u32v low = {0}, high = {0}; /* The sums of squares, modulo 2^32 and divided by 2^16. */
   for (long first = 0; first < MIN_SEGMENT_LENGTH; first += RUN_LENGTH) {
@@ -82,19 +98,27 @@ INLINE void round_blocks(const int block_count, const Quantization* job, long in
       prefetch_range(values, 4 * RUN_LENGTH, 4 * RUN_LENGTH);
       if (next)
         prefetch_range(next, 4 * (first * block_count + block * RUN_LENGTH), 4 * RUN_LENGTH);
-      UNROLL for (int i = 0; i < RUN_LENGTH; i += 2 * LANES) {
-        i32v rounded[2];
-        UNROLL for (int v = 0; v < 2; v++, counters += LANES * COUNTER_STEP) {
+      UNROLL for (int i = 0; i < RUN_LENGTH; i += 4 * LANES) {
+        i32v rounded[4];
+        UNROLL for (int v = 0; v < 4; v++, counters += LANES * COUNTER_STEP) {
           const float* source = values + i + v * LANES;
           f32v dither = __builtin_convertvector(hash_counters(counters, key), f32v);
           peaks = get_maximum(peaks, load_magnitudes(source));
           rounded[v] =
               round_vector(add_exact_product(dither, amplitude, AT(f32v, source) * factor));
         }
-        i32v pairs = narrow_vectors(rounded[0], rounded[1]);
-        u32v squares = (u32v)multiply_pairs(pairs, pairs);
+        i32v halves[2] = {pack_halves(rounded[0], rounded[1]), pack_halves(rounded[2], rounded[3])};
+        /* Four squares below 2^30 fit in a word. */
+        u32v squares =
+            (u32v)accumulate_pairs(multiply_pairs(halves[0], halves[0]), halves[1], halves[1]);
         low += squares, high += squares >> 16;
-        stream_vector(output + start + i, (f32v)pairs);
+        f32v* destination = (f32v*)(output + (start + i) * item_size);
+        if (item_size == 1) {
+          stream_vector(destination, (f32v)narrow_to_bytes(halves[0], halves[1]));
+        } else {
+          stream_vector(destination, (f32v)narrow_vectors(rounded[0], rounded[1]));
+          stream_vector(destination + 1, (f32v)narrow_vectors(rounded[2], rounded[3]));
+        }
       }
     }
   }

@@ -118,6 +118,21 @@ INLINE i32v load_halves(const uint16_t *source) {
 #endif
 }
 
+/* Return 2 * LANES values from index of an int8 or int16 vector, as int16. */
+INLINE i32v load_pairs(const void *values, const int item_size, long index) {
+  const char *source = (const char *)values + index * item_size;
+  if (item_size == 2) return AT(const i32v, source);
+#if LANES == 16
+  return (i32v)_mm512_cvtepi8_epi16(_mm256_loadu_si256((const __m256i *)source));
+#elif LANES == 8
+  return (i32v)_mm256_cvtepi8_epi16(_mm_loadu_si128((const __m128i *)source));
+#else
+  int16_t pairs[2 * LANES];
+  for (int i = 0; i < 2 * LANES; i++) pairs[i] = (int8_t)source[i];
+  return AT(i32v, pairs);
+#endif
+}
+
 /* Store the low 16 bits of each lane. */
 INLINE void store_halves(uint16_t *destination, i32v values) {
 #if LANES == 16

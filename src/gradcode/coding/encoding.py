@@ -26,7 +26,7 @@ def get_message_size(length: int, stripe_count: int, prime: int) -> int:
 
 
 def encode_message(
-    vectors: Sequence[NDArray[np.int16]],
+    vectors: Sequence[NDArray[np.int8] | NDArray[np.int16]],
     coefficients: NDArray,
     prime: int,
     length: int | None = None,
@@ -36,7 +36,10 @@ def encode_message(
     length, a multiple of 256, is needed only if vectors is empty.
     """
     length = len(vectors[0]) if length is None else length
-    inputs = tuple(require_vector("vector", vector, np.int16, length) for vector in vectors)
+    inputs = tuple(
+        require_vector("vector", vector, np.int8 if vector.dtype == np.int8 else np.int16, length)
+        for vector in vectors
+    )
     factors = center_coefficients(coefficients, prime)
     stripe_count = factors.shape[1]
     message = allocate_array(get_message_size(length, stripe_count, prime), np.uint8)

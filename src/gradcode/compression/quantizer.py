@@ -1,7 +1,7 @@
 """Randomized Hadamard rotation and rounding with antithetic dither."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from blake3 import blake3
@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
-from gradcode._native.pool import ArrayPool
+from gradcode._native.pool import ArrayPool, map_array
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import run_in_chunks, run_in_ranges
 from gradcode.compression.layout import Layout
+from gradcode.compression.quantized_shard import QuantizedShard, WideSegment
 from gradcode.errors import InputError
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray, GradientPart
@@ -27,14 +28,10 @@ MIXED_VALUE_LIMIT = 1023
 # Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
 MIN_CHUNK_SEGMENTS = 8
 MAX_CHUNK_SEGMENTS = 256
+# Dither and rounding add at most 1 to a segment's peak.
+MAX_INT8_PEAK = 126
 MAX_IDLE_VECTOR_COUNT = 4  # A worker releases the shards of a step together.
 MAX_IDLE_BYTES = 128 << 20  # A leader releases more: all the shards that it has audited.
-
-
-@dataclass(frozen=True, eq=False)
-class QuantizedShard:
-    values: NDArray[np.int16]
-    energies: FloatArray  # The sum of squares of values, per segment.
 
 
 class QuantizationOverflow(Exception):
@@ -90,8 +87,11 @@ class Quantizer:
         self.layout = Layout(spec.inputs.regions)
         self.value_limit = compute_value_limit(spec)
         length = self.layout.padded_length
-        idle_count = max(MAX_IDLE_VECTOR_COUNT, MAX_IDLE_BYTES // (2 * length))
-        self._value_pool = ArrayPool(length, np.int16, idle_count)
+        # Without a reference, the scales keep a whole group's sum within half of the prime.
+        is_narrow = spec.code.prime < 256 and spec.config.compression.reference != "diana"
+        dtype = np.dtype(np.int8 if is_narrow else np.int16)
+        idle_count = max(MAX_IDLE_VECTOR_COUNT, MAX_IDLE_BYTES // (dtype.itemsize * length))
+        self._value_pool = ArrayPool(length, dtype, idle_count)
         sign_hash = blake3(f"rotation signs {spec.config.seed}".encode())
         self.signs = np.frombuffer(sign_hash.digest(kernels.SIGN_TABLE_SIZE), np.uint32)
 
@@ -114,11 +114,10 @@ class Quantizer:
         layout, scales = self.layout, self.check_scales(scales)
         if (size := sum(part.size for part in parts)) != layout.parameter_count:
             raise ValueError(f"parts has {size} values, expected {layout.parameter_count}")
-        values = self._value_pool.allocate_array()
         energies, peaks = np.empty_like(scales), np.empty_like(scales)
         dither_seed = derive_seed("dither", self.spec.config.seed, int(version), int(shard) // 2)
 
-        def quantize_range(start: int, stop: int) -> None:
+        def quantize_range(values: NDArray, start: int, stop: int) -> None:
             rows = slice(start, stop)
             kernels.quantize_segments(
                 layout.table[rows],
@@ -128,16 +127,43 @@ class Quantizer:
                 dither_seed,
                 shard % 2 == 1,
                 values,
+                values.itemsize,
                 energies[rows],
                 peaks[rows],
             )
 
-        run_in_chunks(quantize_range, layout.segment_count, MIN_CHUNK_SEGMENTS, MAX_CHUNK_SEGMENTS)
+        def quantize_all(values: NDArray) -> NDArray:
+            function = partial(quantize_range, values)
+            run_in_chunks(function, layout.segment_count, MIN_CHUNK_SEGMENTS, MAX_CHUNK_SEGMENTS)
+            return values
+
+        values = quantize_all(self._value_pool.allocate_array())
         if np.isnan(peaks).any():
             raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
         if (overflows := peaks > self.value_limit - 1).any():
             raise QuantizationOverflow(np.flatnonzero(overflows).tolist())
-        return QuantizedShard(values, energies)
+        wide_indexes = np.flatnonzero(peaks > MAX_INT8_PEAK).tolist()
+        if values.dtype == np.int16 or not wide_indexes:
+            return QuantizedShard(values, energies)
+        wide_values, wide_segments = map_array(layout.padded_length, np.int16), {}
+        # A shard never takes more than two bytes a value.
+        if 2 * layout.get_length(wide_indexes) > layout.padded_length:
+            del values
+            self._value_pool.release_surplus_arrays()
+            return QuantizedShard(quantize_all(wide_values), energies)
+
+        def quantize_wide_segments(first: int, last: int) -> None:
+            indexes = np.array(wide_indexes[first:last])
+            for run in np.split(indexes, np.flatnonzero(np.diff(indexes) > 1) + 1):
+                quantize_range(wide_values, run[0], run[-1] + 1)
+
+        run_in_chunks(
+            quantize_wide_segments, len(wide_indexes), MIN_CHUNK_SEGMENTS, MAX_CHUNK_SEGMENTS
+        )
+        for index in wide_indexes:
+            start, stop = layout.offsets[index : index + 2].tolist()
+            wide_segments[index] = WideSegment(start, wide_values[start:stop])
+        return QuantizedShard(values, energies, wide_segments=wide_segments)
 
     def dequantize(self, total: NDArray[np.int32], version: int, scales: FloatArray) -> FloatArray:
         layout, scales = self.layout, self.check_scales(scales)

@@ -17,6 +17,6 @@ def encode_part(
     prime: int,
     segments: Sequence[int],
 ) -> Buffer:
-    vectors = [layout.gather_segments(shard.values, segments) for shard in shards]
+    vectors = [shard.gather_segments(layout, segments) for shard in shards]
     factors = np.frombuffer(coefficients, np.uint16).reshape(len(shards), -1)
     return encode_message(vectors, factors, prime)

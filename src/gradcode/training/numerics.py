@@ -9,12 +9,8 @@ from numpy.typing import NDArray
 from gradcode._native.arrays import fill_vector, require_vector
 from gradcode.common.hashing import Buffer
 from gradcode.compression.packing import pack_integer_parts, unpack_integers
-from gradcode.compression.quantizer import (
-    NonFiniteGradient,
-    QuantizationOverflow,
-    QuantizedShard,
-    Quantizer,
-)
+from gradcode.compression.quantized_shard import QuantizedShard
+from gradcode.compression.quantizer import NonFiniteGradient, QuantizationOverflow, Quantizer
 from gradcode.compression.reference import advance_reference, round_reference
 from gradcode.compression.scales import ScaleRule, ScaleState, enlarge_scales
 from gradcode.schema.job import JobSpec

@@ -18,6 +18,7 @@ from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
 from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.layout import Layout
+from gradcode.compression.quantized_shard import QuantizedShard
 
 FINGERPRINT_MODULUS = 2**61 - 1
 MIN_SEGMENTS_PER_THREAD = 64  # Fewer take less time than handing them to another thread.
@@ -35,7 +36,7 @@ def expand_key(key: bytes) -> tuple[NDArray[np.int16], NDArray[np.uint64]]:
 
 def compute_fingerprints(
     key: bytes,
-    values: NDArray[np.int16] | NDArray[np.int32],
+    values: NDArray[np.int8] | NDArray[np.int16] | NDArray[np.int32],
     layout: Layout,
     segments: Sequence[int] | None = None,
 ) -> NDArray[np.uint64]:
@@ -45,7 +46,7 @@ def compute_fingerprints(
         table = table[list(segments)]
         table[:, 0] = table[:, 1].cumsum() - table[:, 1]
         length = layout.get_length(segments)
-    dtype = np.int16 if values.dtype == np.int16 else np.int32
+    dtype = values.dtype if values.dtype in (np.int8, np.int16) else np.dtype(np.int32)
     vector = require_vector("values", values, dtype, length)
     keys, multipliers = expand_key(key)
     fingerprints = np.empty(len(table), np.uint64)
@@ -56,6 +57,15 @@ def compute_fingerprints(
         len(table),
         MIN_SEGMENTS_PER_THREAD,
     )
+    return fingerprints
+
+
+def compute_shard_fingerprints(
+    key: bytes, shard: QuantizedShard, layout: Layout
+) -> NDArray[np.uint64]:
+    fingerprints = compute_fingerprints(key, shard.stored_values, layout)
+    for index, segment in shard.wide_segments.items():
+        fingerprints[index] = compute_fingerprints(key, segment.values, layout, [index])[0]
     return fingerprints
 
 

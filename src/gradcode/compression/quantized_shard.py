@@ -1,0 +1,45 @@
+"""The integers of one shard, stored in one byte each where they fit."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode.compression.layout import Layout
+from gradcode.schema.task import FloatArray
+
+
+class WideSegment(NamedTuple):
+    offset: int  # In the padded vector.
+    values: NDArray[np.int16]
+
+
+@dataclass(frozen=True, eq=False)
+class QuantizedShard:
+    stored_values: NDArray  # int16, or int8 and undefined within wide_segments.
+    energies: FloatArray  # The sum of squares of values, per segment.
+    wide_segments: Mapping[int, WideSegment] = field(default_factory=dict, kw_only=True)
+
+    @property
+    def values(self) -> NDArray[np.int16]:
+        """All values. This is a new array if they are stored as int8."""
+        if self.stored_values.dtype != np.int8:
+            return self.stored_values
+        return self.copy_values(np.empty(len(self.stored_values), np.int16))
+
+    def copy_values(self, out: NDArray[np.int16]) -> NDArray[np.int16]:
+        np.copyto(out, self.stored_values)
+        for offset, values in self.wide_segments.values():
+            out[offset : offset + len(values)] = values
+        return out
+
+    def gather_segments(self, layout: Layout, segments: Sequence[int]) -> NDArray:
+        """Return the values of segments back to back, as int8 or int16."""
+        wide, stored = self.wide_segments, self.stored_values
+        if not any(index in wide for index in segments):
+            return layout.gather_segments(stored, segments)
+        return np.concatenate(
+            [wide[i].values if i in wide else layout.gather_segments(stored, [i]) for i in segments]
+        )
