@@ -28,6 +28,8 @@ def test_narrow_shard_equals_the_int16_one(rng, large_segments, item_size):
     assert (shard.stored_values.itemsize, expected.stored_values.itemsize) == (item_size, 2)
     assert list(shard.wide_segments) == (large_segments if item_size == 1 else [])
     assert shard.values.tobytes() == expected.stored_values.tobytes()
+    for stride in 3, 4097, 70001:
+        assert np.array_equal(shard.sample_values(stride), expected.stored_values[::stride])
     assert np.array_equal(shard.energies, expected.energies)
     fingerprints = compute_fingerprints(bytes(32), expected.values.astype(np.int32), layout)
     assert np.array_equal(compute_shard_fingerprints(bytes(32), shard, layout), fingerprints)

@@ -80,3 +80,13 @@ def test_pool_recycles_memory_only_after_the_last_view_is_gone():
     assert not np.shares_memory(other, np.asarray(view))
     del view
     assert pool.allocate_array()[15] == 7
+
+
+def test_pool_frees_the_arrays_beyond_max_retained_count():
+    pool = ArrayPool(MIN_POOLED_SIZE, np.uint8, max_idle_count=3)
+    pool.max_retained_count = 2
+    arrays = [pool.allocate_array() for _ in range(3)]
+    while arrays:
+        arrays.pop()[0] = 7
+    arrays = [pool.allocate_array() for _ in range(3)]
+    assert [array[0] for array in arrays] == [7, 7, 0]  # New memory is zeroed.

@@ -27,13 +27,15 @@ class QuantizedShard:
         """All values. This is a new array if they are stored as int8."""
         if self.stored_values.dtype != np.int8:
             return self.stored_values
-        return self.copy_values(np.empty(len(self.stored_values), np.int16))
+        return self.sample_values(1)
 
-    def copy_values(self, out: NDArray[np.int16]) -> NDArray[np.int16]:
-        np.copyto(out, self.stored_values)
+    def sample_values(self, stride: int) -> NDArray[np.int16]:
+        """Return a copy of values[::stride]."""
+        sample = self.stored_values[::stride].astype(np.int16)
         for offset, values in self.wide_segments.values():
-            out[offset : offset + len(values)] = values
-        return out
+            part = values[-offset % stride :: stride]
+            sample[-(-offset // stride) :][: len(part)] = part
+        return sample
 
     def gather_segments(self, layout: Layout, segments: Sequence[int]) -> NDArray:
         """Return the values of segments back to back, as int8 or int16."""

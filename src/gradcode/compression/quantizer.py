@@ -66,6 +66,13 @@ def compute_value_limit(spec: JobSpec) -> int:
     return limit
 
 
+def choose_storage_type(spec: JobSpec) -> np.dtype:
+    """Return the type of nearly all of a shard's stored values."""
+    # Without a reference, the scales keep a whole group's sum within half of the prime.
+    is_narrow = spec.code.prime < 256 and spec.config.compression.reference != "diana"
+    return np.dtype(np.int8 if is_narrow else np.int16)
+
+
 def measure_energies(layout: Layout, values: NDArray[np.int32]) -> NDArray[np.float64]:
     """Return the sum of squares of each segment."""
     values = require_vector("values", values, np.int32, layout.padded_length)
@@ -87,9 +94,7 @@ class Quantizer:
         self.layout = Layout(spec.inputs.regions)
         self.value_limit = compute_value_limit(spec)
         length = self.layout.padded_length
-        # Without a reference, the scales keep a whole group's sum within half of the prime.
-        is_narrow = spec.code.prime < 256 and spec.config.compression.reference != "diana"
-        dtype = np.dtype(np.int8 if is_narrow else np.int16)
+        dtype = choose_storage_type(spec)
         idle_count = max(MAX_IDLE_VECTOR_COUNT, MAX_IDLE_BYTES // (dtype.itemsize * length))
         self._value_pool = ArrayPool(length, dtype, idle_count)
         sign_hash = blake3(f"rotation signs {spec.config.seed}".encode())

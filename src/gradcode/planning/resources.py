@@ -8,6 +8,7 @@ import psutil
 from msgspec import Struct
 
 from gradcode.common.formatting import format_bytes
+from gradcode.compression.quantizer import choose_storage_type
 from gradcode.errors import InputError
 from gradcode.history.retention import MAX_SNAPSHOT_COUNT, estimate_payload_bytes
 from gradcode.planning.costs import COSTS, Costs
@@ -35,11 +36,11 @@ class Resources(Struct, frozen=True):
 
 def _estimate_worker_bytes(spec: JobSpec, work: Workload, costs: Costs) -> float:
     parameter_count = spec.inputs.parameter_count
-    shard_bytes = 2 * parameter_count
+    shard_bytes = choose_storage_type(spec).itemsize * parameter_count
     # Audits stop at the retention limit, but the shards of a coded message do not.
     retained_count = min(
         STEPS_IN_FLIGHT * ceil(work.copies_per_worker),
-        max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // shard_bytes),
+        max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // (2 * parameter_count)),
     )
     shard_count = max(retained_count, STEPS_IN_FLIGHT * ceil(work.critical_per_worker))
     shard_count += 1  # The one that is being computed.

@@ -11,7 +11,11 @@ from gradcode.compression.layout import Layout
 from gradcode.schema.job import JobSpec
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import ShardResult
-from gradcode.verification.fingerprint import add_fingerprints, compute_fingerprints
+from gradcode.verification.fingerprint import (
+    add_fingerprints,
+    compute_fingerprints,
+    compute_shard_fingerprints,
+)
 
 CHECKSUM_SIZE, CHECKSUM_SAMPLE_COUNT = 8, 1024
 ENERGY_TOLERANCE = 1.01  # Covers the rounding of float32 sums of squares.
@@ -24,7 +28,7 @@ def get_summary_type(segment_count: int) -> np.dtype:
 
 
 def summarize_shard(layout: Layout, key: bytes, result: ShardResult) -> bytes:
-    fingerprints = compute_fingerprints(key, result.quantized.values, layout)
+    fingerprints = compute_shard_fingerprints(key, result.quantized, layout)
     # The bits of a NaN differ between processors.
     loss = np.nan if np.isnan(result.loss) else result.loss
     fields = (fingerprints, result.quantized.energies, loss)
@@ -33,7 +37,7 @@ def summarize_shard(layout: Layout, key: bytes, result: ShardResult) -> bytes:
 
 def compute_checksum(shard: QuantizedShard) -> bytes:
     """Return a digest of the sums of squares and a few values. It only guides the scheduling."""
-    sample = shard.values[:: len(shard.values) // CHECKSUM_SAMPLE_COUNT | 1]
+    sample = shard.sample_values(len(shard.stored_values) // CHECKSUM_SAMPLE_COUNT | 1)
     return compute_short_digest(shard.energies.tobytes() + sample.tobytes())[:CHECKSUM_SIZE]
 
 

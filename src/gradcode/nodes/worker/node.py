@@ -5,12 +5,14 @@ import gc
 import logging
 import platform
 import traceback
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from gradcode._native import get_instruction_set
-from gradcode.common.hashing import Buffer, compute_digest
+from gradcode._native.arrays import fill_vector
+from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.errors import GradcodeError
 from gradcode.nodes.downloads import Downloader
@@ -18,6 +20,7 @@ from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.probe import compute_probe
 from gradcode.nodes.runtime import NodeEnvironment, trim_heap
 from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
+from gradcode.nodes.worker.update_receiver import MAX_WEIGHT_BUFFERS
 from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
@@ -47,6 +50,16 @@ from gradcode.transport.frames import get_wire_size
 logger = logging.getLogger(__name__)
 RELAY_LIMITS = FrameLimits(max_header_size=1024, max_payload_size=16 << 20)
 DELAY_REPORT_INTERVAL_SECONDS = 3.0
+MIN_FREE_DELAY_SECONDS = 0.05
+
+
+def _free_job_memory(job: weakref.ref[JobResources], retry_seconds: float) -> None:
+    """Return an ended job's buffers to the system. Retry while a cancelled task still uses it."""
+    gc.collect()
+    trim_heap()
+    if job() is not None:
+        loop = asyncio.get_running_loop()
+        loop.call_later(retry_seconds, _free_job_memory, job, 2 * retry_seconds)
 
 
 class Worker:
@@ -182,6 +195,8 @@ class Worker:
             self._job_task.cancel()
         if self._core:
             self._core.close()
+            loop = asyncio.get_running_loop()
+            loop.call_soon(_free_job_memory, weakref.ref(self._core.job), MIN_FREE_DELAY_SECONDS)
         self._job_task = self._core = self._weight_client = self._probe = None
         gc.collect()  # The next job would otherwise load beside the buffers of this one.
 
@@ -208,15 +223,16 @@ class Worker:
 
         def run_join_test() -> tuple[JobResources, str, FloatArray, Probe]:
             job = JobResources(spec, create_task(spec, read_blob))
+            job.numerics.optimizer.limit_weight_buffers(MAX_WEIGHT_BUFFERS)
             weights = job.numerics.optimizer.allocate_weights()
-            weights[:] = job.task.create_weights()
+            fill_vector(weights, job.task.create_weights())
             trim_heap()
             result = compute_probe(job, weights, probe_scales)
             trim_heap()
             probe = Probe(
                 spec.job_id, result.digest, result.seconds, description, "", result.checks
             )
-            return job, compute_digest(weights.data), weights, probe
+            return job, compute_parallel_digest(weights.data), weights, probe
 
         def report_outage(error: str) -> None:
             probe = Probe(spec.job_id, "", 0.0, description, error, is_unavailable=True)

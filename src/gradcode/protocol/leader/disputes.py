@@ -158,7 +158,7 @@ def _add_shards(
 ) -> IntegerArray:
     total = np.zeros(job.layout.get_length(segments), np.int32)
     for result in results.values():
-        total += job.layout.gather_segments(result.quantized.values, segments)
+        total += result.quantized.gather_segments(job.layout, segments)
     return total
 
 
