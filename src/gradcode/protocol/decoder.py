@@ -89,6 +89,9 @@ class SliceDecoder:
     def take_inputs(self, rounds: Collection[Round]) -> Inputs | None:
         if self.is_busy:
             return None
+        for header in rounds:
+            for name in header.rejected_workers:
+                self._parts.get(header.round_id, {}).pop(name, None)
         selected = find_sufficient_rounds(rounds, self._parts, self.failed_counts)
         if selected is None:
             return None

@@ -72,7 +72,9 @@ class PartInbox:
     def handle_round(self, header: Round) -> None:
         if (step := self.steps.get(header.step_id)) is None:
             self._early_rounds.append(header)
-        elif header.round_id not in step.rounds:
+        elif (previous := step.rounds.get(header.round_id)) is None or header.rejected_workers:
+            if previous:
+                step.rounds_by_group[header.group].remove(previous)
             step.rounds[header.round_id] = header
             step.rounds_by_group[header.group].append(header)
             for name in [name for name in header.workers if name in self._early_parts]:

@@ -200,6 +200,8 @@ class Round(Message, frozen=True):
     segments: tuple[int, ...] = ()  # A repair covers these segments of one slice.
     dispatcher: str = LEADER  # Receives the receipts.
     shard_count: int = 0  # This many rounds of kind "shard" add up to the sum of the group.
+    # A second header of the round may name workers whose parts must not be decoded.
+    rejected_workers: tuple[str, ...] = ()
 
 
 class Encode(Message, frozen=True):

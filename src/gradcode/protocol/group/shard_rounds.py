@@ -1,17 +1,19 @@
 """One codeword for each shard, for a group that has a worker for every message and some to spare.
 
-Any stripe_count messages of a shard decode, whoever sends them. So the first workers that agree on
-a shard send at once, and a late one is replaced by ordering one more.
+Any stripe_count messages of a shard decode, whoever sends them. So the first workers that finish a
+shard send at once, and a late one is replaced by ordering one more.
 """
 
 from collections.abc import Collection, Iterable
-from itertools import cycle
+from itertools import cycle, product
 from statistics import median
+
+from msgspec.structs import replace
 
 from gradcode.protocol.group.attempt import GroupAttempt
 from gradcode.protocol.group.rounds import CONGESTION_FACTOR, GroupRounds
 from gradcode.protocol.group.scheduler import TaskScheduler
-from gradcode.protocol.messages import Round
+from gradcode.protocol.messages import LEADER, Round
 from gradcode.protocol.rounds import CodedRound, create_shard_rounds
 from gradcode.protocol.timing import compute_timeout
 
@@ -123,6 +125,8 @@ class ShardRounds(GroupRounds):
                 self._scheduler.queues[name].late_version = self._attempt.plan.version
 
     def _order_senders(self, shard: int, now: float) -> None:
+        if shard in self._attempt.dissenters and shard in self._uncut_shards:
+            self._reject_dissenters(shard)
         attempt, coded = self._attempt, self._by_shard[shard]
         round_id = coded.header.round_id
         missing_counts: dict[int, int] = {}  # By slice: the messages to order.
@@ -160,15 +164,33 @@ class ShardRounds(GroupRounds):
                 self._exhausted_shards.add(shard)
 
     def _list_candidates(self, shard: int) -> list[str]:
-        """A shard needs a second copy anyway, so its first sender waits for an equal checksum."""
+        """The message that completes a codeword waits for two copies with equal checksums."""
         attempt, names = self._attempt, list(self._attempt.finished[shard])
         if (
             shard in self._uncut_shards
             and len(attempt.select_agreeing(shard, names)) < min(2, self._stripe_count)
             and self._scheduler.steps[attempt].has_running_copy(shard)
         ):
-            return []
+            return names[: self._stripe_count - 1]
         return sorted(names, key=self._distrusted.__contains__)
+
+    def _reject_dissenters(self, shard: int) -> None:
+        """Have the relays drop the parts of a first sender whose checksum two others contradict."""
+        attempt, coded = self._attempt, self._by_shard[shard]
+        round_id = coded.header.round_id
+        slices = [index for index in self.routes if round_id in self.senders[index]]
+        ordered = {name for index in slices for name in self._ordered_at[round_id, index]}
+        if not (names := sorted(ordered & attempt.dissenters[shard])):
+            return
+        header = replace(coded.header, rejected_workers=(*coded.header.rejected_workers, *names))
+        self.rounds[round_id] = self._by_shard[shard] = replace(coded, header=header)
+        for index, name in product(slices, names):
+            self._ordered_at[round_id, index].pop(name, None)
+            self.senders[index][round_id].discard(name)
+        attempt.report.rounds.append(self._by_shard[shard])
+        attempt.is_report_due = True
+        for relay in sorted(set(self.routes.values()) - {LEADER}):
+            attempt.environment.send(relay, header)
 
     def _count_distrusted(self, round_id: bytes, slice_index: int) -> int:
         ordered, senders = self._ordered_at[round_id, slice_index], self.senders[slice_index]
@@ -227,7 +249,8 @@ class ShardRounds(GroupRounds):
         own_shard = self._shards[name]
         if not attempt.is_available(name) or (own_shard != shard and self._is_needed(name)):
             return False
-        if name in attempt.dissenters.get(shard, ()):
+        rejected_names = self._by_shard[shard].header.rejected_workers
+        if name in attempt.dissenters.get(shard, ()) or name in rejected_names:
             return False
         return attempt.get_spare_bytes(name) >= sum(self._part_sizes[round_id, i] for i in slices)
 

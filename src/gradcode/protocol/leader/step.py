@@ -90,6 +90,9 @@ class Step:
             self.milestones["compute"] = now
         self.collection.handle_report(report, now)
         self._ordered_copies.update(report.ordered_copies)
+        for coded in report.rounds:
+            for name in coded.header.rejected_workers:
+                self._ordered_copies.discard((name, coded.combinations[name].shards[0]))
         self._recompute_false_sums()
         for shard, checksums in report.checksums.items():
             self.verifier.judge_checksums(shard, checksums, partial(self._add_false_copies, shard))

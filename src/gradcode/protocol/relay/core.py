@@ -1,6 +1,6 @@
 """A relay's state machine: decodes its slices of each group, and sends the leader their sum."""
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -19,6 +19,7 @@ from gradcode.protocol.decoder import (
     SliceDecoder,
     decode_inputs,
 )
+from gradcode.protocol.dispatch_messages import MAX_UNSAVED_STEPS
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.inbox import PartInbox
 from gradcode.protocol.messages import (
@@ -44,7 +45,6 @@ from gradcode.protocol.statements import encode_trace_statement
 from gradcode.schema.job import JobSpec
 from gradcode.verification.fingerprint import compute_fingerprints
 
-MAX_RETAINED_TRACE_COUNT = 32
 Frame = tuple[Message, Buffer]
 
 
@@ -75,7 +75,8 @@ class RelayCore:
         self._inbox = PartInbox(environment, spec, self._layout, self._accept_part)
         self.merger = SumMerger(environment, self._layout, self.create_merged_sum)
         self._steps: dict[bytes, defaultdict[int, SliceState]] = {}
-        self._trace_replies: deque[Message] = deque(maxlen=MAX_RETAINED_TRACE_COUNT)
+        self._version = 0  # Of the latest plan.
+        self._trace_replies: list[tuple[int, Message]] = []  # Each until that version is saved.
         self.request_receipts: Callable[[], None] = self.send_receipts  # A node may batch them.
 
     def handle_message(self, message: RelayOrder) -> None:
@@ -103,7 +104,7 @@ class RelayCore:
         """Give a new leader the signed parts that its predecessor may not have stored."""
         if previous and previous.spec.job_id == self.spec.job_id:
             self._trace_replies = previous._trace_replies
-            for reply in self._trace_replies:
+            for _, reply in self._trace_replies:
                 self.environment.send(LEADER, reply)
 
     def send_receipts(self) -> None:
@@ -118,6 +119,8 @@ class RelayCore:
 
     def _handle_plan(self, plan: RelayPlan) -> None:
         self.merger.handle_plan(plan)
+        self._version, saved_version = plan.version, plan.version - MAX_UNSAVED_STEPS
+        self._trace_replies = [item for item in self._trace_replies if item[0] > saved_version]
         self._steps = {key: step for key, step in self._steps.items() if key in plan.live_steps}
         slices = self._steps.setdefault(plan.step_id, defaultdict(SliceState))
         self._inbox.open_step(plan.step_id, plan.slice_count, plan.live_steps)
@@ -186,6 +189,6 @@ class RelayCore:
         return [(reply, b""), *frames]
 
     def _send_trace(self, frames: list[Frame]) -> None:
-        self._trace_replies.extend(reply for reply, _ in frames[:1])
+        self._trace_replies.extend((self._version, reply) for reply, _ in frames[:1])
         for frame in frames:
             self.environment.send(LEADER, *frame)
