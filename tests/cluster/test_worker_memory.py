@@ -1,5 +1,7 @@
 """A worker's memory after its job has ended."""
 
+import time
+
 import psutil
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE
@@ -15,4 +17,7 @@ def test_worker_frees_its_buffers_when_the_job_ends(start_job):
     # Two float32 weight vectors and at least one int8 shard.
     max_size = process.memory_info().rss - 9 * PARAMETER_COUNT
     job.client.stop()
-    job.wait_until(lambda _: process.memory_info().rss < max_size)
+    deadline = time.monotonic() + 20
+    while process.memory_info().rss >= max_size:
+        assert time.monotonic() < deadline, f"the RSS stays above max_size = {max_size}"
+        time.sleep(0.1)
