@@ -87,6 +87,7 @@ def train_compressed(spec, task):
 def create_job(arguments, directory):
     settings = {
         "seed": arguments.seed,
+        "data": {"path": arguments.data},
         "model": {"parameters": arguments.parameters, "precision": arguments.precision},
         "training": arguments.training,
         "coding": {"shards_per_group": arguments.shards_per_group},
@@ -104,6 +105,7 @@ def create_job(arguments, directory):
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--data", help="a table or a prepared dataset (default: synthetic)")
     parser.add_argument("--prime", type=int, default=251)
     parser.add_argument("--groups", type=int, default=1)
     parser.add_argument("--shards-per-group", type=int)
