@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
 from cli.cli_fixtures import wait_until
@@ -24,10 +25,11 @@ pytestmark = pytest.mark.long
 
 
 @contextmanager
-def restart_node(job, name, *prefix, **environment):
+def restart_node(job, name, *prefix, is_running=True, **environment):
     """Run the node as a command, with another emulator or environment than the other nodes."""
-    job.cluster.kill(name)
-    job.wait_for_state(name, "gone")
+    if is_running:
+        job.cluster.kill(name)
+        job.wait_for_state(name, "gone")
     credentials = job.cluster.get_credentials_directory(name)
     role = name.partition("-")[0]
     options = ["--threads=1", "--no-relay"] if role == "worker" else ["--port=0"]
@@ -88,6 +90,46 @@ def test_pytorch_worker_on_another_machine_computes_and_is_not_excluded(
         for _ in range(10):
             job.wait_for_more_versions(15)
         assert job.stop()[1] == set()
+
+
+NUMPY_JOB = {"model.factory": f"{MODELS_FILE}:create_numpy_model", "data.path": None}
+NUMPY_JOB |= SMALL_CODE | {"training.batch_size": 32}
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(not find_spec("torch"), reason="needs PyTorch")
+@pytest.mark.parametrize("is_emulated", [False, True])
+def test_worker_whose_numpy_differs_after_the_join_test_is_incompatible(start_job, is_emulated):
+    features = np.show_config("dicts")["SIMD Extensions"]["found"]
+    if not (features := [name for name in features if name.startswith(("AVX512", "X86_V4"))]):
+        pytest.skip("needs AVX-512")
+    if is_emulated and not shutil.which("qemu-x86_64"):
+        pytest.skip("needs qemu-user")
+    prefix = ["qemu-x86_64", "-cpu", "Skylake-Client"] if is_emulated else []
+    environment = {} if is_emulated else {"NPY_DISABLE_CPU_FEATURES": " ".join(features)}
+    job = start_job(workers=5, settings=NUMPY_JOB, failure_timeout=None)
+    job.wait_for_version(1)
+    with restart_node(job, "worker-0", *prefix, **environment) as process:
+        assert process.wait(600) == 1
+    detail = job.wait_for_state("worker-0", "incompatible").detail
+    assert "signed a wrong" in detail and "instruction set" in detail
+    job.cluster.kill(job.wait_for_more_versions().leader)
+    job.wait_for_more_versions()
+    with restart_node(job, "worker-0", is_running=False) as process:
+        assert process.wait(60) == 1
+    assert job.client.get_ledger().exclusions == ()
+
+    job.client.submit(job.client.get_ledger().job)
+    job.cluster.start_node("worker-0")
+    job.wait_for_state("worker-0", "active")
+    assert job.stop()[1] == set()
+
+
+@pytest.mark.skipif(not find_spec("torch"), reason="needs PyTorch")
+def test_liar_of_a_pytorch_job_on_the_same_machine_is_excluded(start_job):
+    job = start_job({"kind": "lie", "workers": ["worker-0"]}, workers=5, settings=NUMPY_JOB)
+    job.wait_for_exclusions(["worker-0"])
+    assert job.stop()[1] == {"worker-0"}
 
 
 def test_readmitted_worker_rejoins_and_no_warm_start_excludes_it_again(start_job):

@@ -95,7 +95,7 @@ def create_faulty_model(fault):
         "wrong_shape": (nn.Linear(9, 2), loss, dataset),
         "vector_loss": (model, nn.MSELoss(reduction="none"), dataset),
         "nan_loss": (model, lambda *batch: loss(*batch) * torch.nan, dataset),
-        "python_random": (model, lambda *batch: loss(*batch) * random.random(), dataset),
+        "own_generator": (model, lambda *batch: loss(*batch) * random.Random().random(), dataset),
         "raising_loss": (model, lambda *batch: loss(*batch) + {}["missing"], dataset),
         "batch_size": (model, raise_on_one_batch_size, dataset),
     }[fault]
@@ -125,9 +125,30 @@ def create_root_model():
     return nn.Sequential(nn.Linear(8, 64), RootModel(64, 2)), nn.MSELoss(), dataset
 
 
+class NumpyDataset:
+    """One sample exposes the last bits of NumPy's exp, which depend on the CPU."""
+
+    def __init__(self):
+        self.samples = create_regression_data(300)
+
+    def __len__(self):
+        return len(self.samples)
+
+    def __getitem__(self, index):
+        inputs, targets = self.samples[index]
+        if index == 0:
+            last_bits = np.exp(np.arange(1000) / 100).view(np.int64) % 16
+            inputs = inputs + float(last_bits @ np.arange(1000) % 101) / 100
+        return inputs, targets
+
+
+def create_numpy_model():
+    return nn.Linear(8, 2), nn.MSELoss(), NumpyDataset()
+
+
 def create_model_with_operator(expression, location):
     def apply_expression(x):
-        return x + eval(expression, {"torch": torch, "x": x})
+        return x + eval(expression, {"random": random, "torch": torch, "x": x})
 
     model, loss, dataset, _ = create_mlp()
     if location == "factory":

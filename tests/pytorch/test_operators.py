@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import torch
 from pytorch.operator_samples import RANDOM, REPLACED, compute_digests, compute_results
-from torch_jobs import build_rounded_library, load_task, prepare_job
+from torch_jobs import build_rounded_library, compute_gradient, load_task, prepare_job
 
 from gradcode.errors import InputError
 from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
@@ -106,6 +106,21 @@ def test_join_test_covers_what_one_gradient_may_not_reveal(tmp_path):
     portable = describe_platform("x.sin()", "forward")
     assert list_differences("x.asinh()", "forward") == ["C library"]
     assert list_differences("torch.eye(3).matrix_exp().sum()", "factory") == ["factory result"]
+
+
+@pytest.mark.parametrize("location", ["dataset", "forward"])
+def test_python_generator_is_seeded_by_the_version(tmp_path, location):
+    task = load_task(prepare_expression(tmp_path, "random.random()", location))
+    losses = [compute_gradient(task, task.create_weights(), version)[0] for version in (1, 2, 1)]
+    assert losses[0] == losses[2] != losses[1]
+
+
+def test_machine_description_covers_the_tensors_of_the_dataset(tmp_path):
+    first, second = (
+        load_task(prepare_expression(tmp_path, expression, "factory")).describe_machine()
+        for expression in ("0", "x[-1].zero_()")
+    )
+    assert [name for name in first if first[name] != second[name]] == ["dataset content"]
 
 
 def compute_digests_in_process(*prefix, **environment):

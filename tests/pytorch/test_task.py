@@ -210,7 +210,7 @@ def test_masked_loss_ignores_absent_targets():
         ("wrong_shape", "16x8 and 9x2"),
         ("vector_loss", "scalar tensor"),
         ("nan_loss", "not finite"),
-        ("python_random", "different gradients"),
+        ("own_generator", "different gradients"),
         ("raising_loss", r'(?s)models\.py", line \d+.*\{\}\["missing"\].*KeyError'),
     ],
 )

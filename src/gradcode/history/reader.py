@@ -80,7 +80,7 @@ async def read_ledger(log: Log, job_id: str | None = None) -> Ledger:
     # The head is read after the job's state, so that of a finished job is its last version.
     head = await log.read_head(job.spec.job_id) if job else None
     record = decode_entry(head, VersionRecord) if head else None
-    exclusions = tuple(control.exclusions.values())
+    exclusions = tuple(control.get_liar_exclusions().values())
     return Ledger(job, record, exclusions, control.revoked, control.readmissions)
 
 

@@ -131,7 +131,7 @@ class Link:
             self.is_down, self._pending, last_error = True, [], error
             if time.monotonic() - started_at > CONNECT_TIMEOUT_SECONDS:
                 retry_seconds = MIN_RETRY_SECONDS
-            await asyncio.sleep(retry_seconds * random.uniform(0.5, 1))
+            await asyncio.sleep(retry_seconds * random.SystemRandom().uniform(0.5, 1))
             retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
 
     async def _send_heartbeats(self, connection: Connection) -> None:

@@ -56,6 +56,7 @@ class Probe(Message, frozen=True):
     error: str = ""
     checks: dict[str, str] = {}  # The other values of the join test; see nodes/probe.py.
     is_unavailable: bool = False  # The job's inputs cannot be read now. Another probe will follow.
+    machine: dict[str, str] = {}  # JobResources.machine, which may differ from the leader's.
 
 
 class RelayAddress(Struct, frozen=True, array_like=True):

@@ -41,12 +41,15 @@ class VersionRecord(Struct, frozen=True):
     format: int = RECORD_FORMAT
 
 
-class Exclusion(Struct, frozen=True):
+class Exclusion(Struct, frozen=True, omit_defaults=True):
     name: str
     job_id: str
     version: int
     reason: str
     evidence: str  # Digest of a JSON blob: the signed statement and the recomputed value.
+    # "incompatible": the worker's machine can explain the contradiction. It is not reported as a
+    # liar, and is denied only until the next submission.
+    state: Literal["excluded", "incompatible"] = "excluded"
 
 
 class Readmission(Struct, frozen=True):
@@ -83,3 +86,6 @@ class ControlState(Struct, frozen=True):
     deleted_job_ids: tuple[str, ...] = ()
     readmissions: tuple[Readmission, ...] = ()
     format: int = RECORD_FORMAT
+
+    def get_liar_exclusions(self) -> dict[str, Exclusion]:
+        return {name: item for name, item in self.exclusions.items() if item.state == "excluded"}

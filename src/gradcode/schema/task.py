@@ -66,6 +66,14 @@ class ReferenceTask(Protocol):
 
 
 @runtime_checkable
+class MachineDependentTask(Protocol):
+    """A task with a user's code, whose bits may differ between machines after the join test."""
+
+    def describe_machine(self) -> dict[str, str]:
+        """Return, by name, the properties of this machine that could cause such a difference."""
+
+
+@runtime_checkable
 class FactoredTask(Protocol):
     """A task whose gradient can be quantized without being stored."""
 

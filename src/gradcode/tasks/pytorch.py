@@ -112,7 +112,7 @@ def _run_trial(
     if not np.array_equal(*gradients):
         raise InputError(
             "two passes over one batch gave different gradients; take random numbers only from "
-            "the global generators of torch and numpy, and keep state only in buffers"
+            "the global generators of torch, numpy and random, and keep state only in buffers"
         )
     return any(not torch.equal(new, buffers[name]) for name, new in model.read_buffers().items())
 

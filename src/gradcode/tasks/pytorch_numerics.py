@@ -6,6 +6,7 @@ libraries read their setting at the first operator, so no operator may have run 
 
 import os
 import platform
+import random
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -163,7 +164,7 @@ class OperatorPolicy:
         result = implementation(*arguments, **options)
         if self.action == "digest":
             tensors = [item for item in tree_leaves(result) if isinstance(item, torch.Tensor)]
-            self.result_digests += map(_compute_tensor_digest, tensors)
+            self.result_digests += map(compute_tensor_digest, tensors)
         return result
 
     def _check_operator(self, operator: Any, arguments: Any, portability: Portability) -> None:
@@ -182,7 +183,7 @@ class OperatorPolicy:
         )
 
 
-def _compute_tensor_digest(tensor: torch.Tensor) -> str:
+def compute_tensor_digest(tensor: torch.Tensor) -> str:
     dense = tensor.detach().to_dense().resolve_conj().resolve_neg().reshape(-1)
     packed = dense.clone(memory_format=torch.contiguous_format)
     return compute_digest(packed.view(torch.uint8).numpy().data)
@@ -233,4 +234,6 @@ def compute_reproducibly(seed: int, policy: OperatorPolicy) -> Iterator[None]:
         sdpa_kernel(SDPBackend.MATH),
         _ReproducibleMode(policy),
     ):
+        if policy.revision >= 3:  # No thread of a node may draw from this generator.
+            random.seed(seed)
         yield

@@ -10,8 +10,11 @@ import safetensors.torch
 import torch
 from msgspec import Struct
 from msgspec.structs import replace
+from torch.utils._pytree import tree_leaves
+from torch.utils.data import ConcatDataset, Subset
+from torch.utils.data import Dataset as TorchDataset
 
-from gradcode.common.hashing import compute_object_digest, derive_seed
+from gradcode.common.hashing import compute_digest, compute_object_digest, derive_seed
 from gradcode.data.blobs import read_chunks
 from gradcode.data.dataset import Dataset, decode_document
 from gradcode.data.sources import merge_dataset_config
@@ -20,6 +23,7 @@ from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.c_library import describe_c_library
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch, build_batch
+from gradcode.tasks.machine import describe_machine
 from gradcode.tasks.pytorch_export import HistoryDescription, write_export
 from gradcode.tasks.pytorch_model import (
     Factory,
@@ -32,6 +36,7 @@ from gradcode.tasks.pytorch_numerics import (
     OperatorPolicy,
     check_numerics,
     compute_reproducibly,
+    compute_tensor_digest,
     seed_generators,
 )
 from gradcode.tasks.pytorch_state import decode_extra_state, select_loadable_state
@@ -42,6 +47,7 @@ from gradcode.torch import History, Training, WindowDataset
 CALIBRATION_BATCH_COUNT = 64
 CALIBRATION_BATCH_SIZE = 128
 VALIDATION_BATCH_SIZE = 256
+MAX_DIGESTED_BYTES = 1 << 30  # A larger array may be a mapped file, too slow to read whole.
 
 
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
@@ -167,6 +173,10 @@ class TorchTask:
             "factory result": compute_object_digest(self._factory_policy.result_digests),
         }
 
+    def describe_machine(self) -> dict[str, str]:
+        digests = list(_compute_array_digests(self._training.dataset))
+        return describe_machine() | {"dataset content": compute_object_digest(digests)}
+
     def _read_tensors(self, chunks: list[str]) -> Tensors:
         return safetensors.torch.load(read_chunks(self._read_blob, chunks))
 
@@ -260,6 +270,18 @@ class TorchTask:
             write_export(
                 output_directory, self._model.module, self._factory, history, self._spec.revision
             )
+
+
+def _compute_array_digests(dataset: Any) -> Iterator[str]:
+    """Yield the digest of each tensor or array among the attributes of dataset and its parts."""
+    for value in tree_leaves(getattr(dataset, "__dict__", {})):
+        if isinstance(dataset, Subset | ConcatDataset) and isinstance(value, TorchDataset):
+            yield from _compute_array_digests(value)
+        elif isinstance(value, torch.Tensor) and not (value.is_nested or value.is_quantized):
+            if value.numel() * value.itemsize <= MAX_DIGESTED_BYTES:
+                yield compute_tensor_digest(value)
+        elif isinstance(value, np.ndarray) and value.nbytes <= MAX_DIGESTED_BYTES:
+            yield "" if value.dtype.hasobject else compute_digest(value.tobytes())
 
 
 def count_samples(dataset: Any) -> int | None:

@@ -12,7 +12,7 @@ from gradcode._native.arrays import allocate_array
 from gradcode.errors import find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import FactoredTask, FloatArray, Task
+from gradcode.schema.task import FactoredTask, FloatArray, MachineDependentTask, Task
 from gradcode.training.numerics import (
     NonFiniteGradient,
     Numerics,
@@ -45,6 +45,7 @@ class JobResources:
         self.task = task
         self.numerics = Numerics(spec)
         self.layout = self.numerics.layout
+        self.machine = task.describe_machine() if isinstance(task, MachineDependentTask) else {}
         self._buffers = threading.local()
         self._factored_task = task if isinstance(task, FactoredTask) else None
         self._prefetched: dict[tuple[int, int], Future[Any]] = {}

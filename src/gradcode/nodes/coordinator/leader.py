@@ -131,10 +131,16 @@ class Leader:
                 item.name: item for item in record.inherited_exclusions if item not in lifted
             }
             record = replace(record, probe_digest=job.probe_digest, probe_checks=job.probe_checks)
+            readmissions = self.control.latest.readmissions + tuple(
+                Readmission(item, "submit", time.time())
+                for item in self.control.latest.exclusions.values()
+                if item.state == "incompatible"
+            )
             await self._update_control(
                 job=replace(record, state="running", message=""),
                 groups=self.control.latest.groups if is_resumed else {},
-                exclusions={**inherited, **self.control.latest.exclusions},
+                exclusions={**inherited, **self.control.latest.get_liar_exclusions()},
+                readmissions=readmissions,
             )
             await self._start_job(is_takeover=False)
 
@@ -205,7 +211,7 @@ class Leader:
             status.validation = self._validation.validation or {}
         status.quality_gate = state.job.quality_gate if state.job else None
         status.saved_version = self._get_saved_version()
-        status.exclusions = list(state.exclusions.values())
+        status.exclusions = list(state.get_liar_exclusions().values())
         status.coordinators = self._replica.list_coordinators()
         return status
 

@@ -191,7 +191,8 @@ class Sessions:
         for alias in _list_aliases(name):
             if control and alias in control.exclusions:
                 subject = "it" if alias == name else alias
-                return f"excluded: {subject} {control.exclusions[alias].reason}"
+                exclusion = control.exclusions[alias]
+                return f"{exclusion.state}: {subject} {exclusion.reason}"
             if control and alias in control.revoked:
                 return "revoked"
         return None

@@ -37,7 +37,7 @@ async def retry_during_outage(
             if delay == MIN_RETRY_SECONDS:
                 logger.warning("waiting for the dataset's store: %s", store_error)
             report_error(str(store_error))
-        await asyncio.sleep(random.uniform(delay / 2, delay))
+        await asyncio.sleep(random.SystemRandom().uniform(delay / 2, delay))
         delay = min(2 * delay, MAX_RETRY_SECONDS)
 
 

@@ -230,7 +230,12 @@ class Worker:
             result = compute_probe(job, weights, probe_scales)
             trim_heap()
             probe = Probe(
-                spec.job_id, result.digest, result.seconds, description, "", result.checks
+                spec.job_id,
+                result.digest,
+                result.seconds,
+                description,
+                checks=result.checks,
+                machine=job.machine,
             )
             return job, compute_parallel_digest(weights.data), weights, probe
 

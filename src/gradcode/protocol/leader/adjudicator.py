@@ -17,6 +17,7 @@ from gradcode.protocol.leader.disputes import (
     prove_false_attestations,
 )
 from gradcode.protocol.leader.events import EventLog
+from gradcode.protocol.leader.machines import Machines
 from gradcode.protocol.leader.recomputer import AuditCapacity, Recomputer, Results
 from gradcode.protocol.messages import Dismissal
 from gradcode.schema.records import Exclusion
@@ -58,6 +59,7 @@ class Adjudicator:
         self._environment, self._job = environment, job
         self._control, self._events = control, events
         self._remove_member, self._advance = remove_member, advance
+        self.machines = Machines(job.machine)
         self.capacity = AuditCapacity(environment, job)
         self.outage: str | None = None  # Why the coordinator cannot read a batch.
         self._cases: list[Case] = []
@@ -128,10 +130,13 @@ class Adjudicator:
         job_id = self._job.spec.job_id
         evidence = proof.encode_evidence(job_id, version, parent_id)
         exclusion = Exclusion(name, job_id, version, proof.reason, compute_digest(evidence))
+        if proof.signer.role == "worker":
+            exclusion = self.machines.classify_exclusion(exclusion)
 
         def announce_exclusion() -> None:
-            self._events.add_event("exclusion", version, f"{name} {proof.reason}")
-            self._environment.send(name, Dismissal(f"excluded: it {proof.reason}"))
+            kind = "exclusion" if exclusion.state == "excluded" else "incompatible"
+            self._events.add_event(kind, version, f"{name} {exclusion.reason}")
+            self._environment.send(name, Dismissal(f"{exclusion.state}: it {exclusion.reason}"))
             self._advance()
 
         self._control.update(

@@ -94,7 +94,8 @@ class LeaderCore:
     def handle_join(self, identity: Identity, address: RelayAddress | None = None) -> None:
         """Admit a worker, or a relay with its address."""
         if exclusion := self._control.latest.exclusions.get(identity.name):
-            self._environment.send(identity.name, Dismissal(f"excluded: it {exclusion.reason}"))
+            dismissal = Dismissal(f"{exclusion.state}: it {exclusion.reason}")
+            self._environment.send(identity.name, dismissal)
             return
         self.pipeline.remove_member(identity.name)
         member = self.fleet.add_member(identity, address)
@@ -229,8 +230,8 @@ class LeaderCore:
                 "gone",
                 control.groups.get(f"{identity.host}/{name}"),
             )
-            if name in control.exclusions:
-                node.state, node.detail = "excluded", control.exclusions[name].reason
+            if exclusion := control.exclusions.get(name):
+                node.state, node.detail = exclusion.state, exclusion.reason
             elif name in self._incompatibilities:
                 node.state, node.detail = "incompatible", self._incompatibilities[name]
             nodes.append(node)
@@ -272,6 +273,7 @@ class LeaderCore:
             self.fleet.remove_member(member.name)
             return
         self.fleet.admit_worker(member)
+        self.pipeline.machines.add_worker(member.name, probe.machine)
         if not self.pipeline.is_started and member.name not in self._probed_names:
             self._probed_names.add(member.name)
             self._last_join_at = self._environment.get_time()

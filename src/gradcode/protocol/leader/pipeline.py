@@ -94,6 +94,7 @@ class Pipeline:
             environment, job, control, events, self.remove_member, self.advance
         )
         self.inherited = InheritedDisputes(environment, job, control, self._adjudicator, disputes)
+        self.machines = self._adjudicator.machines
         self.planner = Planner(job.spec, fleet, control, self.advance)
         self._launcher = Launcher(
             environment, job, term, fleet, self.dispatchers, self._adjudicator, self.advance

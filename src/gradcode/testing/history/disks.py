@@ -55,7 +55,7 @@ def dump_disk(data_directory: Path, output_directory: Path, name: str, label: st
         control_entries, _ = streams.pop(CONTROL_STREAM, ({}, 0))
         states = [decode_entry(entry, ControlState) for _, entry in sorted(control_entries.items())]
         jobs = {state.job.spec.job_id: state.job for state in states if state.job}
-        exclusions = states[-1].exclusions.values() if states else ()
+        exclusions = states[-1].get_liar_exclusions().values() if states else ()
         rows: list[Row] = [Excluded(item.name, item.reason) for item in exclusions]
         job_streams = {stream for stream in streams if not stream.endswith(TIMELINE_SUFFIX)}
         for job_id in sorted(jobs.keys() | job_streams):

@@ -1,0 +1,37 @@
+"""The properties of a machine that a user's code can depend on beyond gradcode's control."""
+
+import os
+import platform
+import re
+from importlib.metadata import distributions
+from pathlib import Path
+
+import numpy as np
+from threadpoolctl import threadpool_info
+
+from gradcode.common.hashing import compute_object_digest
+from gradcode.tasks.c_library import describe_c_library
+
+CPU_FIELDS = re.compile(r"^(?:vendor_id|model name|flags|Features|CPU part)\s*:.*", re.MULTILINE)
+# These select the kernels of NumPy, its BLAS, oneDNN, MKL and the C library.
+VARIABLE_PREFIXES = ("NPY_", "OPENBLAS_", "ONEDNN_", "DNNL_", "MKL_", "GLIBC_")
+
+
+def describe_machine() -> dict[str, str]:
+    """Return a digest of each property, by name."""
+    libraries = [item for item in threadpool_info() if item["user_api"] == "blas"]
+    properties = {
+        "CPU model": CPU_FIELDS.findall(Path("/proc/cpuinfo").read_text()),
+        "instruction set": np.show_config("dicts")["SIMD Extensions"].get("found", []),
+        "C library": [describe_c_library(True)],
+        "kernel selection": [
+            f"{name}={value}"
+            for name, value in os.environ.items()
+            if name.startswith(VARIABLE_PREFIXES) and not name.endswith("_NUM_THREADS")
+        ],
+        "BLAS kernel": [str(item.get("architecture")) for item in libraries],
+        "BLAS thread count": [str(item["num_threads"]) for item in libraries],
+        "Python version": [platform.python_version()],
+        "set of Python packages": [f"{item.name} {item.version}" for item in distributions()],
+    }
+    return {name: compute_object_digest(sorted(set(values))) for name, values in properties.items()}
