@@ -14,9 +14,9 @@ from protocol.protocol_fixtures import (
 )
 from protocol.test_collusion import THREE_SITES
 from protocol.test_evidence import LIAR, start_lie
-from simulation.adversary.slowdown import Scenario
 from simulation.cluster import Simulation
 from simulation.collusion import COLLUDER_COUNT, PLACEMENTS, run_collusion
+from simulation.fleet import FleetModel
 
 from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.downloads import Downloader
@@ -73,7 +73,7 @@ def test_the_exclusion_of_every_holder_of_a_shard_causes_no_refusal():
 @pytest.mark.parametrize("placement", PLACEMENTS)
 @pytest.mark.parametrize("lie", ["answer_first", "fingerprint"])
 def test_ten_colluders_among_480_workers_cost_less_than_three_steps(lie, placement):
-    outcome = run_collusion(Scenario(480, step_count=10), placement, lie)
+    outcome = run_collusion(FleetModel(480, step_count=10), placement, lie)
     assert (outcome.excluded_count, outcome.refusal_count) == (COLLUDER_COUNT, 0)
     assert outcome.max_seconds < 3 * outcome.median_seconds
     assert outcome.recomputed_count <= 2 * COLLUDER_COUNT

@@ -1,6 +1,6 @@
 """`python -m simulation.collusion` prints the longest interval that ten colluders cause.
 
-The leader has eight cores. Bandwidth is not simulated.
+The fleet is that of simulation.fleet, and the leader has eight cores.
 """
 
 import argparse
@@ -11,14 +11,11 @@ from itertools import pairwise, product
 from statistics import median
 
 from gradcode.common.parallel import get_core_count
+from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import Collude, FaultFile
 from simulation.adversary.checker import find_forgery
-from simulation.adversary.slowdown import (
-    PROFILES,
-    WARMUP_VERSION_COUNT,
-    Scenario,
-    SlowdownSimulation,
-)
+from simulation.fleet import WARMUP_VERSION_COUNT, FleetModel, FleetSimulation
+from simulation.schedule import Schedule
 
 COLLUDER_COUNT = 10
 PLACEMENTS = ("one_group", "spread")
@@ -30,8 +27,28 @@ LIES = {
     "message": {"strategy": "assigned", "target": "message"},
     "fingerprint": {"strategy": "assigned", "target": "fingerprint"},
 }
-# The shards that the leader computes at once, and their duration relative to a worker's.
-LEADER_SPEEDS = {"4M": (6, 1.0), "200M": (1, 0.55)}
+AUDIT_THREAD_COUNT = 6
+LARGE_LEADER_FACTOR = 0.55  # A shard's duration on the leader's eight cores, relative to four.
+
+
+@dataclass(frozen=True)
+class LargeFleetModel(FleetModel):
+    """200M parameters on four-core workers."""
+
+    shard_seconds: float = 0.55
+    speed_ratio: float = 1.3
+    download_seconds: float = 0.7
+    upload_seconds: float = 0.4
+    site_upload_seconds: float = 1.0
+    sum_seconds: float = 0.3
+    write_seconds: float = 0.3
+
+    def create_schedule(self) -> Schedule:
+        coding = CodingConfig(trusted_audits=False, routing="merged")
+        return replace(super().create_schedule(), coding=coding)
+
+
+MODELS = {"4M": FleetModel, "200M": LargeFleetModel}
 
 
 @dataclass(frozen=True)
@@ -44,13 +61,14 @@ class Outcome:
     excluded_count: int
 
 
-class CollusionSimulation(SlowdownSimulation):
-    def __init__(self, scenario: Scenario) -> None:
-        super().__init__(scenario, None)
-        thread_count, self._leader_factor = LEADER_SPEEDS[scenario.profile]
-        self._idle_times = [0.0] * thread_count
+class CollusionSimulation(FleetSimulation):
+    def __init__(self, model: FleetModel) -> None:
+        super().__init__(model)
+        is_large = isinstance(model, LargeFleetModel)
+        self._shard_seconds = model.shard_seconds * (LARGE_LEADER_FACTOR if is_large else 1)
+        self._idle_times = [0.0] * (1 if is_large else AUDIT_THREAD_COUNT)
         self._submit, self.leader.submit = self.leader.submit, self._submit_on_leader
-        if thread_count == 1:
+        if is_large:
             capacity = self.leader.core.pipeline._adjudicator.capacity
             capacity.executor, capacity.max_cached_count = "gradient", 2
 
@@ -74,13 +92,13 @@ class CollusionSimulation(SlowdownSimulation):
     def _submit_on_leader(self, executor, function, callback) -> None:
         if executor != self.leader.core.pipeline._adjudicator.capacity.executor:
             return self._submit(executor, function, callback)
-        end = max(self._idle_times[0], self.clock.now) + self._leader_factor * self._profile.shard
+        end = max(self._idle_times[0], self.clock.now) + self._shard_seconds
         heapq.heapreplace(self._idle_times, end)
         self.leader.call_later(end - self.clock.now, lambda: callback(function()))
 
 
-def run_collusion(scenario: Scenario, placement: str, lie: str) -> Outcome:
-    simulation = CollusionSimulation(scenario)
+def run_collusion(model: FleetModel, placement: str, lie: str) -> Outcome:
+    simulation = CollusionSimulation(model)
     simulation.run_until_saved(WARMUP_VERSION_COUNT)
     simulation.corrupt_workers(placement, lie)
     simulation.run_until()
@@ -102,20 +120,21 @@ def run_collusion(scenario: Scenario, placement: str, lie: str) -> Outcome:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=480)
-    parser.add_argument("--profile", choices=PROFILES, default="4M")
+    parser.add_argument("--parameters", choices=MODELS, default="4M")
+    parser.add_argument("--lies", nargs="+", choices=LIES, default=LIES)
     parser.add_argument("--seeds", type=int, default=3)
     arguments = parser.parse_args()
-    scenarios = [
-        Scenario(arguments.workers, arguments.profile, step_count=10, seed=seed)
+    models = [
+        MODELS[arguments.parameters](arguments.workers, step_count=10, seed=seed)
         for seed in range(arguments.seeds)
     ]
-    cases = [case[::-1] for case in product(LIES, PLACEMENTS, scenarios)]
+    cases = [case[::-1] for case in product(arguments.lies, PLACEMENTS, models)]
     print("lie          placement seed  median s  max s  refusals corrections shards excluded")
     with ProcessPoolExecutor(get_core_count()) as executor:
         outcomes = executor.map(run_collusion, *zip(*cases, strict=True))
-        for (scenario, placement, lie), outcome in zip(cases, outcomes, strict=True):
+        for (model, placement, lie), outcome in zip(cases, outcomes, strict=True):
             print(
-                f"{lie:12} {placement:9} {scenario.seed:4} {outcome.median_seconds:9.2f} "
+                f"{lie:12} {placement:9} {model.seed:4} {outcome.median_seconds:9.2f} "
                 f"{outcome.max_seconds:6.2f} {outcome.refusal_count:9} "
                 f"{outcome.correction_count:11} {outcome.recomputed_count:6} "
                 f"{outcome.excluded_count:8}",
