@@ -1,12 +1,13 @@
 """The products that skip zeros must give the values of the dense ones."""
 
 import threading
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from numerics_fixtures import create_spec
 
-from gradcode._native import compute_layer
+from gradcode._native import adaptive, compute_layer, multiply_matrices
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import (
     expand_factors,
@@ -103,3 +104,28 @@ def test_cancellation_skips_the_remaining_chunks():
     with cancel_on(event), pytest.raises(ComputationCancelled):
         run_in_chunks(cancel_in_chunk, 100, 1, 1)
     assert len(starts) < 10
+
+
+@pytest.mark.parametrize(
+    ("depth", "orders", "a_value", "b_value", "is_sparse"),
+    [
+        (224, "CC", 1, 1, True),
+        (224, "CF", np.inf, 1, True),
+        (135, "FC", 1, 1, True),
+        (224, "CC", 1, -np.inf, False),
+        (224, "CF", 1, np.nan, False),
+        (224, "CC", -1e-40, 1e-10, False),
+    ],
+)
+def test_adaptive_product_has_the_bits_of_the_dense_one(
+    monkeypatch, depth, orders, a_value, b_value, is_sparse
+):
+    state, a, b = create_layer(150, 1056, depth, 0.05)
+    a[3] = 0
+    a[3, 5], b[5, 7] = a_value, b_value
+    a, b = a.copy(orders[0]), b.copy(orders[1])
+    monkeypatch.setattr(adaptive, "multiply_sparse", spy := Mock(wraps=multiply_sparse))
+    for bias in None, state[0]:
+        output = adaptive.multiply_adaptively(a, b, np.full_like(state, np.nan), bias)
+        assert output.tobytes() == multiply_matrices(a, b, bias=bias).tobytes()
+    assert spy.called == is_sparse

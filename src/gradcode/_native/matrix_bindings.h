@@ -157,7 +157,7 @@ BINDING(multiply_sparse) {
   PARSE("y*pOOO", &views[0], &product.a.is_int16, &b, &output, &addend);
   REQUIRE(get_matrix(b, 0, &views[1], &product.b) && is_sparse_size(product.b.column_count));
   REQUIRE(is_sparse_size(product.b.row_count));
-  REQUIRE((product.a.is_int16 ? product.b.row_stride : product.b.column_stride) == 1);
+  REQUIRE(product.b.row_stride == 1 || product.b.column_stride == 1);
   REQUIRE(get_matrix(output, PyBUF_WRITABLE, &views[2], &product.output));
   REQUIRE(get_matrix(addend, 0, &views[3], &product.addend));
   REQUIRE(matches_product(product.output, product.addend, product.b));

@@ -16,6 +16,7 @@ from gradcode._native.kernels import SPARSE_TILE_ROWS
 from gradcode.common.parallel import Chunk, run_chunks, run_in_chunks, split_chunks
 from gradcode.schema.task import FactoredMatrix, FloatArray
 
+SIZE_UNIT = 32  # Divides the sizes of a weight matrix.
 COLUMN_UNIT = 128  # The widest panel.
 # Fewer tiles or panels take less time to pack than a thread takes to wake.
 MIN_PACKED_COUNT = 16
@@ -41,7 +42,7 @@ def multiply_sparse(
 ) -> FloatArray:
     """Write a @ b + addend to out and return it.
 
-    With "float32", a and b have contiguous rows. With "int16", b has contiguous columns.
+    b has contiguous rows or columns. With "float32", a has contiguous rows.
     """
     _check_left_operand(a, b, out)
     is_int16, column_count = precision == "int16", b.shape[1]

@@ -142,6 +142,25 @@ INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const f
   }
 }
 
+/* Copy depth rows from k and count columns of b, which has contiguous rows or columns. */
+static void pack_float_panel(Matrix b, long k, long depth, long column, long count,
+                             float (*panel)[FLOAT_PANEL_COLUMNS]) {
+  if (b.column_stride == 1) {
+    for (long i = 0; i < depth; i++)
+      for (long j = 0; j < count; j += SPARSE_UNIT)
+        memcpy(panel[i] + j, get_element(b, k + i, column + j), 4 * SPARSE_UNIT);
+    return;
+  }
+  for (long j = 0; j < count; j += LANES)
+    for (long i = 0; i < depth; i += LANES) {
+      f32v square[LANES];
+      const float* values = get_column(b, k + i, column + j);
+      UNROLL for (int n = 0; n < LANES; n++) square[n] = AT(f32v, values + n * b.column_stride);
+      transpose_vectors(square);
+      UNROLL for (int n = 0; n < LANES; n++) AT(f32v, panel[i + n] + j) = square[n];
+    }
+}
+
 /* Continue the sums of count columns with one block of depth. */
 static void multiply_float_panel(const SparseProduct* product, long block, long column, long count,
                                  Prefetcher* shared_cursor) {
@@ -149,9 +168,7 @@ static void multiply_float_panel(const SparseProduct* product, long block, long 
   Matrix b = product->b, output = product->output, addend = product->addend;
   Prefetcher cursor = *shared_cursor;
   long k = block * SPARSE_FLOAT_DEPTH, depth = MIN(SPARSE_FLOAT_DEPTH, b.row_count - k);
-  for (long i = 0; i < depth; i++)
-    for (long j = 0; j < count; j += SPARSE_UNIT)
-      memcpy(panel[i] + j, get_element(b, k + i, column + j), 4 * SPARSE_UNIT);
+  pack_float_panel(b, k, depth, column, count, panel);
   for (long row = 0; row < output.row_count; row += SPARSE_TILE_ROWS) {
 #define FLOAT_CASE(vectors)                                                               \
   if (vectors * LANES % SPARSE_UNIT == 0 && count == vectors * LANES)                     \

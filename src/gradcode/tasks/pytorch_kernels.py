@@ -7,6 +7,7 @@ import numpy as np
 import torch
 
 from gradcode._native import multiply_matrices
+from gradcode._native.adaptive import multiply_adaptively
 from gradcode.schema.task import FloatArray
 
 # Below this many multiply-adds per matrix, a loop over a batch of matrices is slower than MKL.
@@ -38,7 +39,7 @@ def run_mm(a: torch.Tensor, b: torch.Tensor) -> torch.Tensor:
     if not _is_native_product(a, b, 2):
         return torch.mm(a, b)
     result = torch.empty(a.shape[0], b.shape[1], dtype=torch.float32)
-    multiply_matrices(_get_array(a), _get_array(b), result.numpy())
+    multiply_adaptively(_get_array(a), _get_array(b), result.numpy())
     return result
 
 
@@ -48,7 +49,7 @@ def run_addmm(bias: torch.Tensor, a: torch.Tensor, b: torch.Tensor, **scales: An
     if bias.shape != b.shape[1:]:
         return run_mm(a, b).add_(bias)
     result = torch.empty(a.shape[0], b.shape[1], dtype=torch.float32)
-    multiply_matrices(_get_array(a), _get_array(b), result.numpy(), bias=_get_array(bias))
+    multiply_adaptively(_get_array(a), _get_array(b), result.numpy(), bias=_get_array(bias))
     return result
 
 
