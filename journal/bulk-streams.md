@@ -23,7 +23,8 @@ the receiver's main thread runs Python.
 
 - **`ssl` on threads** takes the interpreter lock for each 16 KiB record, and collapses exactly when
   the leader is busy.
-- **libssl through ctypes** (chosen). A buffer BIO above the SSL BIO loops in C until the payload is
+- **libssl through ctypes** (chosen, then [replaced](transport.md#whole-frames-in-one-call)).
+  A buffer BIO above the SSL BIO loops in C until the payload is
   complete. It needs no headers at build time. A stream uses a TLS 1.3 pre-shared key from its
   connection, so certificates are still checked in one place.
 - **AES-GCM from `cryptography` on plain TCP** encrypts 1 MiB at 13.5 GB/s, against 2 GB/s for this

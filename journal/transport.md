@@ -27,7 +27,7 @@ Wrong guess: `SSLSocket` makes a system call for each 16 KiB record, so `MemoryB
 per 256 KiB should have been clearly faster. It was not. It adds copies, and a `MemoryBIO` keeps its
 largest size for good.
 
-## Choice
+## First choice
 
 `SSLSocket`: a twentieth of the receiver's memory, at a throughput between 0.83 and 1.4 times that
 of uvloop. It has two more benefits. OpenSSL decrypts from the socket into the payload's final
@@ -56,3 +56,38 @@ one back-to-back pair it was 0.51 against 0.69 GB/s.
 
 Tried and dropped: returning after a short record, to save the read that ends in `SSLWantReadError`.
 It gave 54–56 µs against 49–56 µs.
+
+## Whole frames in one call
+
+A step of 32 workers and 4M parameters moves 7,000 records. With `SSLSocket`, each cost three system
+calls and two releases of the interpreter lock, and a contended release wakes another vCPU.
+
+Wrong guess: Python's loop was the cost. A profile also showed 218 ms of CPU a step in libcrypto.
+The system's OpenSSL 3.0 encrypts 16 KiB blocks at 1.9 GB/s on a Zen 5, which is why `MemoryBIO`
+gained nothing above. The OpenSSL 4.1 inside `cryptography` has VAES code: 4.9 GB/s through Python.
+
+| Option | Verdict |
+| --- | --- |
+| The `SSL` pointer of an `SSLSocket`, through ctypes | Not built. It depends on CPython's struct layout, and on Python using the system's libssl. |
+| A second handshake with a pre-shared key, on the system's libssl | Not built. It costs round trips and keeps the slow AES. |
+| pyOpenSSL | Not built. It releases the lock at least twice for each record. |
+| Our own records on `AESGCM` | Not built. It would not be TLS. |
+| **The bindings of `cryptography`, with the record loops in C** | Chosen, for connections and streams. The wire format is unchanged. |
+
+The C code gets OpenSSL's functions by address, so the build needs no headers. It keeps the lock for
+a single record, and otherwise releases it once. The bindings have no stable API, so `pyproject.toml`
+bounds the release; the tests pass with 43.0.0 and 51.0.1. They cannot set a socket BIO for one
+direction only, so both directions use memory BIOs, in pieces that bound their size.
+
+`benchmarks/transport.py` on six cores of a shared Zen 5, three alternating pairs:
+
+| Connections × payload | Before | After | KiB a connection |
+| --- | --- | --- | --- |
+| 160 × 128 kB | 0.55–0.59 GB/s | 1.00–1.24 GB/s | 54 to 150 |
+| 32 × 250 kB | 0.80–0.83 GB/s | 1.31–1.41 GB/s | 61 to 172 |
+| 48 × 2 MB, on streams | 1.36–1.65 GB/s | 1.71–1.95 GB/s | |
+| 1,000 × one small frame | 44–58 µs a pair | 42–45 µs a pair | 54 to 83 |
+| A handshake, server time | 4.5–5.9 ms | 1.5–1.6 ms | |
+
+The loops use `read` and `write`. With `recv` and `send`, `/proc/PID/io` stopped counting a node's
+traffic. [small-steps.md](small-steps.md) has the gain in a job.
