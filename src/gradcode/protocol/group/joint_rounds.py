@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
-from gradcode.protocol.group.rounds import GroupRounds
+from gradcode.protocol.group.rounds import LATE_MESSAGE_REASON, SHARED_PENALTY, GroupRounds
 from gradcode.protocol.rounds import CodedRound, create_round
 
 MAX_PATCH_STRIPES = 4
@@ -61,7 +61,10 @@ class JointRounds(GroupRounds):
         if not self._order_patch(first, late, pending, now):
             self.is_blocked = not self._order_terminal_round(pending, now)
         if is_first_hedge or not self.is_blocked:
-            self._penalize_lateness(late, blocked, is_first_hedge)
+            heard = self._penalize_relays(late, blocked)
+            for name in sorted(late) if is_first_hedge else ():
+                weight = SHARED_PENALTY if name in heard else 1
+                attempt.add_penalty(name, weight, LATE_MESSAGE_REASON)
 
     def _can_finish(self, slice_index: int, now: float) -> bool:
         """Return whether the slice becomes decodable if every part that is not late arrives."""

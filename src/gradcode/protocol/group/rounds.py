@@ -26,6 +26,7 @@ CONGESTION_FACTOR = 1.6
 # A group without a hedge waits this long, or one step, for the next part of a late worker.
 MIN_PART_GAP_SECONDS = 1.0
 SHARED_PENALTY = 0.5  # For a late part that the worker or the relay may have caused.
+LATE_MESSAGE_REASON = "its coded message was late"
 DIRECT_KINDS = ("terminal", "repair")  # These rounds bypass the relays.
 
 
@@ -185,16 +186,14 @@ class GroupRounds(ABC):
                 return
         self._fail_repair(slice_index)
 
-    def _penalize_lateness(self, late: set[str], blocked: Sequence[int], is_first: bool) -> None:
-        """Either end may have withheld a part whose sender has reached other destinations."""
+    def _penalize_relays(self, late: set[str], blocked: Sequence[int]) -> set[str]:
+        """Return the late workers that have reached other relays. Either end may be the cause."""
         heard = {name for name in late if self._has_reached_other_route(name, blocked[0])}
-        for name in sorted(late) if is_first else ():
-            weight = SHARED_PENALTY if name in heard else 1
-            self._attempt.add_penalty(name, weight, "its coded message was late")
         relays = {self.routes[index] for index in blocked} - {LEADER}
         if heard and 2 * len(relays) <= len(set(self.routes.values())):
             for name in sorted(relays):
                 self._attempt.add_penalty(name, SHARED_PENALTY, "it lacked parts that others had")
+        return heard
 
     def _fail_repair(self, slice_index: int) -> None:
         self._attempt.report.failed_repairs.append(slice_index)

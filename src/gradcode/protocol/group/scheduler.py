@@ -9,6 +9,7 @@ from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import takewhile
+from math import ceil
 from statistics import median
 
 from gradcode.protocol.group.attempt import GroupAttempt
@@ -28,6 +29,8 @@ MIN_LOST_SECONDS = 0.5
 MAX_MEDIAN_RATIO = 2
 # Until the sum is checked, a worker keeps its gradients. It gets no audit beyond these limits.
 MAX_RETAINED_BYTES, MIN_RETAINED_COUNT = 512 << 20, 3
+# While others can take them, a worker gets no audits beyond this multiple of an equal share.
+MAX_SHARE_FACTOR = 1.4
 REPORT_BYTES = 280  # Of a shard's Progress and Attestation, without the summary.
 SAMPLE_COUNT = 5
 # A step that takes this multiple of a worker's computation has time for wasted copies.
@@ -91,6 +94,7 @@ class StepTasks:
         summary_bytes = get_summary_type(attempt.layout.segment_count).itemsize
         self.report_bytes = REPORT_BYTES + summary_bytes
         task_count = sum(attempt.signer_counts.values()) / len(attempt.members)
+        self.share_limit = max(MIN_RETAINED_COUNT, ceil(MAX_SHARE_FACTOR * task_count))
         busy_seconds = task_count * attempt.latencies.shard
         self.has_idle_time = 0 < IDLE_STEP_FACTOR * busy_seconds < attempt.latencies.step
 
@@ -122,6 +126,7 @@ class TaskScheduler:
         self.shard_seconds = 0.0
         self._changed: dict[tuple[GroupAttempt, str], None] = {}
         self._is_stale = False
+        self._has_deferred_audits = False  # An idle worker was at its share_limit.
         self._is_holding = False  # The newest step has not been dealt yet.
 
     def add_attempt(self, attempt: GroupAttempt, shards: Mapping[str, int] | None = None) -> None:
@@ -235,6 +240,8 @@ class TaskScheduler:
         return since is not None and now - max(since, attempt.get_start_time(name)) > timeout
 
     def check_timeouts(self, now: float) -> None:
+        self._is_stale |= self._has_deferred_audits
+        self._has_deferred_audits = False
         overdue_seconds = compute_timeout(self.shard_seconds, OVERDUE_FACTOR)
         stalled_seconds = compute_timeout(self.shard_seconds, STALLED_FACTOR)
         for queue in self.queues.values():
@@ -406,6 +413,16 @@ class TaskScheduler:
         unattested_count = QUEUE_DEPTH + (0 if attempt.is_released else step.finished_counts[name])
         return attempt.get_spare_bytes(name, unattested_count * step.report_bytes) >= 0
 
+    def _has_busy_peer(self, step: StepTasks, queue: WorkerQueue) -> bool:
+        """Return whether another worker that is below its share will soon ask for a task."""
+        return any(
+            other is not queue
+            and not other.is_stalled
+            and any(task.step is step for task in other.tasks)
+            and step.finished_counts[other.name] + len(other.tasks) < step.share_limit
+            for other in self.queues.values()
+        )
+
     def _deal_audit(self, step: StepTasks, queue: WorkerQueue, now: float) -> bool:
         attempt, name, is_idle = step.attempt, queue.name, not queue.tasks
         retained_count = step.finished_counts[name] + len(queue.tasks)
@@ -416,6 +433,9 @@ class TaskScheduler:
         )
         # The steps together may have one gradient more than each of them.
         retained_count += max(0, earlier_count - 1)
+        if retained_count >= step.share_limit and self._has_busy_peer(step, queue):
+            self._has_deferred_audits |= is_idle
+            return False
         is_full = retained_count >= step.retention_limit and not attempt.is_released
         is_full = is_full and self.may_exhaust_memory(attempt)
         least_count = attempt.spec.config.coding.max_liars + 1

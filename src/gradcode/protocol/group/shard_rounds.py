@@ -11,7 +11,7 @@ from statistics import median
 from msgspec.structs import replace
 
 from gradcode.protocol.group.attempt import GroupAttempt
-from gradcode.protocol.group.rounds import CONGESTION_FACTOR, GroupRounds
+from gradcode.protocol.group.rounds import CONGESTION_FACTOR, LATE_MESSAGE_REASON, GroupRounds
 from gradcode.protocol.group.scheduler import TaskScheduler
 from gradcode.protocol.messages import LEADER, Round
 from gradcode.protocol.rounds import CodedRound, create_shard_rounds
@@ -81,7 +81,7 @@ class ShardRounds(GroupRounds):
         attempt = self._attempt
         for name in sorted(self._replaced_names - attempt.dropped) if not self.pending else ():
             if 2 * attempt.received_bytes[name] < attempt.ordered_bytes[name]:
-                attempt.add_penalty(name, WITHHELD_MESSAGE_PENALTY, "its coded message was late")
+                attempt.add_penalty(name, WITHHELD_MESSAGE_PENALTY, LATE_MESSAGE_REASON)
                 self._scheduler.queues[name].late_version = attempt.plan.version
 
     def list_late_workers(self, now: float) -> list[str]:
@@ -119,7 +119,8 @@ class ShardRounds(GroupRounds):
                 late.update([*names, *overdue] if len(overdue) > 1 else ())
         late -= self._attempt.dropped
         if late and not self._is_relay_suspect(slice_index, late):
-            self._penalize_lateness(late, [slice_index], is_first=True)
+            for name in sorted(late - self._penalize_relays(late, [slice_index])):
+                self._attempt.add_penalty(name, 1, LATE_MESSAGE_REASON)
             self._replaced_names -= late
             for name in late:
                 self._scheduler.queues[name].late_version = self._attempt.plan.version

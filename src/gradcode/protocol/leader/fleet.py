@@ -52,6 +52,7 @@ class Fleet:
         self.unreachable_names: frozenset[str] = frozenset()  # Connected, but without heartbeats.
         # Kept by name, so that reconnecting does not end a probation.
         self._points: dict[str, float] = {}
+        self._forgiven_at = float("inf")  # The time of the last version.
         self._probations: dict[str, tuple[float, str]] = {}  # The end and the reason.
         self._unacknowledged: dict[Member, None] = {}
 
@@ -123,7 +124,10 @@ class Fleet:
             return
         points = self._points[name] = min(self._points.get(name, 0) + weight, MAX_POINTS)
         if points >= PROBATION_POINTS:
-            seconds = min(self.timings.latencies.step * 4 ** (points - 1), MAX_PROBATION_SECONDS)
+            # A longer delay costs a longer probation.
+            step_seconds = self.timings.latencies.step
+            delay_seconds = min(max(now - self._forgiven_at, step_seconds), 4 * step_seconds)
+            seconds = min(delay_seconds * 4 ** (points - 1), MAX_PROBATION_SECONDS)
             member = self.get_member(name)
             if member and now < member.store_delay_until:
                 reason = STORE_DELAY_REASON
@@ -135,6 +139,7 @@ class Fleet:
 
     def forgive_penalties(self, now: float) -> None:
         """Call once per version."""
+        self._forgiven_at = now
         self._probations = {n: entry for n, entry in self._probations.items() if entry[0] > now}
         self._points = {
             name: points - POINTS_FORGIVEN_PER_VERSION * (name not in self._probations)
