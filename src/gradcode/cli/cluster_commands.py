@@ -205,7 +205,10 @@ def run_init(args: argparse.Namespace) -> int:
 def run_enroll(args: argparse.Namespace) -> int:
     if args.token is not None:
         return _enroll_with_token(args)
+    from concurrent.futures import ThreadPoolExecutor
+
     from gradcode.pki.authority import Authority
+    from gradcode.pki.files import WRITE_THREAD_COUNT
 
     role = args.role or "worker"
     if not args.names:
@@ -217,12 +220,16 @@ def run_enroll(args: argparse.Namespace) -> int:
     authority = Authority.load(args.cluster)
     if known_names := [name for name in args.names if authority.is_enrolled_node(name)]:
         _check_not_barred(authority, known_names)
-    for name in args.names:
+
+    def enroll_name(name: str) -> None:
         directory = args.output_dir or authority.directory.parent / name
         if directory.resolve() == authority.directory.resolve():
             raise InputError(f"{directory} holds the authority and cannot hold credentials")
         authority.enroll(name, role, args.site or "none", args.host or name, directory)
-        print(f"Enrolled {name} in {directory}")
+        sys.stdout.write(f"Enrolled {name} in {directory}\n")
+
+    with ThreadPoolExecutor(WRITE_THREAD_COUNT) as executor:
+        list(executor.map(enroll_name, dict.fromkeys(args.names)))
     return ExitStatus.DONE
 
 

@@ -108,7 +108,7 @@ class Client:
             time.sleep(RETRY_SECONDS)
         if (job := ledger.job) is None:
             return
-        first, has_ended = max(first, 1), False
+        first, has_ended = max(first, 1), job.state != "running"
         while True:
             if records := self._read_records(job, first, MAX_VERSION, wait=not has_ended):
                 yield from records

@@ -3,9 +3,11 @@
 import csv
 import io
 import re
+from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
-from itertools import islice
+from itertools import chain, islice
 from typing import IO
 
 import numpy as np
@@ -25,6 +27,7 @@ from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 
 SPLIT_SIZE = 8 << 20  # Characters.
+CHECK_THREAD_COUNT = 4  # Per file. Checking a block takes about three times as long as reading it.
 MAX_RECORD_SIZE = 4 << 20
 MAX_TITLE_LINES = 50
 _DELIMITERS = ",;\t|"
@@ -99,11 +102,40 @@ def _create_quote_error(layout: _Layout, line_number: int) -> InputError:
     )
 
 
+class _Block(Struct, frozen=True):
+    data: bytes  # Whole lines.
+    line_count: int
+    is_single_line: bool  # Whether each line is a whole record, if data starts with a record.
+
+
+def _check_block(text: str, delimiter: str) -> _Block:
+    data = (text if text.endswith("\n") else text + "\n").encode()
+    line_count = int(np.count_nonzero(np.frombuffer(data, np.uint8) == ord("\n")))
+    if b'"' not in data:
+        return _Block(data, line_count, True)
+    buffers = [None, pa.py_buffer(np.array([0, len(data)], np.int64)), pa.py_buffer(data)]
+    array = pa.Array.from_buffers(pa.large_binary(), 1, buffers)
+    pattern = f"^(?:{_build_record_pattern(delimiter, False)})*$"
+    return _Block(data, line_count, pc.match_substring_regex(array, pattern)[0].as_py())
+
+
+def _iterate_blocks(file: IO[str], first_lines: str, delimiter: str) -> Iterator[_Block]:
+    """Yield first_lines and the rest of file, while threads check the next blocks."""
+
+    def read_lines() -> str:
+        return file.read(SPLIT_SIZE) + file.readline()
+
+    texts = chain([first_lines + read_lines()], iter(read_lines, ""))
+    with ThreadPoolExecutor(CHECK_THREAD_COUNT) as executor:
+        futures = (executor.submit(_check_block, text, delimiter) for text in texts)
+        pending = deque(islice(futures, CHECK_THREAD_COUNT))
+        while pending:
+            yield pending.popleft().result()
+            pending.extend(islice(futures, 1))
+
+
 def _measure_whole_records(data: bytes, layout: _Layout, line_number: int) -> int:
     """Return the size of the whole records at the start of data, whose last byte ends a line."""
-    pattern = f"^(?:{_build_record_pattern(layout.delimiter, False)})*$"
-    if b'"' not in data or pc.match_substring_regex(pa.array([data]), pattern)[0].as_py():
-        return len(data)
     size = 0
     for record in _iterate_records(data, layout):
         if (line_count := record.count(b"\n")) > 1:
@@ -178,18 +210,18 @@ def iterate_csv_splits(
     header = [*cells, *partitions]
     indices = select_columns(path, header, config)
     layout = _Layout(path, delimiter, header, indices, list(partitions.values()))
-    data, line_number = "".join(lines[header_index + 1 :]).encode(), header_index + 2
-    while True:
-        block = text.read(SPLIT_SIZE) + text.readline()
-        data += block.encode()
-        if not data.endswith(b"\n"):
-            data += b"\n"
-        size = _measure_whole_records(data, layout, line_number)
-        records, data = data[:size], data[size:]
-        if records.strip(b"\n"):
+    remainder, line_number = b"", header_index + 2
+    for block in _iterate_blocks(text, "".join(lines[header_index + 1 :]), delimiter):
+        if len(remainder) > MAX_RECORD_SIZE:
+            break
+        records, line_count = block.data, block.line_count
+        if remainder or not block.is_single_line:
+            data = remainder + block.data
+            size = _measure_whole_records(data, layout, line_number)
+            records, remainder = data[:size], data[size:]
+            line_count = records.count(b"\n")
+        if len(records) > line_count:
             yield partial(_parse_split, records, layout, line_number)
-        line_number += int(np.count_nonzero(np.frombuffer(records, np.uint8) == ord("\n")))
-        if data and (not block or len(data) > MAX_RECORD_SIZE):
-            raise _create_quote_error(layout, line_number)
-        if not block:
-            return
+        line_number += line_count
+    if remainder:
+        raise _create_quote_error(layout, line_number)

@@ -17,6 +17,7 @@ from gradcode.pki.credentials import CLUSTER_FILE
 from gradcode.schema.cluster import ClusterConfig
 
 PrivateKey = Ed25519PrivateKey | EllipticCurvePrivateKey
+WRITE_THREAD_COUNT = 16  # For many directories, whose writes mostly wait for fsync.
 
 
 def create_private_directory(path: Path) -> None:

@@ -1,5 +1,6 @@
 """Replacement of a coordinator's keys and address, on the machine that holds the authority."""
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cryptography import x509
@@ -14,7 +15,7 @@ from gradcode.pki.credentials import (
     parse_identity,
     read_cluster_config,
 )
-from gradcode.pki.files import write_cluster_config
+from gradcode.pki.files import WRITE_THREAD_COUNT, write_cluster_config
 from gradcode.pki.issuer import Issuer
 from gradcode.schema.cluster import CoordinatorAddress
 
@@ -54,6 +55,7 @@ def replace_coordinator(authority: Authority, address: CoordinatorAddress) -> No
         else:
             authority.write_etcd_credentials(item.name, item.host, directory / item.name)
             authority.write_public_files(directory / item.name)
-    for path in directory.glob(f"*/{CLUSTER_FILE}"):
-        if read_cluster_config(path.parent).cluster_id == cluster.cluster_id:
-            authority.write_public_files(path.parent)
+    paths = [path.parent for path in directory.glob(f"*/{CLUSTER_FILE}")]
+    paths = [path for path in paths if read_cluster_config(path).cluster_id == cluster.cluster_id]
+    with ThreadPoolExecutor(WRITE_THREAD_COUNT) as executor:
+        list(executor.map(authority.write_public_files, paths))
