@@ -28,8 +28,8 @@ class ConflictQueue:
         self._adjudicator, self._signer_count, self._add_case = adjudicator, signer_count, add_case
         self.open: dict[tuple[bytes, int], Conflict] = {}  # By key and shard.
 
-    def start_cases(self, checks: Iterable[Check], is_closed: bool) -> list[int]:
-        """Return the shards whose recomputation starts. With is_closed, no audit is left."""
+    def start_cases(self, checks: Iterable[Check], is_closed: bool) -> None:
+        """With is_closed, no audit is left."""
         for check in checks:
             for shard in sorted(check.conflicts):
                 if (check.key, shard) not in self.open and not self._is_resolved(check, shard):
@@ -53,7 +53,6 @@ class ConflictQueue:
         for conflict in selected:
             conflict.state = "running"
             self._adjudicator.start_case(conflict.case)
-        return [conflict.shard for conflict in selected]
 
     def _update_state(self, conflict: Conflict) -> None:
         check, shard = conflict.check, conflict.shard

@@ -110,9 +110,7 @@ class Verifier:
                 if (digest := check.get_recomputed_digest(shard)) is not None:
                     check.conflicts.remove(shard)
                     self.exclude(prove_false_attestations(check.attestations[shard], shard, digest))
-        for shard in self._conflicts.start_cases(self.checks.values(), self.is_closed):
-            if not self.is_closed:
-                self._send_counts(shard, self.deal.trust_shard(shard))
+        self._conflicts.start_cases(self.checks.values(), self.is_closed)
         while self._error_reports:
             group, name, report = self._error_reports.pop()
             signer = self._attempt.groups[group].by_name[name].identity
@@ -140,13 +138,7 @@ class Verifier:
 
     def compute_group_sums(self, group: int, callback: Callable[[Verdict], None]) -> None:
         shards = tuple(self._attempt.spec.get_group_shards(group))
-
-        def accept_verdict(verdict: Verdict) -> None:
-            if not self.is_closed:  # A cached shard needs no audit.
-                self.trust_shards(filter(self.recomputer.has_started, shards))
-            callback(verdict)
-
-        self._submit(self._create_dispute(shards, needs_sums=True), accept_verdict)
+        self._submit(self._create_dispute(shards, needs_sums=True), callback)
 
     def hold_evidence(self, evidence: GroupEvidence) -> None:
         """Store the messages of a wrong sum that may prove to be a wraparound."""
@@ -226,9 +218,13 @@ class Verifier:
             shard, failure = self.failure = verdict.failure
             for check in self.checks.values() if failure.kind != "error" else ():
                 self.exclude(prove_false_attestations(check.attestations[shard], shard, b""))
-        if dispute.key is None:
-            return
-        check = self.checks[dispute.key]
+        if dispute.key is not None:
+            self._settle_shards(self.checks[dispute.key], dispute, verdict)
+        if not (self.is_closed or verdict.failure):  # A cached shard needs no audit under any key.
+            shards = [shard for shard in dispute.shards if shard not in self.deal.trusted]
+            self.trust_shards(filter(self.recomputer.has_started, shards))
+
+    def _settle_shards(self, check: Check, dispute: Dispute, verdict: Verdict) -> None:
         if not verdict.summaries:  # The step fails, or its parent is lost.
             check.conflicts.difference_update(dispute.shards)
         for shard, summary in verdict.summaries.items():
