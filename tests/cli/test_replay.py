@@ -61,7 +61,7 @@ def write_history(directory, spec, change_payload=None, record_changes=None):
         blobs.append(numerics.encode_payload(payload))
         parent, body = get_digest(entries[-1] if entries else None), msgspec.msgpack.encode(record)
         entries.append(Entry("job", version, parent, body, (compute_digest(blobs[-1]),)))
-    control = ControlState(b"", JobRecord(spec, STEP_COUNT, 4, state="finished"))
+    control = ControlState(JobRecord(spec, STEP_COUNT, 4, state="finished"))
     replicas = [directory / "replicas" / f"coordinator-{index}" for index in range(3)]
     for replica in replicas:
         files = FileStore(replica)

@@ -14,7 +14,7 @@ from simulation.cluster import Simulation
 from simulation.promises import find_forged_version
 from simulation.schedule import Fault, Schedule
 
-from gradcode.protocol.messages import Attestation, Progress, Ready
+from gradcode.protocol.messages import Assign, Attestation, Progress, Ready
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import Collude, Lie
 
@@ -116,7 +116,15 @@ def test_a_conflict_that_proves_a_saved_version_wrong_halts_the_job():
     schedule = replace(ONE_GROUP, coding=coding, group_size=8, step_count=8, liar_compute_factor=1)
     simulation = Simulation(add_coalition(schedule, schedule.worker_names[1:]))
     release_frames = hold_attestations(simulation.clients["worker-0"])
-    simulation.clients["worker-0"].core._serve_orders = lambda step: None
+    core = simulation.clients["worker-0"].core
+    core._serve_orders = lambda step: None
+
+    def ignore_cancellation(message, handle_message=core.handle_message):
+        """In any placement, worker-0 must have a shard of version 2 to attest."""
+        if not isinstance(message, Assign) or message.shards:
+            handle_message(message)
+
+    core.handle_message = ignore_cancellation
     for worker in simulation.clients.values():  # No checksum exposes the forgery before the save.
         worker.core.compute_checksum = lambda shard: b""
     simulation.run_until_saved(2)

@@ -18,8 +18,8 @@ def create_members(count=64, site_count=1):
     return [create_member(f"worker-{i}", f"site-{i % site_count}") for i in range(count)]
 
 
-def assign(groups, members, secret=b"secret"):
-    return assign_groups(groups, members, GROUP_COUNT, HOLDER_COUNT, secret)
+def assign(groups, members, seed=0):
+    return assign_groups(groups, members, GROUP_COUNT, HOLDER_COUNT, seed)
 
 
 def count_sizes(groups, members):
@@ -31,9 +31,9 @@ def test_the_first_draw_gives_groups_of_equal_size():
     assert count_sizes(assign({}, members), members) == [16, 16, 17, 17]
 
 
-def test_the_draw_depends_on_the_secret_and_not_on_the_order_of_arrival():
+def test_the_draw_depends_on_the_seed_and_not_on_the_order_of_arrival():
     members = create_members()
-    assert assign({}, members) == assign({}, members[::-1]) != assign({}, members, b"other")
+    assert assign({}, members) == assign({}, members[::-1]) != assign({}, members, 1)
 
 
 def test_groups_stay_within_a_site():
@@ -67,7 +67,7 @@ def test_a_newcomer_joins_a_group_of_its_site_and_moves_nobody():
     assert result == groups
 
 
-def test_a_known_vacancy_does_not_attract_a_chosen_worker():
+def test_a_newcomer_joins_the_smallest_group():
     members = create_members()
     groups = assign({}, members)
     vacant_group = groups[members[0].group_key]
@@ -75,7 +75,7 @@ def test_a_known_vacancy_does_not_attract_a_chosen_worker():
     joined = [
         assign(groups, [*members[1:], newcomer])[newcomer.group_key] for newcomer in newcomers
     ]
-    assert 70 < joined.count(vacant_group) < 130
+    assert set(joined) == {vacant_group}
 
 
 def test_groups_are_rebalanced_after_the_loss_of_a_site():

@@ -22,7 +22,7 @@ def test_a_job_that_halts_while_its_resubmission_loads_is_not_resumed():
             return Mock(probe_digest="probe")
 
         leadership, standby = AsyncMock(data_loss_id=0), Mock(get_job=load_job)
-        state = ControlState(b"secret", record)
+        state = ControlState(record)
         leader = Leader(Mock(), Mock(), leadership, state, Mock(), standby, Mock())
         with pytest.raises(InputError, match="cannot be resumed: version 3 is wrong"):
             await leader.submit_job(record)

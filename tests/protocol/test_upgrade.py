@@ -17,7 +17,7 @@ from gradcode.schema.records import ControlState, JobRecord
 
 def create_leader(record):
     replica, leadership = Mock(get_local_head=lambda stream: None), AsyncMock(data_loss_id=0)
-    state = ControlState(b"secret", record)
+    state = ControlState(record)
     return Leader(Mock(), replica, leadership, state, Mock(), Mock(), Mock())
 
 

@@ -58,7 +58,7 @@ class Simulation:
         self.weights = {self.initial.weights_id: self.initial.state.weights}  # By weights_id.
         worker_count = len(schedule.worker_names)
         record = JobRecord(self.spec, schedule.step_count, worker_count, probe_digest="probe")
-        self.storage = Storage(ControlState(self.random.randbytes(32), record), self.initial)
+        self.storage = Storage(ControlState(record), self.initial)
         self.channel = MemoryChannel()
         self._fault_file = FaultFile(schedule.seed, schedule.behaviors)
         self._faulty_names = {name for b in schedule.behaviors for name in b.get_names() or ()}

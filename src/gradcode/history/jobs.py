@@ -15,7 +15,7 @@ class JobIndex:
 
     def __init__(self, log: Log) -> None:
         self.jobs: dict[str, JobRecord] = {}  # The last record of each job, oldest job first.
-        self.control = ControlState(b"")
+        self.control = ControlState()
         self._log, self._index = log, 0
 
     async def read_control(self, last_index: int) -> None:

@@ -78,7 +78,6 @@ class JobRecord(Struct, frozen=True):
 
 
 class ControlState(Struct, frozen=True):
-    secret: bytes  # Keys the draw of groups and placements. Never leaves the coordinators.
     job: JobRecord | None = None
     groups: dict[str, int] = field(default_factory=dict)
     exclusions: dict[str, Exclusion] = field(default_factory=dict)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import secrets
 from pathlib import Path
 
 import msgspec
@@ -240,7 +239,7 @@ class Coordinator:
 
     async def _lead(self, leadership: Leadership) -> None:
         head = self.replica.get_local_head(CONTROL_STREAM)  # The campaign has saved it.
-        state = decode_entry(head, ControlState) if head else ControlState(secrets.token_bytes(32))
+        state = decode_entry(head, ControlState) if head else ControlState()
         self._standby.is_following = False
         self._leader = Leader(
             self.credentials,

@@ -1,12 +1,11 @@
-"""The secret, sticky draw of workers into groups."""
+"""The persistent assignment of workers to groups."""
 
 from collections.abc import Sequence
 
 from gradcode.common.hashing import derive_seed
 from gradcode.protocol.leader.fleet import Member, find_majority_site
 
-# A group is refilled only below this fraction of the mean size. Without such a margin, a
-# coalition could provoke moves, and thereby redraws, by leaving and returning.
+# A group is refilled only below this fraction of the mean size, so a reconnection moves no worker.
 REFILL_FRACTION = 0.8
 
 
@@ -15,7 +14,7 @@ def assign_groups(
     present: Sequence[Member],
     group_count: int,
     holder_count: int,
-    secret: bytes,
+    seed: int,
 ) -> dict[str, int]:
     """Return groups (by Member.group_key) with newcomers dealt in and depleted groups refilled."""
     result = dict(groups)
@@ -30,7 +29,7 @@ def assign_groups(
         members[group].append(member)
 
     def draw(member: Member, *context: int) -> int:
-        return derive_seed(secret, member.identity.host, *context)
+        return derive_seed(seed, member.identity.host, *context)
 
     newcomers.sort(key=lambda member: (member.identity.site, draw(member), member.name))
     if not groups:  # Consecutive runs keep each group within one site where the sizes allow.
@@ -45,10 +44,7 @@ def assign_groups(
                 continue
             site = member.identity.site
             local = [g for g in range(group_count) if find_majority_site(members[g]) in (site, "")]
-            # The smallest of a secret half: a known vacancy does not attract a chosen worker.
-            candidates = sorted(local or range(group_count), key=lambda g: draw(member, g))
-            half = candidates[: (len(candidates) + 1) // 2]
-            assign(member, min(half, key=lambda g: len(members[g])))
+            assign(member, min(local or range(group_count), key=lambda g: len(members[g])))
 
     mean_size = len(present) / group_count
     if min(map(len, members)) >= max(REFILL_FRACTION * mean_size, holder_count):

@@ -107,7 +107,7 @@ class Planner:
         if len(present) < spec.group_count * spec.min_group_size and not state.groups:
             return
         groups = assign_groups(
-            state.groups, present, spec.group_count, spec.code.holder_count, state.secret
+            state.groups, present, spec.group_count, spec.code.holder_count, spec.config.seed
         )
         if groups != state.groups:
             self._control.update(self._advance, groups=groups)
@@ -141,7 +141,7 @@ class Planner:
                 [member.identity.host for member in members],
                 spec.shards_per_group,
                 spec.code.holder_count,
-                derive_seed(self._control.saved.secret, spec.job_id, group),
+                derive_seed(spec.config.seed, group),
             )
             holders = tuple(tuple(members[index].name for index in shard) for shard in indexes)
             self._holders[group] = (members, holders)
