@@ -24,8 +24,9 @@ class Layout:
     def __init__(self, regions: Sequence[Region]) -> None:
         rows = []
         self.padded_length = self.parameter_count = 0
+        self.embedding_segments: list[slice] = []  # Of each embedding table.
         for region in regions:
-            start = 0
+            start, first_segment = 0, len(rows)
             for length in _list_segment_lengths(region.size):
                 count = min(length, region.size - start)
                 column = start % region.row_length if region.row_length else 0
@@ -34,6 +35,8 @@ class Layout:
                 start += count
                 self.parameter_count += count
                 self.padded_length += length
+            if region.row_length:
+                self.embedding_segments.append(slice(first_segment, len(rows)))
         self.segment_count = len(rows)
         # One Segment of _native/kernels.h per row.
         self.table = np.array(rows, np.int64).reshape(-1, 6)

@@ -170,6 +170,19 @@ class ScaleRule:
         refined = required.clip(scales / MAX_REFINEMENT_FACTOR, scales)
         return refined if self._compute_bound(refined) <= bound / 2 else None
 
+    def _raise_embedding_variances(self, variances: Variances, scales: FloatArray) -> Variances:
+        """Prepare each segment of a table for the energy of a typical one that a batch has used.
+
+        A batch uses few rows of a large table, so a segment's past does not predict its next sum.
+        """
+        variances, lengths = variances.copy(), self._layout.lengths
+        energies, is_used = variances * lengths, variances > np.square(scales, dtype=np.float64)
+        for table in self._layout.embedding_segments:
+            if len(used := np.sort(energies[table][is_used[table]])):
+                typical_energy = used[(len(used) - 1) // 2]
+                variances[table] = np.maximum(variances[table], typical_energy / lengths[table])
+        return variances
+
     def get_scales(
         self, state: ScaleState, version: int, previous_ratios: FloatArray | None
     ) -> FloatArray:
@@ -185,6 +198,8 @@ class ScaleRule:
             # The shards' own variance is one step old; their covariance is current.
             own_variances = np.maximum(lagged - self._pair_fraction * state.previous_variances, 0)
             predicted = own_variances + self._pair_fraction * state.variances
+        if self._spec.revision >= 3:
+            predicted = self._raise_embedding_variances(predicted, state.scales)
         needed = self._convert_to_scales(predicted)
         held = (HOLD_FACTOR * needed).clip(FAST_DECAY * state.scales, SLOW_DECAY * state.scales)
         return np.maximum(needed, held)
