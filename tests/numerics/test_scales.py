@@ -2,11 +2,11 @@
 
 import numpy as np
 from msgspec.structs import replace
+from numerics_fixtures import create_spec
 
 from gradcode.schema.job import JOB_REVISION, Region
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
-from numerics_fixtures import create_spec
 
 ROW_LENGTH, ROW_COUNT, BATCH_ROW_COUNT = 16, 33_000, 64
 

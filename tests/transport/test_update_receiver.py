@@ -8,9 +8,10 @@ import numpy as np
 import pytest
 
 from gradcode.common.hashing import compute_digest
-from gradcode.nodes.chunk_feed import MAX_UPDATE_COUNT, ChunkFeed
+from gradcode.nodes.chunk_feed import MAX_UPDATE_COUNT, SUBSCRIPTION_WINDOW_BYTES, ChunkFeed
 from gradcode.nodes.downloads import Downloader
 from gradcode.nodes.worker.update_receiver import MAX_PUSH_COUNT, UpdateReceiver
+from gradcode.protocol.chunk_routes import list_chunk_relays, rank_chunk_relays
 from gradcode.protocol.messages import BlobRequest, Subscription, UpdateChunk, UpdateManifest
 
 CHUNKS = [bytes([index + 1] * 8) for index in range(6)]
@@ -116,19 +117,59 @@ def test_relay_that_lags_behind_the_others_twice_gets_no_subscription():
             worker.start_update()
             worker.push_chunks("ab")
             await worker.complete_update()
-        assert [worker.request_counts[name, Subscription] for name in "abc"] == [4, 4, 2]
+        assert [worker.request_counts[name, Subscription] for name in "abc"] == [1, 1, 2]
         assert worker.list_downloads() == {"a"}
 
     asyncio.run(run())
 
 
-def test_feed_sends_a_subscriber_one_update_and_keeps_only_recent_ones():
-    sent = []
-    feed = ChunkFeed(lambda name, header, chunk: sent.append((name, header.parent_id, chunk)))
-    feed.add_chunk(UpdateChunk("0", 0), b"earlier")
-    feed.add_subscription("stalled", "0")
-    feed.add_chunk(UpdateChunk("0", 1), b"later")
+def test_feed_sends_a_subscriber_one_large_update_and_keeps_only_recent_ones():
+    sent, chunk = [], bytes(SUBSCRIPTION_WINDOW_BYTES)
+    feed = ChunkFeed(lambda name, header, _: sent.append((name, header.parent_id, header.index)))
+    feed.add_chunk(UpdateChunk("0", 0), chunk)
+    feed.add_subscription("stalled", Subscription("0", (0, 1)))
+    feed.add_chunk(UpdateChunk("0", 1), chunk)
+    feed.add_chunk(UpdateChunk("0", 2), chunk)
     for version in range(1, MAX_UPDATE_COUNT + 1):
-        feed.add_chunk(UpdateChunk(str(version), 0), b"next")
-    feed.add_subscription("late", "0")
-    assert sent == [("stalled", "0", b"earlier"), ("stalled", "0", b"later")]
+        feed.add_chunk(UpdateChunk(str(version), 0), chunk)
+    feed.add_subscription("late", Subscription("0", (0, 1)))
+    assert sent == [("stalled", "0", 0), ("stalled", "0", 1)]
+
+
+@pytest.mark.parametrize(("chunk_size", "expected_count"), [(1000, 1), (2**17, 4), (2**20, 60)])
+def test_worker_renews_its_subscription_before_the_window_ends(chunk_size, expected_count):
+    pushed_ids, requests, chunk = [], [], bytes(chunk_size)
+    feed = ChunkFeed(lambda _, header, __: pushed_ids.append(header.parent_id))
+    relay = Source("relay", None)
+    relay.send = lambda request: feed.add_subscription("worker", request)
+    downloader = Downloader(lambda _: [relay], requests.append)
+    parent_ids = [str(version) for version in range(60)]
+    for parent_id in parent_ids:
+        downloader.subscribe(parent_id, [chunk_size])
+        feed.add_chunk(UpdateChunk(parent_id, 0), chunk)
+    assert pushed_ids == parent_ids
+    assert len(requests) == expected_count
+
+
+def test_feed_serves_workers_in_the_order_of_their_groups():
+    names = []
+    feed = ChunkFeed(lambda name, *_: names.append(name))
+    for name in ("standby", "a", "b", "c"):
+        feed.add_subscription(name, Subscription("0", (0,)))
+    feed.record_group(1, ("a", "c"))
+    feed.record_group(0, ("b",))
+    feed.add_chunk(UpdateChunk("0", 0), b"chunk")
+    assert names == ["b", "a", "c", "standby"]
+
+
+@pytest.mark.parametrize("chunk_count", [16, 109])
+@pytest.mark.parametrize("relay_count", [2, 5, 12, 13, 14, 15, 16, 32, 64])
+def test_relays_share_the_downloads_of_an_update_evenly(chunk_count, relay_count):
+    loads, worker_count = Counter(), 48
+    for index in range(chunk_count):
+        for seed in range(worker_count):
+            source, fallback = rank_chunk_relays(index, chunk_count, relay_count, seed)
+            assert source in list_chunk_relays(index, chunk_count, relay_count)
+            assert fallback != source
+            loads[source] += 1
+    assert max(loads.values()) <= 1.2 * worker_count * chunk_count / relay_count

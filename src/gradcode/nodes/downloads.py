@@ -3,9 +3,11 @@
 import asyncio
 import time
 from collections import Counter, OrderedDict, defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 
 from gradcode.common.hashing import Buffer, compute_digest
+from gradcode.nodes.chunk_feed import SUBSCRIPTION_WINDOW_BYTES
 from gradcode.nodes.links import Link
 from gradcode.protocol.messages import BlobRequest, Message, Subscription
 from gradcode.transport.frames import get_wire_size
@@ -53,6 +55,24 @@ class BlobCache:
             self._size -= len(self._blobs.popitem(last=False)[1])
 
 
+@dataclass
+class SubscriptionWindow:
+    """A worker's account of a subscription, which mirrors chunk_feed.Subscriber."""
+
+    link: Link
+    request: Subscription  # With the newest parent that it covers.
+    used_bytes: int
+
+    def extend(self, request: Subscription, size: int) -> bool:
+        """Return whether the source pushes the size bytes of request without being asked."""
+        if request == self.request:
+            return True
+        has_same_indexes = request.indexes == self.request.indexes
+        self.request, self.used_bytes = request, self.used_bytes + size
+        # The margin is for a corrected update, which the source counts too.
+        return has_same_indexes and self.used_bytes + size <= SUBSCRIPTION_WINDOW_BYTES
+
+
 class Downloader:
     def __init__(
         self, list_sources: Callable[[int], Sequence[Link]], charge: Callable[[int], None]
@@ -61,6 +81,7 @@ class Downloader:
         self._list_sources = list_sources
         self._stall_counts: Counter[str] = Counter()  # Consecutive, by source.
         self._avoided_until: dict[str, float] = {}
+        self._windows: dict[str, SubscriptionWindow] = {}  # By source.
         self._charge = charge
         self._waiters: defaultdict[str, list[Waiter]] = defaultdict(list)
 
@@ -80,16 +101,27 @@ class Downloader:
             hashing = asyncio.get_running_loop().run_in_executor(None, compute_digest, data)
             hashing.add_done_callback(lambda _: deliver_blob(hashing.result()))
 
-    def subscribe(
-        self, parent_id: str, indexes: Iterable[int], subscribed_names: Collection[str | None]
-    ) -> list[str | None]:
+    def subscribe(self, parent_id: str, chunk_sizes: Sequence[int]) -> list[str | None]:
         """Return the name of the source that pushes each chunk, or None if it is unusable."""
-        sources = [next(iter(self._list_sources(index)), None) for index in indexes]
-        usable = {link: link.name for link in sources if link and self._is_usable(link)}
-        for link, name in usable.items():
-            if name not in subscribed_names:
-                self._send_request(link, Subscription(parent_id))
-        return [usable.get(link) if link else None for link in sources]
+        names: list[str | None] = [None] * len(chunk_sizes)
+        by_source: defaultdict[Link, list[int]] = defaultdict(list)
+        for index in range(len(chunk_sizes)):
+            for link in filter(self._is_usable, self._list_sources(index)[:1]):
+                names[index] = link.name
+                by_source[link].append(index)
+        windows, self._windows = self._windows, {}
+        for link, indexes in by_source.items():
+            request, window = Subscription(parent_id, tuple(indexes)), windows.get(link.name)
+            size = sum(chunk_sizes[index] for index in indexes)
+            if not (window and window.link is link and window.extend(request, size)):
+                window = SubscriptionWindow(link, request, size)
+                self._send_request(link, request)
+            self._windows[link.name] = window
+        return names
+
+    def expire_subscriptions(self, name: str | None = None) -> None:
+        """Have subscribe send a new request to one source, or to all, whose pushes were lost."""
+        self._windows = {n: window for n, window in self._windows.items() if name not in (n, None)}
 
     async def download(
         self, digests: Sequence[str], timeout: float, first_index: int = 0
@@ -147,6 +179,8 @@ class Downloader:
     def record_outcome(self, name: str, has_stalled: bool, timeout: float) -> None:
         """Avoid a source from its second stall in a row, twice as long after each further one."""
         count = self._stall_counts[name] = (self._stall_counts[name] + 1) * has_stalled
+        if has_stalled:
+            self.expire_subscriptions(name)
         if count > 1:
             seconds = min(timeout * 2 ** min(count + 3, 30), MAX_AVOIDANCE_SECONDS)
             self._avoided_until[name] = time.monotonic() + seconds

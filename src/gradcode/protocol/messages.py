@@ -109,9 +109,10 @@ class Blob(Message, frozen=True):
 
 
 class Subscription(Message, frozen=True):
-    """Asks for the chunks of the update of parent_id, and ends the previous subscription."""
+    """Asks for these chunks of the update of parent_id, and of later ones within a byte window."""
 
     parent_id: str
+    indexes: tuple[int, ...]
 
 
 class UpdateChunk(Message, frozen=True):

@@ -255,7 +255,7 @@ class Leader:
                 message = check_probe(self._probe_checks, message)
             self._core.handle_message(session.name, message, payload, wire_size)
         elif isinstance(message, Subscription):
-            self._environment.chunk_feed.add_subscription(session.name, message.parent_id)
+            self._environment.chunk_feed.add_subscription(session.name, message)
         elif isinstance(message, SyncRequest) and not session.is_syncing:
             session.is_syncing = True
             self._environment.start_task(self._answer_sync(session, message), lambda: None)

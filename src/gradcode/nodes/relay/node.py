@@ -32,6 +32,7 @@ from gradcode.protocol.messages import (
     Part,
     RelayOrder,
     RelayPlan,
+    Round,
     SliceSum,
     Subscription,
     UpdateChunk,
@@ -149,7 +150,7 @@ class Relay:
         elif isinstance(message, BlobRequest):
             self._serve_blobs(connection, message)
         elif isinstance(message, Subscription):
-            self._chunk_feed.add_subscription(connection.peer.name, message.parent_id)
+            self._chunk_feed.add_subscription(connection.peer.name, message)
         elif self._core and isinstance(message, Part):
             self._core.handle_part(connection.peer, message, payload)
         elif self._core and isinstance(message, SliceSum):
@@ -200,6 +201,8 @@ class Relay:
             case _ if self._core and isinstance(message, RelayOrder):
                 if isinstance(message, RelayPlan):
                     self._root_links.handle_plan(message)
+                elif isinstance(message, Round):
+                    self._chunk_feed.record_group(message.group, message.workers)
                 self._core.handle_message(message)
             case UpdateChunk():
                 self._chunk_feed.add_chunk(message, payload)

@@ -12,7 +12,7 @@ import numpy as np
 
 from gradcode._native import get_instruction_set
 from gradcode._native.arrays import fill_vector
-from gradcode.common.hashing import Buffer, compute_parallel_digest
+from gradcode.common.hashing import Buffer, compute_parallel_digest, derive_seed
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.errors import GradcodeError
 from gradcode.nodes.downloads import Downloader
@@ -23,6 +23,7 @@ from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.nodes.worker.update_receiver import MAX_WEIGHT_BUFFERS
 from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.pki.credentials import Credentials
+from gradcode.protocol.chunk_routes import rank_chunk_relays
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
@@ -67,6 +68,7 @@ class Worker:
         self.credentials = credentials
         self._thread_count = thread_count or get_core_count()
         self._update_executor = ThreadPoolExecutor(self._thread_count, "update")
+        self._seed = derive_seed(credentials.identity.name)
         self._relays: list[Link] = []
         self._relay_links: dict[str, Link] = {}
         self._downloader = Downloader(self._list_sources, self._charge_request)
@@ -155,7 +157,8 @@ class Worker:
     def _list_sources(self, index: int) -> list[Link]:
         """Return the blob's own relay, another relay and the leader."""
         relays, leader = self._relays, self._coordinators.leader
-        links = [relays[(index + offset) % len(relays)] for offset in range(min(len(relays), 2))]
+        chunk_count = len(self._core.job.numerics.optimizer.chunk_sizes) if self._core else 0
+        links = [relays[i] for i in rank_chunk_relays(index, chunk_count, len(relays), self._seed)]
         return [*links, leader] if leader else links
 
     def _charge_request(self, size: int) -> None:

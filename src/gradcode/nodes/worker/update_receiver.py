@@ -52,7 +52,7 @@ class UpdateReceiver:
 
     def subscribe(self) -> None:
         """Subscribe to every current source that has no subscription yet."""
-        self._sources = self._downloader.subscribe(self.parent_id, self._indexes, self._sources)
+        self._sources = self._downloader.subscribe(self.parent_id, self._optimizer.chunk_sizes)
 
     def handle_chunk(self, source: str, index: int, chunk: Buffer) -> None:
         if index not in self._indexes or len(chunk) != self._optimizer.chunk_sizes[index]:

@@ -48,6 +48,7 @@ class WeightClient:
         self._requested_id = ""
         self._receiver: UpdateReceiver | None = None  # Of the update that is expected next.
         self._has_new_plan = asyncio.Event()
+        downloader.expire_subscriptions()  # A new leader has none.
 
     def handle_plan(self, plan: Plan) -> None:
         if plan.parent_id in self._core.weights:
@@ -62,6 +63,8 @@ class WeightClient:
         if self._receiver and self._receiver.parent_id == header.parent_id:
             self._core.release_weights()
             self._receiver.handle_chunk(source, header.index, chunk)
+        else:
+            self._downloader.expire_subscriptions(source)
 
     def handle_reply(self, reply: SyncReply) -> None:
         if self._reply and not self._reply.done() and reply.weights_id == self._requested_id:
@@ -95,7 +98,7 @@ class WeightClient:
                 self._subscribe(plan.update.parent_id, base)  # Relays have the corrected chunks.
             await self._apply_update(base, plan.update, plan)
             return True
-        self._receiver = None
+        self._discard_receiver()
         self._reply, self._requested_id = asyncio.get_running_loop().create_future(), plan.parent_id
         known = dict(known)
         self._send_to_leader(SyncRequest(plan.parent_id, tuple(known)))
@@ -142,7 +145,9 @@ class WeightClient:
         self._core.handle_weights(weights_id, weights)
 
     def _subscribe(self, parent_id: str, parent: FloatArray) -> None:
-        if self._receiver is None or self._receiver.parent_id != parent_id:
+        if self._receiver and self._receiver.parent_id != parent_id:
+            self._discard_receiver()
+        if self._receiver is None:
             self._receiver = UpdateReceiver(
                 self._core.job.numerics.optimizer,
                 parent_id,
@@ -151,6 +156,10 @@ class WeightClient:
                 self._executor,
             )
         self._receiver.subscribe()
+
+    def _discard_receiver(self) -> None:
+        self._receiver = None
+        self._downloader.expire_subscriptions()
 
     async def _download_snapshot(self, digests: tuple[str, ...]) -> FloatArray:
         weights = self._core.job.numerics.optimizer.allocate_weights()

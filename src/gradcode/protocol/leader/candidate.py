@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 
+from gradcode.protocol.chunk_routes import list_chunk_relays
 from gradcode.protocol.decoder import IntegerArray
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.partial_sums import PartialSums
@@ -54,9 +55,12 @@ class CandidateStream:
         attempt, builder = self._attempt, self._builder
         if builder is None:
             return
+        chunk_count = len(attempt.job.numerics.optimizer.chunk_sizes)
         for chunk_index, chunk in chunks:
             names = [
-                relays[chunk_index % len(relays)].name for relays in self._relay_sets if relays
+                relays[relay_index].name
+                for relays in filter(None, self._relay_sets)
+                for relay_index in list_chunk_relays(chunk_index, chunk_count, len(relays))
             ]
             attempt.environment.publish_chunk(attempt.plan.parent_id, chunk_index, chunk, names)
         self._applied[index] = sums
