@@ -22,7 +22,7 @@ class Layout:
     """Each region is padded to a multiple of 4,096 values and cut into powers of two."""
 
     def __init__(self, regions: Sequence[Region]) -> None:
-        rows = []
+        rows: list[tuple[int, ...]] = []
         self.padded_length = self.parameter_count = 0
         self.embedding_segments: list[slice] = []  # Of each embedding table.
         for region in regions:
