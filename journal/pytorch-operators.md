@@ -60,7 +60,26 @@ The forecaster's loss was a NumPy `sum` with a cast, whose order follows NumPy's
 float64 sum of float32 terms is often exact, so one probe would seldom show a difference. `cumsum`
 has one order by definition.
 
-## Not solved
+## Code that cannot be intercepted
 
-NumPy's transcendental functions and BLAS in a dataset cannot be intercepted. The unquantized
-gradient of the join test reveals a difference only if it shows in the first shard.
+The join test reveals a difference only if it shows in the first shard. With NumPy 2.4, `log1p`,
+`arctan`, `power`, float64 `exp` and `log`, and float32 `@` differ between AVX-512 and AVX2. The
+operators of a 0.1.0 job cannot be replaced either, because its digests must stay.
+
+| Option | Verdict |
+| --- | --- |
+| Fix NumPy's dispatch and the BLAS kernel | With two variables, 16 of 16 expressions agreed between Zen 5 and qemu's Skylake, against 7 without. But both are read once per process, before the job is known, so stored jobs would change their digests. Documented for mixed fleets. |
+| Replace `np.exp` and the others during a batch | Misses `**`, `@`, names bound earlier and other libraries. Not built. |
+| Compare the machines in the join test | Turns away every mixed fleet, also for the many models that need no NumPy. Not built. |
+| Sign a digest of each batch | Covers files that a dataset reads lazily, but not the forward pass, so not the jobs of 0.1.0. Not built. |
+| **Compare the machines after a contradiction** | No cost per step; 0.4 s when a node loads the job. |
+
+Whatever excuses an honest worker, a liar can claim. So the excuse changes only the report and the
+duration: the record is still an `Exclusion`, durable before the next save, and a liar gains one
+more dispute per submission. A new leader may judge a dispute before it has seen the worker's
+machine, and then assumes that it differs.
+
+`random.random() < 0.001` in a dataset passes the trial and the join test, and then differs even on
+equal machines. Revision 3 seeds that generator, and the nodes' own jitter no longer draws from it.
+
+Still assumed: no hidden state, clock or unseeded generator, and equal files for a lazy dataset.
