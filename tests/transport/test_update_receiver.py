@@ -10,9 +10,14 @@ import pytest
 from gradcode.common.hashing import compute_digest
 from gradcode.nodes.chunk_feed import MAX_UPDATE_COUNT, SUBSCRIPTION_WINDOW_BYTES, ChunkFeed
 from gradcode.nodes.downloads import Downloader
-from gradcode.nodes.worker.update_receiver import MAX_PUSH_COUNT, UpdateReceiver
+from gradcode.nodes.worker.update_receiver import (
+    MAX_PUSH_COUNT,
+    UpdateReceiver,
+    get_weight_buffer_limit,
+)
 from gradcode.protocol.chunk_routes import list_chunk_relays, rank_chunk_relays
 from gradcode.protocol.messages import BlobRequest, Subscription, UpdateChunk, UpdateManifest
+from gradcode.protocol.worker.core import WorkerCore
 
 CHUNKS = [bytes([index + 1] * 8) for index in range(6)]
 MANIFEST = UpdateManifest("parent", tuple(map(compute_digest, CHUNKS)))
@@ -90,6 +95,16 @@ def test_pushed_chunks_are_applied_before_the_manifest_if_a_buffer_is_free(may_a
         assert not worker.list_downloads()
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("parameter_count", [1_000_000, 4_000_000, 30_000_000, 200_000_000])
+def test_retained_weights_leave_one_buffer_for_the_next_update(parameter_count):
+    job = SimpleNamespace(layout=SimpleNamespace(parameter_count=parameter_count))
+    core = WorkerCore(None, job, "worker")
+    for version in range(5):
+        core.handle_weights(str(version), PARENT)
+    core.release_weights()
+    assert len(core.weights) + 1 == get_weight_buffer_limit(parameter_count)
 
 
 def test_relay_spoils_only_its_own_chunks_and_causes_bounded_work():

@@ -20,7 +20,7 @@ from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.probe import compute_probe
 from gradcode.nodes.runtime import NodeEnvironment, trim_heap
 from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
-from gradcode.nodes.worker.update_receiver import MAX_WEIGHT_BUFFERS
+from gradcode.nodes.worker.update_receiver import get_weight_buffer_limit
 from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.chunk_routes import rank_chunk_relays
@@ -226,7 +226,8 @@ class Worker:
 
         def run_join_test() -> tuple[JobResources, str, FloatArray, Probe]:
             job = JobResources(spec, create_task(spec, read_blob))
-            job.numerics.optimizer.limit_weight_buffers(MAX_WEIGHT_BUFFERS)
+            buffer_limit = get_weight_buffer_limit(job.layout.parameter_count)
+            job.numerics.optimizer.limit_weight_buffers(buffer_limit)
             weights = job.numerics.optimizer.allocate_weights()
             fill_vector(weights, job.task.create_weights())
             trim_heap()

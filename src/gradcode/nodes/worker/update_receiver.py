@@ -9,15 +9,20 @@ from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.common.parallel import get_thread_count
 from gradcode.nodes.downloads import MAX_SIZE_PROCESSED_ON_LOOP, Downloader, wait_for_event
 from gradcode.protocol.messages import UpdateManifest
+from gradcode.protocol.worker.core import SPARE_WEIGHTS_RANGE
 from gradcode.schema.task import FloatArray
 from gradcode.training.optimizer import Optimizer
 
 MAX_PUSH_COUNT = 3  # For each chunk. A further correction is downloaded by its digest.
 # Once half of the sources have finished, the others get as long again, plus this allowance.
 GRACE_SECONDS, GRACE_SECONDS_PER_CHUNK_BYTE = 0.02, 2e-7
-MAX_WEIGHT_BUFFERS = 2
 # A cancelled computation returns its weights after its current kernel call.
 BUFFER_WAIT_SECONDS, BUFFER_POLL_SECONDS = 0.3, 0.002
+
+
+def get_weight_buffer_limit(parameter_count: int) -> int:
+    """Count the base of an update, its result, and the version that is kept for a failover."""
+    return 2 + (parameter_count in SPARE_WEIGHTS_RANGE)
 
 
 class UpdateReceiver:
@@ -91,7 +96,7 @@ class UpdateReceiver:
         return self._weights
 
     def _may_allocate(self) -> bool:
-        return self._optimizer.count_weight_buffers() < MAX_WEIGHT_BUFFERS
+        return self._optimizer.count_weight_buffers() < get_weight_buffer_limit(self._parent.size)
 
     async def _allocate_weights(self) -> FloatArray:
         deadline = time.monotonic() + BUFFER_WAIT_SECONDS
