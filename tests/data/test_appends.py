@@ -203,6 +203,29 @@ def test_each_new_day_writes_at_most_five_times_its_size(tmp_path):
         assert size - previous_size <= 5 * (tmp_path / "table.parquet").stat().st_size
 
 
+@pytest.mark.long
+def test_block_steps_bounds_every_append_and_keeps_the_digest_of_one_prepare(tmp_path):
+    ids = [f"lane-{index}" for index in range(100)]
+
+    def prepare_days(name, days, *options):
+        table = write_csv(tmp_path / "table.csv", build_rows(ids, days))
+        run_command("prepare", table, tmp_path / name, *options)
+        return sum(path.stat().st_size for path in (tmp_path / name / "blobs").iterdir())
+
+    def read_digest(name):
+        return find_dataset(str(tmp_path / name)).digest
+
+    size = prepare_days("appended", range(260), "--block-steps=16")
+    for day in range(260, 324):
+        previous_size, size = size, prepare_days("appended", [day], "--append")
+        assert size - previous_size <= 5 * (tmp_path / "table.csv").stat().st_size
+    prepare_days("short", range(324), "--block-steps=16")
+    prepare_days("default", range(324))
+    assert read_digest("appended") == read_digest("short") != read_digest("default")
+    prepare_days("appended", [323], "--append", "--block-steps=256")
+    assert read_digest("appended") == read_digest("default")
+
+
 def build_format_1_rows(ids, days):
     return [(n, get_date(d), ord(n) + d % 11 / 4, d % 3, n < "c") for n in ids for d in days]
 

@@ -25,6 +25,7 @@ from gradcode.data.dataset import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.data.frequency import Frequency
 from gradcode.data.group_writer import GroupWriter, WriteSettings
 from gradcode.data.groups import (
+    BLOCK_SPANS,
     NO_END,
     NO_START,
     PAGE_GROUP_COUNT,
@@ -58,6 +59,7 @@ class WritePlan(Struct, frozen=True):
     first_incomplete: int | None  # The time indices of periods that the rows cover only in part.
     last_incomplete: int | None
     replaces_values: bool = False  # Whether a new value replaces a stored sum.
+    block_steps: int = BLOCK_SPANS[0]
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -109,7 +111,9 @@ class PartWriter:
         self._source, self._summary, self._plan = source, summary, plan
         config, read_blob = plan.config, open_blob_reader(plan.location)
         adds_values = config.duplicates == "sum" and not plan.replaces_values
-        self._settings = WriteSettings(config, plan.frequency, adds_values, bool(base), read_blob)
+        self._settings = WriteSettings(
+            config, plan.frequency, adds_values, bool(base), read_blob, plan.block_steps
+        )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
         self._keys = sorted({"", *summary.group_keys, *(entry.key for entry in self._base_entries)})
@@ -267,6 +271,7 @@ def write_manifest(parts: Sequence[PartSummary], plan: WritePlan) -> Dataset:
         start=min(group.start for group in groups),
         target_count=sum(group.target_count for group in groups),
         incomplete_indices=tuple(index for index in incomplete_indices if index is not None),
+        block_steps=plan.block_steps,
     )
     digest = write_blob(plan.location, msgspec.json.encode(manifest))
     return Dataset(digest, open_blob_reader(plan.location))

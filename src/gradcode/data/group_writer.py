@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -56,6 +57,7 @@ class WriteSettings(Struct, frozen=True):
     adds_values: bool  # False: a new value replaces the stored one.
     replaces_static_values: bool
     read_blob: BlobReader
+    block_steps: int
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -246,13 +248,14 @@ class GroupWriter:
             where=has_target, initial=np.iinfo(records.indices.dtype).min
         )
         end = max(int(group.ends.max()), int(last_index) + 1 if has_target.any() else NO_END)
+        compute_bounds = partial(compute_block_bounds, group.key, end, self._settings.block_steps)
         indices = [_list_distinct(records.indices, allows_superset=not self._old.blocks)]
         if self._old.blocks:
             has_value = ~np.all([np.isnan(values) for values in records.values], axis=0)
             np.minimum.at(group.beginnings, records.rows[has_value], records.indices[has_value])
-            new_starts = set(compute_block_bounds(group.key, end, indices[0])[0].tolist())
+            new_starts = set(compute_bounds(indices[0])[0].tolist())
             old_starts = np.array([block.start for block in self._old.blocks])
-            bounds = np.transpose(compute_block_bounds(group.key, end, old_starts)).tolist()
+            bounds = np.transpose(compute_bounds(old_starts)).tolist()
             counts = np.sort(group.beginnings).searchsorted([stop for _, stop in bounds]).tolist()
             for block, (start, stop), count in zip(self._old.blocks, bounds, counts, strict=True):
                 is_same = (start, stop, count) == (
@@ -264,7 +267,7 @@ class GroupWriter:
                     group.blocks.append(block)
                 else:
                     indices.append(np.arange(block.start, block.stop))
-        starts, stops = compute_block_bounds(group.key, end, np.concatenate(indices))
+        starts, stops = compute_bounds(np.concatenate(indices))
         starts, positions = np.unique(starts, return_index=True)
         return list(zip(starts.tolist(), stops[positions].tolist(), strict=True))
 

@@ -77,7 +77,7 @@ def get_mean_group_size(channel_count: int) -> int:
 
 
 def compute_block_bounds(
-    group_key: str, group_end: int, indices: IntegerArray
+    group_key: str, group_end: int, max_span: int, indices: IntegerArray
 ) -> tuple[IntegerArray, IntegerArray]:
     """Return the start and the stop of the block that holds each time index.
 
@@ -85,7 +85,7 @@ def compute_block_bounds(
     """
     phase = derive_seed("block phase", group_key) % BLOCK_SPANS[0]
     spans = np.full(len(indices), BLOCK_SPANS[-1])
-    for span in BLOCK_SPANS[-2::-1]:
+    for span in reversed(BLOCK_SPANS[BLOCK_SPANS.index(max_span) : -1]):
         spans[(indices - phase) // span != (group_end - phase) // span] = span
     starts = indices - (indices - phase) % spans
     return starts, starts + spans

@@ -29,6 +29,7 @@ from gradcode.data.chunks import list_conventions
 from gradcode.data.dataset import Dataset, read_pointer
 from gradcode.data.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
 from gradcode.data.frequency import Frequency
+from gradcode.data.groups import BLOCK_SPANS
 from gradcode.data.manifest import DATASET_FORMAT_VERSION, POINTER_FILE, Pointer
 from gradcode.data.row_sources import DatasetSource, RowSource, TableSource
 from gradcode.data.sources import merge_dataset_config
@@ -55,6 +56,7 @@ class PrepareOptions(Struct, frozen=True):
     identical_files: IdenticalFiles = "error"
     memory_limit: int | None = None  # Bytes for the rows that are sorted at once.
     frequency: Frequency | None = None  # The interval and the slots that the table must have.
+    block_steps: int | None = None  # None: the dataset's Manifest.block_steps, else the default.
 
     def choose_memory_limit(self) -> int:
         available_size = int(MEMORY_FRACTION * psutil.virtual_memory().available)
@@ -125,6 +127,8 @@ class Preparation:
             self.pointer, self.base = pointer, Dataset(pointer.manifest, open_blob_reader(location))
             config = merge_dataset_config(self.base, config)
         self.config = config
+        default_block_steps = self.base.manifest.block_steps if self.base else BLOCK_SPANS[0]
+        self.block_steps = options.block_steps or default_block_steps
         self.source: RowSource = TableSource(
             list_table_files(table, config, directory, location), config
         )
@@ -164,9 +168,8 @@ class Preparation:
             message = describe_timestamp_error(error, self.source, summary, config)
             raise InputError(message or _describe_dataset_error(error)) from error
         first, last = find_incomplete_periods(times, frequency, config)
-        return WritePlan(
-            self.location, config, frequency, first, last, self._options.replaces_values
-        ), times
+        settings = self._options.replaces_values, self.block_steps
+        return WritePlan(self.location, config, frequency, first, last, *settings), times
 
     def drop_repeated_files(self, summary: TableSummary) -> TableSummary:
         if self.pointer is None or self.config.duplicates != "sum" or self._options.replaces_values:
@@ -181,11 +184,12 @@ class Preparation:
         return replace(summary, splits=[s for s in summary.splits if s.key[0] not in indices])
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
-        """Return the writer of the files that are new. A base of another calendar is rewritten."""
+        """Return the writer of the new files. A base of another calendar or layout is rewritten."""
         base = self.base
-        if base and (base.manifest.format_version, base.manifest.frequency) != (
-            DATASET_FORMAT_VERSION,
-            plan.frequency,
+        if base and (
+            base.manifest.format_version != DATASET_FORMAT_VERSION
+            or base.manifest.frequency != plan.frequency
+            or base.manifest.block_steps != plan.block_steps
         ):
             base = convert_dataset(base, plan, self.memory_limit, self._base_summary)
         return PartWriter(self.source, summary, base, plan)
