@@ -48,6 +48,7 @@ class GroupAttempt:
         self.holders = dict(zip(self.own_shards, self.order.holders, strict=True))
         self.signer_counts = dict.fromkeys(self.own_shards, 0) | self.order.signer_counts
         self.report = GroupReport(self.plan.step_id, self.group)
+        self.byte_budget = self.spec.byte_budget  # The property adds up all regions.
         self._control_allowance = CONTROL_BITS * self.spec.budgeted_parameter_count / 16
         self._ready_timeout = compute_timeout(self.latencies.ready, FLEET_READY_FACTOR)
         self._ready_deadline = self.started_at + self._ready_timeout + MAX_SHARED_DELAY_SECONDS
@@ -90,7 +91,7 @@ class GroupAttempt:
         """Return what is left of the worker's budget after control_bytes more and the reserve."""
         control_bytes = max(self.control_bytes[name] + control_bytes, self._control_allowance)
         spent_bytes = self.ordered_bytes[name] + control_bytes
-        return self.spec.byte_budget - self.reserved_bytes - spent_bytes
+        return self.byte_budget - self.reserved_bytes - spent_bytes
 
     def count_event(self, kind: str, count: int = 1) -> None:
         self.report.event_counts[kind] = self.report.event_counts.get(kind, 0) + count

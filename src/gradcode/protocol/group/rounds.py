@@ -99,7 +99,11 @@ class GroupRounds(ABC):
         if header.kind == "repair":
             if len(senders) >= header.dimension:
                 self.repairs.pop(slice_index, None)
-        elif slice_index in self.pending and self._suffice(self.senders[slice_index]):
+        elif (
+            slice_index in self.pending
+            and (header.kind != "shard" or len(senders) == header.dimension)
+            and self._suffice(self.senders[slice_index])
+        ):
             self.finish_slices([slice_index])
         return True
 

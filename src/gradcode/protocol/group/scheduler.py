@@ -126,7 +126,7 @@ class TaskScheduler:
         self.shard_seconds = 0.0
         self._changed: dict[tuple[GroupAttempt, str], None] = {}
         self._is_stale = False
-        self._has_deferred_audits = False  # An idle worker was at its share_limit.
+        self._deferred: dict[WorkerQueue, StepTasks] = {}  # Idle at the share_limit of that step.
         self._is_holding = False  # The newest step has not been dealt yet.
 
     def add_attempt(self, attempt: GroupAttempt, shards: Mapping[str, int] | None = None) -> None:
@@ -240,12 +240,10 @@ class TaskScheduler:
         return since is not None and now - max(since, attempt.get_start_time(name)) > timeout
 
     def check_timeouts(self, now: float) -> None:
-        self._is_stale |= self._has_deferred_audits
-        self._has_deferred_audits = False
         overdue_seconds = compute_timeout(self.shard_seconds, OVERDUE_FACTOR)
         stalled_seconds = compute_timeout(self.shard_seconds, STALLED_FACTOR)
         for queue in self.queues.values():
-            if queue.is_overdue and queue.is_stalled:
+            if not queue.tasks or (queue.is_overdue and queue.is_stalled):
                 continue
             age = self.get_age(queue.name, now)
             if age > overdue_seconds and not queue.is_overdue:
@@ -254,6 +252,8 @@ class TaskScheduler:
                     self._cancel_task(task, now)
             if age > stalled_seconds and not queue.is_stalled:
                 queue.is_stalled = self._is_stale = True
+        if not all(self._has_busy_peer(step, queue) for queue, step in self._deferred.items()):
+            self._deferred, self._is_stale = {}, True
 
     def may_exhaust_memory(self, attempt: GroupAttempt) -> bool:
         return len(attempt.signer_counts) >= self.steps[attempt].retention_limit
@@ -434,7 +434,8 @@ class TaskScheduler:
         # The steps together may have one gradient more than each of them.
         retained_count += max(0, earlier_count - 1)
         if retained_count >= step.share_limit and self._has_busy_peer(step, queue):
-            self._has_deferred_audits |= is_idle
+            if is_idle:
+                self._deferred.setdefault(queue, step)
             return False
         is_full = retained_count >= step.retention_limit and not attempt.is_released
         is_full = is_full and self.may_exhaust_memory(attempt)

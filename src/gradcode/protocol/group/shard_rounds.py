@@ -55,6 +55,8 @@ class ShardRounds(GroupRounds):
         self._exhausted_shards: set[int] = set()  # No worker is left to replace an overdue one.
         self._overdue_seconds = compute_timeout(attempt.latencies.part, OVERDUE_MESSAGE_FACTOR)
         self._distrusted = list(filter(self._was_late, names))
+        self._first_ordered_at: dict[int, float] = {}  # By shard.
+        self._is_rerouted = False
         self._replaced_names: set[str] = set()
         attempt.reserved_bytes = self._terminal_bytes
 
@@ -67,7 +69,7 @@ class ShardRounds(GroupRounds):
     def order_messages(self, now: float, shard: int | None = None) -> None:
         if not self.pending:
             return
-        for index in self._by_shard if shard is None else [shard]:
+        for index in self._list_due_shards(now) if shard is None else [shard]:
             self._order_senders(index, now)
         if not self._uncut_shards and not self._attempt.is_cut:
             self._record_cut()
@@ -90,6 +92,20 @@ class ShardRounds(GroupRounds):
             n for n in attempt.members if queues[n].is_stalled and not attempt.ordered_bytes[n]
         )
         return sorted({*super().list_late_workers(now), *stalled})
+
+    def _list_due_shards(self, now: float) -> list[int]:
+        """Return the shards for which a timeout may have expired. Most ticks have none."""
+        attempt, queues = self._attempt, self._scheduler.queues.values()
+        if attempt.dropped or attempt.dissenters or self._is_rerouted:
+            return list(self._by_shard)
+        has_spare_workers = len(self._uncut_shards) < len(self._by_shard)
+        may_race = has_spare_workers or any(queue.is_slow for queue in queues)
+        return [
+            shard
+            for shard in self._by_shard
+            if (may_race and shard in self._uncut_shards)
+            or now - self._first_ordered_at.get(shard, now) > self._overdue_seconds
+        ]
 
     def _assign_shards(self) -> None:
         """Keep workers on their shards, whose batches they prefetch, but separate the late ones."""
@@ -133,6 +149,9 @@ class ShardRounds(GroupRounds):
         missing_counts: dict[int, int] = {}  # By slice: the messages to order.
         overdue_names: set[str] = set()
         for index in self._list_lacking_slices(round_id):
+            if not self._ordered_at[round_id, index]:
+                missing_counts[index] = self._stripe_count
+                continue
             overdue = self._list_overdue_senders(round_id, index, now)
             overdue_names.update(overdue)
             count = self._stripe_count + len(overdue) - len(self._ordered_at[round_id, index])
@@ -153,6 +172,7 @@ class ShardRounds(GroupRounds):
             ]
             if slices and self._may_send(name, shard, slices):
                 self._order_message(coded, name, slices, now)
+                self._first_ordered_at.setdefault(shard, now)
                 attempt.count_event("spare_messages", bool(overdue_names))
                 for index in slices:
                     missing_counts[index] -= 1
@@ -194,6 +214,8 @@ class ShardRounds(GroupRounds):
             attempt.environment.send(relay, header)
 
     def _count_distrusted(self, round_id: bytes, slice_index: int) -> int:
+        if not self._distrusted:
+            return 0
         ordered, senders = self._ordered_at[round_id, slice_index], self.senders[slice_index]
         return sum(name in ordered and name not in senders[round_id] for name in self._distrusted)
 
@@ -295,7 +317,8 @@ class ShardRounds(GroupRounds):
 
     def _hedge_messages(self, now: float) -> None:
         late_by_slice: dict[int, set[str]] = {}
-        for round_id in self._first_ids:
+        may_be_late = now - min(self._first_ordered_at.values(), default=now) > self._timeout
+        for round_id in self._first_ids if may_be_late else ():
             for index in self._list_lacking_slices(round_id):
                 if (
                     now - min(self._ordered_at[round_id, index].values(), default=now)
@@ -346,6 +369,7 @@ class ShardRounds(GroupRounds):
         """The senders are chosen anew, among those that can still afford the slices."""
         self._attempt.count_event("resend", coded.header.round_id == self._first_ids[0])
         self._open_round(coded, slices)
+        self._is_rerouted = True
         (shard,) = next(iter(coded.combinations.values())).shards
         self._order_senders(shard, now)
         return True

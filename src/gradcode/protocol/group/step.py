@@ -50,6 +50,7 @@ class GroupStep:
         self._scheduler = scheduler
         self._collectors: list[AttestationCollector] = []
         self._progress_at = self._reported_at = self._blockage_at = attempt.started_at
+        self._shortfalls_at = float("-inf")
         self._error_reports: dict[str, ErrorReport] = {}
         self._reported_dissenters: set[str] = set()
         self._excluded_names: set[str] = set()
@@ -103,7 +104,7 @@ class GroupStep:
         if isinstance(message, Ready):
             wire_size += max(message.download_request_bytes, 0)
         used_bytes = attempt.control_bytes[name] + attempt.received_bytes[name]
-        if used_bytes + wire_size > attempt.spec.byte_budget:
+        if used_bytes + wire_size > attempt.byte_budget:
             if attempt.is_available(name):
                 attempt.add_penalty(name, 1, "it exceeded its bit budget")
                 self.remove_worker(name, now)
@@ -178,7 +179,7 @@ class GroupStep:
         used_bytes = attempt.control_bytes + attempt.ordered_bytes
         report.sender_count = len(attempt.ordered_bytes)
         report.sender_bytes = sum(used_bytes[name] for name in attempt.ordered_bytes)
-        report.max_bytes = min(max(used_bytes.values(), default=0), attempt.spec.byte_budget)
+        report.max_bytes = min(max(used_bytes.values(), default=0), attempt.byte_budget)
         return report
 
     def _handle_progress(self, name: str, progress: Progress, now: float) -> None:
@@ -273,8 +274,9 @@ class GroupStep:
     def _report_shortfalls(self, now: float) -> None:
         """Return to the leader the audits that no member is left for."""
         attempt = self.attempt
-        if not attempt.is_cut:
+        if not attempt.is_cut or now - self._shortfalls_at < attempt.latencies.shard / 2:
             return
+        self._shortfalls_at = now
         for shard, count in list(self._scheduler.count_obtainable(attempt, now)):
             if (missing_count := attempt.signer_counts[shard] - count) > 0:
                 attempt.signer_counts[shard] = count
