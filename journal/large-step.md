@@ -32,10 +32,10 @@ the rate. Here the CPU does, and it only made every node hold one more version.
 The fastest peer takes 6.27 s, so the ratio is 2.6 against a goal of 4, which would need 1.57 s. Each
 worker computes 2.75 shards a step. At 0.51 to 0.54 s, the lowest medians seen with the final
 kernels, they alone take 1.4 to 1.5 s. In the 2.68 s run a worker's four cores spent about 55% on
-gradients and 20% on the network, and 16 to 22% idle, mostly at the barriers between kernels.
+gradients and 20% on the network, and 16 to 22% idle. The guess that barriers between kernels
+cause most of that was not confirmed: see [worker-step.md](worker-step.md).
 
-Not tried: two shards at a time on two cores each, to fill those barriers; and fewer bytes through
-the tunnel's CPU by relaying on fewer machines.
+Not tried: fewer bytes through the tunnel's CPU by relaying on fewer machines.
 
 ## Memory
 
@@ -52,5 +52,5 @@ counting references changed nothing. The cause was version 1, whose sum wraps ar
 for a moment a worker had the parent, the rejected weights and the corrected ones, and the pool then
 kept all three. The leader held the same rejected weights for four more attempts.
 
-One worker of 48 still peaked 0.5 GB above the rest for a moment; the cause is not known. A worker
-keeps its idle buffers after a job until the next one is offered.
+One worker of 48 still peaked 0.5 GB above the rest for a moment. [worker-step.md](worker-step.md)
+has the likely cause, and the later changes.

@@ -85,6 +85,8 @@ Encoding reads 17 to 24 GB/s and the fingerprint 14 GB/s, where a plain read get
 
 ## Not built
 
+[worker-step.md](worker-step.md) has the later changes to these kernels.
+
 - Weights packed once a step. Packing is about 7% of a shard, and a copy would take 400 to 800 MB.
 - An int16 screening of the `up` product, which is the largest part now. The active outputs would
   need float32 sums in another order, and the estimated gain is 5%.

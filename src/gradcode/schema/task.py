@@ -15,7 +15,7 @@ BlobReader = Callable[[str], Buffer]
 
 
 class FactoredMatrix(NamedTuple):
-    """A matrix product, or its transpose, as its factors; see _native.sparse.pack_factors."""
+    """A matrix product, or its transpose, as its factors; see _native.sparse.prepare_factors."""
 
     data: NDArray[np.uint8]
     row_count: int
