@@ -51,3 +51,17 @@ def test_leader_of_an_overloaded_machine_keeps_the_lease_through_a_stall(start_j
     time.sleep(2 * (WINDOW_S + HANDOVER_DELAY_S))  # The time in which a handover would occur.
     assert job.wait_for_more_versions().term == old.term
     job.finish()
+
+
+@pytest.mark.parametrize("includes_leader", [True, False])
+def test_job_continues_without_a_silent_site_before_its_connections_close(
+    start_job, includes_leader
+):
+    job = start_job(workers=18, sites=3, hosted_relays=True, failure_timeout=600.0)
+    leader = job.wait_for_version(5).leader
+    name = next(n for n in job.cluster.names("coordinator") if (n == leader) == includes_leader)
+    with leader_faults.freeze_site(job.cluster, name):
+        status = job.wait_for_more_versions(10)
+        assert not any(node.state == "gone" for node in status.nodes)
+        assert job.client.list_versions()[-1].metrics.worker_count <= 12
+    job.finish()

@@ -161,7 +161,7 @@ class FleetSimulation(Simulation):
             self.clients[name].pause()
 
         def report_names() -> None:
-            self.leader.core.fleet.unreachable_names = frozenset(names)
+            self.leader.core.fleet.set_unreachable_names(names, self.clock.now)
 
         def take_over() -> None:
             for client in self.clients.values():

@@ -347,7 +347,7 @@ class Leader:
             raise
         term, self._final_status = self._leadership.term, None
         self._core = LeaderCore(self._environment, term, self.control, self.events, start)
-        self._core.fleet.unreachable_names = self._sessions.unreachable_names
+        self._core.fleet.set_unreachable_names(self._sessions.unreachable_names, time.monotonic())
         self._meter.take_bytes()
         self._offer_job()
         self._environment.start_task(self._run_ticks(self._core), lambda: None)
@@ -379,7 +379,7 @@ class Leader:
     async def _run_ticks(self, core: LeaderCore) -> None:
         while not (core.pipeline.is_ended and self.control.saved is self.control.latest):
             await wait_for_tick(core.tick_seconds)
-            core.fleet.unreachable_names = self._sessions.unreachable_names
+            core.fleet.set_unreachable_names(self._sessions.unreachable_names, time.monotonic())
             core.handle_tick()
         self._final_status, self._core = self._get_own_status(), None
         self._environment.set_job(None)

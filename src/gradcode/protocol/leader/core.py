@@ -163,7 +163,7 @@ class LeaderCore:
         if not pipeline.is_started:
             known_count = len(self.fleet.list_compatible_workers())
             if self._is_takeover:  # These will not answer.
-                lost = filter(None, map(self.fleet.workers.get, self.fleet.unreachable_names))
+                lost = filter(None, map(self.fleet.workers.get, self.fleet.unreachable_since))
                 known_count += sum(not member.is_compatible for member in lost)
             is_probing = known_count < len(self.fleet.workers)
             quiet_seconds = self._quiet_seconds * (3 if is_probing else 1)

@@ -49,7 +49,7 @@ class Fleet:
         self.relays: dict[str, Member] = {}
         self.departed: dict[str, Identity] = {}
         self.revision = 0  # Changes with anything but time that a placement depends on.
-        self.unreachable_names: frozenset[str] = frozenset()  # Connected, but without heartbeats.
+        self.unreachable_since: dict[str, float] = {}  # Connected, but without heartbeats.
         # Kept by name, so that reconnecting does not end a probation.
         self._points: dict[str, float] = {}
         self._forgiven_at = float("inf")  # The time of the last version.
@@ -85,6 +85,9 @@ class Fleet:
         if now >= member.store_delay_until:
             self._add_event("store_delay", f"{member.name} waits for the dataset's store")
         member.store_delay_until = now + STORE_DELAY_SECONDS
+
+    def set_unreachable_names(self, names: Iterable[str], now: float) -> None:
+        self.unreachable_since = {name: self.unreachable_since.get(name, now) for name in names}
 
     def record_acknowledgement(self, member: Member) -> None:
         self.revision += not member.has_synced
@@ -148,7 +151,7 @@ class Fleet:
         }
 
     def is_on_probation(self, name: str, now: float) -> bool:
-        return self._is_penalized(name, now) or name in self.unreachable_names
+        return self._is_penalized(name, now) or name in self.unreachable_since
 
     def is_silent(self, member: Member, now: float) -> bool:
         """Return whether a worker has ignored plans for several steps."""
@@ -158,7 +161,7 @@ class Fleet:
         )
 
     def find_unreliable_names(self, now: float) -> frozenset[str]:
-        return self.unreachable_names.union(
+        return frozenset(self.unreachable_since).union(
             [name for name in self._probations if self.is_on_probation(name, now)]
             + [member.name for member in self._unacknowledged if self.is_silent(member, now)]
         )

@@ -12,6 +12,8 @@ BLOCKAGE_SECONDS = 0.5
 # A phase is stuck after this multiple of the longest time that honest workers should need.
 STUCK_FACTOR = 2
 MIN_UNREACHABLE_SECONDS = 0.5  # Between two attempts that are refused for lost heartbeats.
+# Slow steps may mean overloaded machines, whose heartbeats are late. They get up to a step more.
+MAX_CONFIRMATION_SECONDS = 4.0
 # Workers without the update are at fault after this multiple of the median group's duration.
 UNREADY_FACTOR = 3
 MAX_OUTAGE_RETRY_SECONDS = 4.0  # No multiple of a latency, which a slow store inflates.
@@ -27,8 +29,11 @@ class Stall:
 def find_unreachable_group(step: Step, backoff_factor: int, now: float) -> int | None:
     """Return a group that has lost more nodes to a partition than its hedges can replace."""
     attempt, coding = step.attempt, step.attempt.spec.config.coding
-    names, age = attempt.fleet.unreachable_names, now - attempt.started_at
-    if not names or age < MIN_UNREACHABLE_SECONDS * backoff_factor:
+    timings, timeout = attempt.fleet.timings, MAX_CONFIRMATION_SECONDS
+    if timings.has_samples("step"):
+        timeout = min(timeout, timings.latencies.step - MIN_UNREACHABLE_SECONDS)
+    names = {n for n, since in attempt.fleet.unreachable_since.items() if now - since >= timeout}
+    if not names or now - attempt.started_at < MIN_UNREACHABLE_SECONDS * backoff_factor:
         return None
     for group, placed in enumerate(attempt.groups):
         is_lost = len(names.intersection(placed.by_name)) > coding.max_stragglers + coding.max_liars
@@ -44,7 +49,7 @@ def judge_partition(step: Step, group: int, placement: Placement | str) -> Stall
     if isinstance(placement, str):
         return Stall(placement)
     old, new = step.attempt.groups[group], placement.groups[group]
-    lost_names = step.attempt.fleet.unreachable_names
+    lost_names = step.attempt.fleet.unreachable_since.keys()
     if (old.members, old.relays) == (new.members, new.relays) or lost_names & new.by_name.keys():
         return None
     return Stall(f"the heartbeats of too many nodes of group {group} have stopped", True, True)

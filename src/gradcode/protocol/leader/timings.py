@@ -24,17 +24,20 @@ class Timings:
         # From the last header of a slice to its merged sum. The median root gives one a step.
         self.merge = LatencyTracker(9, 1, transfer_seconds)
         self.probe = LatencyTracker(1024)  # Stands in for shards until a step has measured them.
-        self._has_shard_sample = False
+        self._sampled_kinds: set[str] = set()
         self.refresh()
 
     def add_sample(self, kind: str, seconds: float) -> None:
-        self._has_shard_sample |= kind == "shard"
+        self._sampled_kinds.add(kind)
         self.by_kind[kind].add_sample(max(seconds, MIN_SAMPLE_SECONDS))
+
+    def has_samples(self, kind: str) -> bool:
+        return kind in self._sampled_kinds
 
     def refresh(self) -> None:
         for tracker in (*self.by_kind.values(), self.relay, self.merge, self.probe):
             tracker.refresh()
         medians = {kind: tracker.median for kind, tracker in self.by_kind.items()}
-        if not self._has_shard_sample:
+        if not self.has_samples("shard"):
             medians["shard"] = self.probe.median
         self.latencies = Latencies(**medians)
