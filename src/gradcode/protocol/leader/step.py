@@ -142,7 +142,7 @@ class Step:
             elif self.is_verified and self._is_settled():
                 self.phase = "verified"
                 self.milestones["audit"] = now
-                self.verifier.is_closed = True
+                self.verifier.close()
                 collection.free_sums()
                 while collection.sums.suspect_groups:
                     self.verifier.release_evidence(collection.sums.suspect_groups.popitem()[0])
@@ -178,7 +178,7 @@ class Step:
     def cancel(self) -> None:
         if self._stream:
             self._stream.cancel()
-        self.verifier.is_closed = True
+        self.verifier.close()
         # No sum is needed any more, so none is repaired or rerouted.
         self.collection.sums.withdrawn_groups.update(range(len(self.attempt.groups)))
 

@@ -44,6 +44,7 @@ class Verifier:
         self._settling: set[tuple[bytes, int]] = set()  # By key and shard.
         signer_count = attempt.spec.config.coding.signer_count
         self._conflicts = ConflictQueue(adjudicator, signer_count, self._add_conflict)
+        self._false_checksum_names: set[str] = set()
         self._held_cases: dict[int, Case] = {}  # By group.
         self._error_reports: list[tuple[int, str, ErrorReport]] = []
 
@@ -60,6 +61,10 @@ class Verifier:
     def has_error_reports(self) -> bool:
         """Whether workers may have stopped because a shard really fails."""
         return bool(self._error_reports or self._open_report_count or self.failure)
+
+    def close(self) -> None:
+        self.is_closed = True
+        self._penalize_checksums()
 
     def draw_key(self) -> Check:
         """Call only when the claimed sum is fixed."""
@@ -125,15 +130,14 @@ class Verifier:
 
         def compare_checksums(results: Results | None) -> None:
             if results and isinstance(result := results[shard], ShardResult):
-                expected, now = compute_checksum(result.quantized), attempt.environment.get_time()
+                expected = compute_checksum(result.quantized)
                 names = [name for name, checksum in checksums.items() if checksum != expected]
-                for name in names:
-                    attempt.event_counts["false_checksums"] += 1
-                    reason = f"it reported a wrong checksum of shard {shard}"
-                    attempt.fleet.add_penalty(name, now, FALSE_CHECKSUM_PENALTY, reason)
+                self._attempt.event_counts["false_checksums"] += len(names)
+                self._false_checksum_names.update(names)
+                if self.is_closed:
+                    self._penalize_checksums()
                 callback(names)
 
-        attempt = self._attempt
         self.recomputer.request([shard], compare_checksums)
 
     def compute_group_sums(self, group: int, callback: Callable[[Verdict], None]) -> None:
@@ -164,6 +168,12 @@ class Verifier:
                 self.liar_names.add(proof.signer.name)
                 self._attempt.event_counts["convictions"] += 1
                 self._adjudicator.exclude(proof, plan.version, plan.parent_id)
+
+    def _penalize_checksums(self) -> None:
+        now, reason = self._attempt.environment.get_time(), "it reported a wrong checksum"
+        for name in sorted(self._false_checksum_names - self.liar_names):
+            self._attempt.fleet.add_penalty(name, now, FALSE_CHECKSUM_PENALTY, reason)
+        self._false_checksum_names.clear()
 
     def _create_dispute(self, shards: tuple[int, ...], **fields: Any) -> Dispute:
         return create_dispute(self._attempt.spec.job_id, self._attempt.plan, shards, **fields)
