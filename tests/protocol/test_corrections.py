@@ -89,7 +89,7 @@ class RelayLink:
         self.requests.append(request)
         if isinstance(request, Subscription):
             loop = asyncio.get_running_loop()
-            loop.call_soon(self._feed.add_subscription, "worker", request.parent_id)
+            loop.call_soon(self._feed.add_subscription, "worker", request)
 
 
 def test_a_corrected_update_is_pushed():
