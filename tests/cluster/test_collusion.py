@@ -59,6 +59,8 @@ def test_ten_colluders_leave_the_clean_digest_and_are_all_excluded(
     options = {"workers": worker_count, "relays": worker_count // 16 - 1, "settings": settings}
     job, colluders = start_attack(start_job, {"placement": placement}, **options)
     job.wait_for_exclusions(colluders)
+    for exclusion in job.client.get_ledger().exclusions:
+        assert job.client.read_evidence(exclusion)["signer"]["name"] == exclusion.name
     job.wait_for_more_versions()
     job.finish(colluders)
 

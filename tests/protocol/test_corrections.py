@@ -92,14 +92,16 @@ class RelayLink:
             loop.call_soon(self._feed.add_subscription, "worker", request)
 
 
-def test_a_corrected_update_is_pushed():
-    asyncio.run(check_corrected_update())
+@pytest.mark.parametrize("spare_weights_count", [0, 1])
+def test_a_corrected_update_is_pushed(spare_weights_count):
+    asyncio.run(check_corrected_update(spare_weights_count))
 
 
-async def check_corrected_update():
+async def check_corrected_update(spare_weights_count):
     simulation = Simulation(THREE_SITES)
     job, parent = simulation.job, simulation.initial
     core = WorkerCore(RecordingEnvironment(), job, "worker")
+    core._spare_weights_count = spare_weights_count
     feed = ChunkFeed(lambda _, header, chunk: client.handle_chunk(RelayLink.name, header, chunk))
     link = RelayLink(feed)
     client = WeightClient(core, Downloader(lambda _: [link], lambda _: None), link.send, None)

@@ -158,7 +158,10 @@ class Client:
 
     def read_evidence(self, exclusion: Exclusion) -> Any:
         """Return the decoded JSON evidence of exclusion."""
-        return msgspec.json.decode(self.read_blob(exclusion.evidence))
+        evidence = msgspec.json.decode(self.read_blob(exclusion.evidence))
+        if isinstance(evidence, list):
+            return next(item for item in evidence if item["signer"]["name"] == exclusion.name)
+        return evidence
 
     def read_blob(self, digest: str) -> Buffer:
         """Return a blob that the coordinators store. Raise KeyError if they do not."""

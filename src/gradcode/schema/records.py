@@ -46,7 +46,9 @@ class Exclusion(Struct, frozen=True, omit_defaults=True):
     job_id: str
     version: int
     reason: str
-    evidence: str  # Digest of a JSON blob: the signed statement and the recomputed value.
+    # Digest of a JSON blob: the signed statement and the recomputed value, or a list of those of
+    # several signers.
+    evidence: str
     # "incompatible": the worker's machine can explain the contradiction. It is not reported as a
     # liar, and is denied only until the next submission.
     state: Literal["excluded", "incompatible"] = "excluded"

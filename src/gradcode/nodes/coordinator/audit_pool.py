@@ -28,6 +28,8 @@ from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 logger = logging.getLogger(__name__)
 MIN_AUDIT_THREAD_COUNT = 3
 MAX_SHARDS_PER_THREAD = 4  # In one step that latency limits.
+# Ten colluders cost a fleet of this many groups about this many shards at once.
+MIN_DISPUTE_GROUP_COUNT, DISPUTED_SHARD_COUNT = 3, 8
 MEMORY_FRACTION = 0.25  # Of the available memory, if each child is as large as its parent.
 
 
@@ -36,6 +38,8 @@ def count_audit_processes(spec: JobSpec, audit_thread_count: int) -> int:
     if audit_thread_count < MIN_AUDIT_THREAD_COUNT:
         return 0
     shard_count = len(select_trusted_shards(spec, MAX_SHARDS_PER_THREAD * audit_thread_count))
+    if spec.group_count >= MIN_DISPUTE_GROUP_COUNT:
+        shard_count = max(shard_count, DISPUTED_SHARD_COUNT)
     memory_bytes = int(MEMORY_FRACTION * psutil.virtual_memory().available)
     return min(shard_count, audit_thread_count, memory_bytes // psutil.Process().memory_info().rss)
 

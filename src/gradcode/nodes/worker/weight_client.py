@@ -46,6 +46,7 @@ class WeightClient:
         self._update_latency = LatencyTracker(16)
         self._reply: asyncio.Future[SyncReply] | None = None
         self._requested_id = ""
+        self._base_id = ""  # The parent of the latest update in a plan.
         self._receiver: UpdateReceiver | None = None  # Of the update that is expected next.
         self._has_new_plan = asyncio.Event()
         downloader.expire_subscriptions()  # A new leader has none.
@@ -94,8 +95,11 @@ class WeightClient:
         if plan.update and plan.update.parent_id in known:
             # After a correction, this frees the rejected weights before their successor is built.
             base = self._core.select_base_weights(plan.update.parent_id)
-            if self._receiver and self._receiver.parent_id not in known:
-                self._subscribe(plan.update.parent_id, base)  # Relays have the corrected chunks.
+            if plan.update.parent_id == self._base_id:  # Relays have the corrected chunks.
+                self._subscribe(self._base_id, base)
+            elif self._receiver and self._receiver.parent_id not in known:
+                self._discard_receiver()
+            self._base_id = plan.update.parent_id
             await self._apply_update(base, plan.update, plan)
             return True
         self._discard_receiver()

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_digest, compute_short_digest
 from gradcode.protocol.environment import LeaderEnvironment
@@ -64,6 +65,7 @@ class Adjudicator:
         self.outage: str | None = None  # Why the coordinator cannot read a batch.
         self._cases: list[Case] = []
         self._judged: list[Dispute] = []  # Their exclusions are not yet durable.
+        self._pending_evidence: dict[str, bytes] = {}  # By signer, in the next control write.
         self._started_note_count = self._finished_note_count = 0
         self._is_note_stale = False
 
@@ -128,8 +130,17 @@ class Adjudicator:
         if name in exclusions:
             return
         job_id = self._job.spec.job_id
-        evidence = proof.encode_evidence(job_id, version, parent_id)
-        exclusion = Exclusion(name, job_id, version, proof.reason, compute_digest(evidence))
+        # The exclusions of one write share a blob, since each blob needs its own stream and fsync.
+        pending = self._pending_evidence if self._control.pending_blob else {}
+        self._pending_evidence = pending | {name: proof.encode_evidence(job_id, version, parent_id)}
+        evidence = b",\n".join(self._pending_evidence.values())
+        evidence = b"[%s]" % evidence if pending else evidence
+        digest = compute_digest(evidence)
+        exclusions = {
+            other: replace(item, evidence=digest) if other in pending else item
+            for other, item in exclusions.items()
+        }
+        exclusion = Exclusion(name, job_id, version, proof.reason, digest)
         if proof.signer.role == "worker":
             exclusion = self.machines.classify_exclusion(exclusion)
 

@@ -26,6 +26,7 @@ class ConflictQueue:
         self, adjudicator: Adjudicator, signer_count: int, add_case: Callable[[Check, int], Case]
     ) -> None:
         self._adjudicator, self._signer_count, self._add_case = adjudicator, signer_count, add_case
+        self.suspect_names: set[str] = set()  # Their checksums are in dispute.
         self.open: dict[tuple[bytes, int], Conflict] = {}  # By key and shard.
 
     def start_cases(self, checks: Iterable[Check], is_closed: bool) -> None:
@@ -40,13 +41,13 @@ class ConflictQueue:
         for conflict in list(self.open.values()):
             self._update_state(conflict)
         running = [conflict for conflict in self.open.values() if conflict.state == "running"]
-        suspects = set().union(*map(self._find_minority, running))
+        suspects = set().union(*map(self._find_suspects, running))
         selected = []
         waiting = [conflict for conflict in self.open.values() if conflict.state == "waiting"]
         for conflict in sorted(waiting, key=lambda conflict: not _is_free(conflict)):
             minority = self._find_minority(conflict)
             if _is_free(conflict) or not minority or not minority <= suspects:
-                suspects |= minority
+                suspects |= self._find_suspects(conflict)
                 selected.append(conflict)
         if is_closed and not running and not selected:
             selected = list(self.open.values())[:1]  # No step waits for these.
@@ -89,6 +90,11 @@ class ConflictQueue:
         return self._is_undisputed(check, shard) and (
             is_recomputed or signer_count >= self._signer_count
         )
+
+    def _find_suspects(self, conflict: Conflict) -> set[str]:
+        """Return the minority, and any other signer that is known to be suspect."""
+        signers = set().union(*conflict.check.signers[conflict.shard].values())
+        return self._find_minority(conflict) | (signers & self.suspect_names)
 
     def _find_minority(self, conflict: Conflict) -> set[str]:
         """Return the signers that a recomputation would probably convict."""

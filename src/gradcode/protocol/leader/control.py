@@ -15,7 +15,7 @@ class ControlWriter:
     def __init__(self, environment: LeaderEnvironment, state: ControlState) -> None:
         self.latest = self.saved = state
         self._environment = environment
-        self._blobs: list[bytes] = []
+        self.pending_blob: bytes | None = None  # Of the next write. A later one replaces it.
         self._callbacks: list[Callable[[], None]] = []
         self._is_writing = False
 
@@ -26,15 +26,15 @@ class ControlWriter:
         **changes: Any,
     ) -> None:
         self.latest = replace(self.latest, **changes)
-        self._blobs += [blob] if blob else []
+        self.pending_blob = blob or self.pending_blob
         self._callbacks += [callback] if callback else []
         self._write_latest()
 
     def _write_latest(self) -> None:
         if self._is_writing or self.latest is self.saved:
             return
-        state, blobs, callbacks = self.latest, self._blobs, self._callbacks
-        self._is_writing, self._blobs, self._callbacks = True, [], []
+        state, blob, callbacks = self.latest, self.pending_blob, self._callbacks
+        self._is_writing, self.pending_blob, self._callbacks = True, None, []
 
         def finish_write() -> None:
             self.saved, self._is_writing = state, False
@@ -42,4 +42,4 @@ class ControlWriter:
             for callback in callbacks:
                 callback()
 
-        self._environment.save_control(state, blobs, finish_write)
+        self._environment.save_control(state, [blob] if blob else [], finish_write)

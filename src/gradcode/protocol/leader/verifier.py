@@ -138,6 +138,7 @@ class Verifier:
                     self._penalize_checksums()
                 callback(names)
 
+        self._conflicts.suspect_names.update(checksums)
         self.recomputer.request([shard], compare_checksums)
 
     def compute_group_sums(self, group: int, callback: Callable[[Verdict], None]) -> None:
