@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from protocol.protocol_fixtures import (
+    DispatchedGroup,
     RecordingEnvironment,
     count_recoveries,
     finish_simulation,
@@ -22,7 +23,7 @@ from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.downloads import Downloader
 from gradcode.nodes.worker.weight_client import WeightClient
 from gradcode.protocol.leader.disputes import FaultProof
-from gradcode.protocol.messages import Plan, Subscription, UpdateChunk, UpdateManifest
+from gradcode.protocol.messages import Plan, Progress, Subscription, UpdateChunk, UpdateManifest
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.training.step_builder import StepBuilder
 
@@ -41,6 +42,15 @@ def test_a_false_checksum_alone_leads_to_probation_and_not_to_an_exclusion():
     simulation.clients[LIAR].core.compute_checksum = lambda shard: b"false"
     assert get_excluded_names(finish_simulation(simulation)) == set()
     assert {event.split()[0] for event in list_events(simulation, "probation")} == {LIAR}
+
+
+def test_checksums_of_shards_that_were_not_dealt_outvote_no_honest_copy():
+    group = DispatchedGroup(worker_count=16, shard_count=4)
+    names = [name for name in group.names if 0 not in group.queues.get(name, ())]
+    for name in names[:2]:
+        group.send(name, Progress(group.step_ids[-1], 0, 1.0, b"false"))
+    group.run_tick(group.names)
+    assert (group.step.phase, group.step.attempt.dissenters) == ("uploading", {})
 
 
 def test_a_group_whose_checksums_all_differ_still_finishes():

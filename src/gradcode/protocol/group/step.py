@@ -118,7 +118,9 @@ class GroupStep:
                 if is_active:
                     self._scheduler.handle_ready(attempt, name, now)
             case Progress() if is_active:
-                self._handle_progress(name, message, now)
+                self._record_progress(
+                    name, message.shard, message.seconds > 0, now, message.checksum
+                )
             case Attestation() if name not in self._excluded_names:
                 self._handle_attestation(name, message, payload, is_active, now)
             case ErrorReport() if name not in self._error_reports:
@@ -182,17 +184,12 @@ class GroupStep:
         report.max_bytes = min(max(used_bytes.values(), default=0), attempt.byte_budget)
         return report
 
-    def _handle_progress(self, name: str, progress: Progress, now: float) -> None:
-        attempt, shard = self.attempt, progress.shard
-        if shard in attempt.own_shards and name not in attempt.checksums[shard]:
-            attempt.checksums[shard][name] = progress.checksum[:CHECKSUM_SIZE]
-            if len(set(attempt.checksums[shard].values())) > 1:
-                self._record_dissenters(shard)
-        self._record_progress(name, shard, progress.seconds > 0, now)
-
-    def _record_dissenters(self, shard: int) -> None:
+    def _record_checksum(self, name: str, shard: int, checksum: bytes) -> None:
         """Have the leader recompute one shard of each dissenter, before any key exposes it."""
         attempt, checksums = self.attempt, self.attempt.checksums[shard]
+        checksums[name] = checksum[:CHECKSUM_SIZE]
+        if len(set(checksums.values())) == 1:
+            return
         self._scheduler.request_deal()
         if len(agreeing := attempt.select_agreeing(shard, list(checksums))) > 1:
             names = attempt.dissenters[shard] = checksums.keys() - agreeing
@@ -200,7 +197,9 @@ class GroupStep:
                 self._reported_dissenters |= names
                 attempt.report.checksums[shard], attempt.is_report_due = dict(checksums), True
 
-    def _record_progress(self, name: str, shard: int, is_computed: bool, now: float) -> None:
+    def _record_progress(
+        self, name: str, shard: int, is_computed: bool, now: float, checksum: bytes | None = None
+    ) -> None:
         attempt = self.attempt
         if shard in attempt.signer_counts and name not in attempt.finished[shard]:
             self._scheduler.handle_progress(attempt, name, shard, is_computed, now)
@@ -208,6 +207,8 @@ class GroupStep:
                 attempt.count_event("copies", is_computed)
                 if shard in attempt.own_shards:
                     self._progress_at = now
+                    if checksum is not None:
+                        self._record_checksum(name, shard, checksum)
                     self.rounds.order_messages(now, shard)
                     self._update_phase()
 

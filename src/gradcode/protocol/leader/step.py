@@ -96,6 +96,14 @@ class Step:
         self._recompute_false_sums()
         for shard, checksums in report.checksums.items():
             self.verifier.judge_checksums(shard, checksums, partial(self._add_false_copies, shard))
+            recomputer, shards = (
+                self.verifier.recomputer,
+                self.attempt.spec.get_group_shards(report.group),
+            )
+            if (
+                sum(map(recomputer.has_started, shards)) > 1
+            ):  # Two liars may have agreed on a shard.
+                recomputer.prefetch(shards)
 
     def handle_exclusion(self, name: str, excluded_names: Set[str]) -> None:
         """Take the work of a depleted group from it, since the whole fleet would wait for it."""
