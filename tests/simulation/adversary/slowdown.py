@@ -88,6 +88,7 @@ STARTING_STRATEGIES = {
     "slow_relay": Strategy(receipt_delay=0.3, sum_delay=2),
     "late_parts": Strategy(part_delay=2),
     "groups_take_turns": Strategy(part_delay=2, worker_period=20, stagger="groups"),
+    "withheld_shard": Strategy(progress_delay=3, sum_delay=0.3),
     "selective_workers": Strategy(tactic=Tactic(withheld_parts="most_relays")),
     "framed_relay": Strategy(tactic=Tactic(withheld_parts="one_relay")),
     "selective_relay": Strategy(tactic=Tactic(relay_fault="drop_two")),

@@ -124,6 +124,7 @@ class TaskScheduler:
         self.steps: dict[GroupAttempt, StepTasks] = {}
         self.queues: dict[str, WorkerQueue] = {}
         self.shard_seconds = 0.0
+        self.separated_names: list[str] = []  # The last workers that delayed a shard together.
         self._changed: dict[tuple[GroupAttempt, str], None] = {}
         self._is_stale = False
         self._deferred: dict[WorkerQueue, StepTasks] = {}  # Idle at the share_limit of that step.

@@ -114,7 +114,8 @@ class ShardRounds(GroupRounds):
             names = (*attempt.holders[shard], *attempt.members)
             shards[next(name for name in names if name not in shards)] = shard
         settled: set[str] = set()
-        for name, shard in zip(self._distrusted, cycle(attempt.own_shards)):
+        separated = dict.fromkeys([*self._distrusted, *self._scheduler.separated_names])
+        for name, shard in zip(filter(shards.__contains__, separated), cycle(attempt.own_shards)):
             others = [n for n in shards if shards[n] == shard and n not in settled]
             other = name if name in others else others[0]
             shards[other], shards[name] = shards[name], shard
@@ -177,12 +178,18 @@ class ShardRounds(GroupRounds):
                 for index in slices:
                     missing_counts[index] -= 1
         missing_count = max(missing_counts.values())
-        if missing_count <= 0:
-            self._uncut_shards.discard(shard)
+        if missing_count <= 0 and shard in self._uncut_shards:
+            self._uncut_shards.remove(shard)
+            self._record_slow_workers(shard)
         if (copy_count := max(missing_count, len(overdue_names))) > 0:
             copy_count = self._prepare_copies(shard, list(missing_counts), copy_count, now)
             if copy_count < missing_count:
                 self._exhausted_shards.add(shard)
+
+    def _record_slow_workers(self, shard: int) -> None:
+        tasks = self._scheduler.steps[self._attempt].by_shard[shard]
+        if len(names := [name for name, task in tasks.items() if task.queue.is_slow]) > 2:
+            self._scheduler.separated_names = names
 
     def _list_candidates(self, shard: int) -> list[str]:
         """The message that completes a codeword waits for two copies with equal checksums."""
