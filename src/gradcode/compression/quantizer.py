@@ -24,7 +24,7 @@ ERROR_BOUND_FACTOR = 1.3
 MIN_VALUE_LIMIT = 8
 # With model.precision = "mixed", a shard's integers stay within the resolution of the int16
 # products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
-MIXED_VALUE_LIMIT = 1023
+MIXED_VALUE_LIMIT = 511
 # Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
 MIN_CHUNK_SEGMENTS = 8
 MAX_CHUNK_SEGMENTS = 256

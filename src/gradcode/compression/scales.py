@@ -12,12 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.common.parallel import run_in_ranges
-from gradcode.compression.quantizer import (
-    MIXED_VALUE_LIMIT,
-    NonFiniteGradient,
-    Quantizer,
-    measure_energies,
-)
+from gradcode.compression.quantizer import NonFiniteGradient, Quantizer, measure_energies
 from gradcode.schema.task import FloatArray
 
 Variances = NDArray[np.float64]
@@ -38,6 +33,8 @@ MIN_NORM_TO_BOUND = 2.4
 # Variances far below the dither's cannot be measured, so one refinement divides by at most this.
 MAX_REFINEMENT_FACTOR = 8
 MAX_REFINEMENT_COUNT = 8
+# The predecessor of quantizer.MIXED_VALUE_LIMIT. It affects scales but causes no overflow.
+REVISION_2_VALUE_LIMIT = 1023
 # Of the largest scale. The bound of a segment of inactive ReLU units must still cover the float32
 # error of one that is barely active (journal/mixed-precision.md).
 MIN_SCALE_FRACTION = 2.0**-20
@@ -71,7 +68,7 @@ class ScaleRule:
         self._quantizer = quantizer
         self._value_limit = quantizer.value_limit
         if spec.precision == "mixed" and spec.config.model.factory is None:
-            self._value_limit = min(self._value_limit, MIXED_VALUE_LIMIT)
+            self._value_limit = min(self._value_limit, REVISION_2_VALUE_LIMIT)
         self._has_reference = spec.config.compression.reference == "diana"
         group_size, shard_count = spec.shards_per_group, spec.shard_count
         # The fraction of all pairs of shards that lie in one given group.
