@@ -35,6 +35,9 @@ from gradcode.training.numerics import Numerics, Payload
 
 # A step in flight holds a checkpoint, two payloads, a gradient and float64 sums.
 STEP_BYTES_PER_PARAMETER = 112
+# A shard of this many parameters times samples spends as long in kernels as it holds the GIL.
+SHARD_SIZE_PER_CORE = 10_000_000
+QUANTIZATION_SAMPLE_COUNT = 64  # A shard's fixed cost per parameter, in samples.
 
 
 class ReplayReport(msgspec.Struct):
@@ -109,9 +112,14 @@ async def replay_versions(
     entries = await log.read_entries(spec.job_id, report.first_version, report.last_version)
     step_bytes = STEP_BYTES_PER_PARAMETER * spec.inputs.parameter_count
     memory_limit = max(1, psutil.virtual_memory().available // (2 * step_bytes))
-    concurrency = min(get_core_count(), len(entries), memory_limit)
-    set_thread_count(get_core_count() // concurrency)
-    blas_limits = threadpool_limits(get_core_count() // concurrency, "blas")
+    sample_count = spec.get_sample_count(0) + QUANTIZATION_SAMPLE_COUNT
+    shard_size = spec.inputs.parameter_count * sample_count
+    core_count = get_core_count()
+    if spec.config.model.factory is None:  # The cost of a PyTorch model is unknown.
+        core_count = min(core_count, 1 + shard_size // SHARD_SIZE_PER_CORE)
+    concurrency = min(core_count, len(entries), memory_limit)
+    set_thread_count(core_count // concurrency)
+    blas_limits = threadpool_limits(core_count // concurrency, "blas")
     executor = ThreadPoolExecutor(concurrency, thread_name_prefix="replay")
     pending: deque[tuple[int, asyncio.Future[ErrorRatios]]] = deque()
 
