@@ -3,7 +3,7 @@
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Generic, TypeVar
 
 Key = TypeVar("Key")
@@ -13,7 +13,7 @@ Value = TypeVar("Value")
 class BoundedCache(Generic[Key, Value]):
     """Keeps the latest results of load, up to a total get_size of capacity, and at least one.
 
-    Thread-safe; failures are not cached.
+    Thread-safe; concurrent calls for a key share one load, and failures are not cached.
     """
 
     def __init__(
@@ -25,6 +25,7 @@ class BoundedCache(Generic[Key, Value]):
         self._load, self._capacity, self._get_size = load, capacity, get_size
         self._size = 0
         self._values: OrderedDict[Key, Value] = OrderedDict()
+        self._loads: dict[Key, Future[Value]] = {}
         self._lock = threading.Lock()
 
     def get_value(self, key: Key) -> Value:
@@ -32,11 +33,22 @@ class BoundedCache(Generic[Key, Value]):
             if key in self._values:
                 self._values.move_to_end(key)
                 return self._values[key]
-        value = self._load(key)
+            is_loading = key in self._loads
+            future = self._loads.setdefault(key, Future())
+        if is_loading:
+            return future.result()
+        try:
+            value = self._load(key)
+        except BaseException as error:
+            with self._lock:
+                del self._loads[key]
+            future.set_exception(error)
+            raise
+        future.set_result(value)
         with self._lock:
-            if key not in self._values:
-                self._values[key] = value
-                self._size += self._get_size(value)
+            del self._loads[key]
+            self._values[key] = value
+            self._size += self._get_size(value)
             while self._size > self._capacity and len(self._values) > 1:
                 self._size -= self._get_size(self._values.popitem(last=False)[1])
         return value

@@ -122,6 +122,9 @@ class Dataset:
                 yield from executor.map(lambda index: function(self.read_panel(index)), chunk)
 
     def list_series_ids(self) -> list[str]:
+        if isinstance(self.store, GroupStore):
+            with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
+                return self.store.list_series_ids(executor)
         return [name for ids in self.map_panels(lambda panel: panel.header.ids) for name in ids]
 
     def list_blobs(self) -> list[str]:

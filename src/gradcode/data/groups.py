@@ -99,10 +99,14 @@ def read_page(read_blob: BlobReader, page: Page) -> list[GroupEntry]:
     return msgpack.decode(read_blob(page.digest), type=list[GroupEntry])
 
 
+def read_series_list(read_blob: BlobReader, entry: GroupEntry) -> SeriesList:
+    data = read_chunks(read_blob, split_digests(entry.series_digests))
+    return msgpack.decode(data, type=SeriesList)
+
+
 def read_group(read_blob: BlobReader, entry: GroupEntry) -> Group:
-    series_data = read_chunks(read_blob, split_digests(entry.series_digests))
+    series = read_series_list(read_blob, entry)
     header_data = read_chunks(read_blob, split_digests(entry.header_digests))
-    series = msgpack.decode(series_data, type=SeriesList)
     header = msgpack.decode(header_data, type=GroupHeader)
     beginnings, starts, ends, negative_counts = (
         unpack_integers(array, entry.series_count)

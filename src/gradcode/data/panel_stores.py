@@ -2,6 +2,8 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from concurrent.futures import Executor
+from functools import partial
 from itertools import accumulate
 
 import msgspec
@@ -17,6 +19,7 @@ from gradcode.data.groups import (
     read_group,
     read_group_block,
     read_page,
+    read_series_list,
     split_digests,
 )
 from gradcode.data.manifest import PANEL_SIZE, Manifest, Panel, PanelHeader, get_plane_layout
@@ -113,6 +116,11 @@ class GroupStore:
         """Return ranges that may overlap and that cover every stored value of panel."""
         groups = (self._groups.get_value(entry) for entry, _ in self._iterate_panel_groups(panel))
         return [(block.start, block.stop) for group in groups for block in group.blocks]
+
+    def list_series_ids(self, executor: Executor) -> list[str]:
+        entries = (e for page in self._manifest.pages for e in read_page(self._read_blob, page))
+        series_lists = executor.map(partial(read_series_list, self._read_blob), entries)
+        return [name for series in series_lists for name in series.ids]
 
     def list_root_blobs(self) -> list[str]:
         return [page.digest for page in self._manifest.pages]
