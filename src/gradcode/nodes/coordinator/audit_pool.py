@@ -27,6 +27,8 @@ from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 
 logger = logging.getLogger(__name__)
 MIN_AUDIT_THREAD_COUNT = 3
+# The kernel calls of a larger built-in model are so long that threads are as fast.
+MAX_BUILT_IN_PARAMETER_COUNT = 1 << 23
 MAX_SHARDS_PER_THREAD = 4  # In one step that latency limits.
 # Ten colluders cost a fleet of this many groups about this many shards at once.
 MIN_DISPUTE_GROUP_COUNT, DISPUTED_SHARD_COUNT = 3, 8
@@ -35,7 +37,8 @@ MEMORY_FRACTION = 0.25  # Of the available memory, if each child is as large as 
 
 def count_audit_processes(spec: JobSpec, audit_thread_count: int) -> int:
     """Return 0 for a job in which the leader recomputes only the occasional shard."""
-    if audit_thread_count < MIN_AUDIT_THREAD_COUNT:
+    is_large = spec.inputs.parameter_count > MAX_BUILT_IN_PARAMETER_COUNT
+    if audit_thread_count < MIN_AUDIT_THREAD_COUNT or (is_large and not spec.config.model.factory):
         return 0
     shard_count = len(select_trusted_shards(spec, MAX_SHARDS_PER_THREAD * audit_thread_count))
     if spec.group_count >= MIN_DISPUTE_GROUP_COUNT:
