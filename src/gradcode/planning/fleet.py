@@ -9,6 +9,8 @@ from gradcode.planning.costs import COSTS
 COORDINATOR_COUNT = 3
 MIN_WORKERS_FOR_RELAYS = 16
 WORKERS_PER_RELAY = 4
+# Each relay adds a part to every message, so above this count a relay has twice the workers.
+SMALL_RELAY_COUNT = 4
 RELAYS_PER_SITE = 16  # Exceeded only to keep a relay's traffic under MAX_RELAY_BYTES_PER_STEP.
 MAX_RELAY_BYTES_PER_STEP = 256e6
 MAX_RELAY_COUNT = 80
@@ -37,7 +39,8 @@ def choose_relay_count(worker_count: int, site_count: int, parameter_count: int)
         return 0
     site_worker_count = worker_count / site_count
     site_bytes = site_worker_count * parameter_count * COSTS.update_bytes
-    count_for_workers = min(round(site_worker_count / WORKERS_PER_RELAY), RELAYS_PER_SITE)
+    count = round(site_worker_count / WORKERS_PER_RELAY)
+    count_for_workers = min(count, max(count // 2, SMALL_RELAY_COUNT), RELAYS_PER_SITE)
     count_for_bytes = min(ceil(site_bytes / MAX_RELAY_BYTES_PER_STEP), int(site_worker_count / 2))
     relays_per_site = max(1, count_for_workers, count_for_bytes)
     return site_count * min(relays_per_site, MAX_RELAY_COUNT // site_count)
