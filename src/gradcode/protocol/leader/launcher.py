@@ -116,7 +116,8 @@ class Launcher:
             self._dispatchers.send_order(name, order)
         for member in placement.standby:
             self.send_standby_plan(member, attempt.plan)
-        step.verifier.recomputer.prefetch(sorted(deal.trusted))
+        early_count = self._adjudicator.capacity.count_early_shards(len(deal.trusted))
+        step.verifier.recomputer.prefetch(sorted(deal.trusted)[:early_count])
 
     def send_standby_plan(self, member: Member, plan: Plan) -> None:
         """Have a worker that takes no part in a step download its weights."""

@@ -15,6 +15,9 @@ MAX_CACHED_BYTES = 1 << 30
 # Larger models compute one shard at a time on all cores, which bounds the memory.
 MAX_CONCURRENT_VECTOR_BYTES = 64 << 20
 
+# The last audits of a long step start at its first cut, when the first workers' cores become idle.
+DEFERRED_SHARDS_PER_THREAD = 2
+
 
 class AuditCapacity:
     """How many shards the coordinator can recompute and keep while a step is collected."""
@@ -31,6 +34,11 @@ class AuditCapacity:
         self.shard_seconds.refresh()
         seconds = self.shard_seconds.median or worker_shard_seconds
         return min(int(self._concurrency * step_seconds / seconds), self.max_cached_count)
+
+    def count_early_shards(self, shard_count: int) -> int:
+        """Return how many of shard_count audits start with the plan."""
+        limit = DEFERRED_SHARDS_PER_THREAD * self._concurrency
+        return max(shard_count - limit, min(shard_count, limit))
 
 
 @dataclass(eq=False)

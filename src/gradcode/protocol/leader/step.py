@@ -25,6 +25,9 @@ from gradcode.verification.summary import Claims
 
 Phase = Literal["collecting", "checking", "auditing", "correcting", "verified"]
 DEPLETED_FRACTION = 0.25  # Of a group's members, excluded during an attempt.
+# A small model's key is drawn after the optimizer, which the attestations would delay. The workers
+# of a large one need the check early, since it frees their gradients.
+MAX_LATE_KEY_LENGTH = 1 << 24
 
 
 @dataclass(frozen=True)
@@ -88,6 +91,7 @@ class Step:
             self.blockages[report.group] = (report.blockage, now)
         if self.phase == "collecting" and report.is_cut:
             self.milestones["compute"] = now
+            self.verifier.recomputer.prefetch(sorted(self.verifier.deal.trusted))
         self.collection.handle_report(report, now)
         self._ordered_copies.update(report.ordered_copies)
         for coded in report.rounds:
@@ -133,7 +137,8 @@ class Step:
             if "upload" not in self.milestones:
                 self.milestones["upload"] = now
                 collection.relays.record_timings(now)
-            if is_parent_verified:
+            is_small = attempt.layout.padded_length <= MAX_LATE_KEY_LENGTH
+            if is_parent_verified and (self.candidate or not (is_small and may_build)):
                 self.phase, self.check = "checking", self.verifier.draw_key()
         if self.phase in ("collecting", "checking") and may_build:
             if not self._stream and len(collection.sums.incomplete_slices) < len(attempt.slices):
