@@ -9,7 +9,7 @@ from math import inf
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from gradcode._native.arrays import allocate_array
+from gradcode._native.arrays import allocate_array, fill_vector
 
 # The C library recycles smaller allocations itself.
 MIN_POOLED_SIZE = 1 << 20
@@ -40,6 +40,13 @@ class ArrayPool:
         with suppress(IndexError):  # Another thread has taken it.
             while len(self._idle) > 1:
                 self._idle.popleft()
+
+    def reserve_arrays(self, count: int) -> None:
+        """Free or add idle arrays until count are resident, those in use included."""
+        arrays = [self.allocate_array() for _ in range(count - self.used_count)]
+        self._idle.clear()
+        for array in arrays:
+            fill_vector(array, 0)
 
     def allocate_array(self) -> NDArray:
         """Return an uninitialized, aligned array. Any thread may call this."""

@@ -47,7 +47,7 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     framing_overhead: float = 1.003  # TLS records and padding, as a factor.
 
     # Peak resident memory in multiples of the state.
-    follower_state_count: float = 2.5  # A version, its successor, and the weights of a validation.
+    follower_state_count: float = 3.2  # Reserved for a takeover, and a payload.
     leader_state_count: float = 3  # The saved version and two candidates.
 
     # Resident bytes that do not depend on the model.

@@ -40,10 +40,10 @@ def _estimate_worker_bytes(spec: JobSpec, work: Workload, costs: Costs) -> float
     # Audits stop at the retention limit, but the shards of a coded message do not.
     retained_count = min(
         STEPS_IN_FLIGHT * ceil(work.copies_per_worker),
-        max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // (2 * parameter_count)),
+        max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // shard_bytes),
     )
-    shard_count = max(retained_count, STEPS_IN_FLIGHT * ceil(work.critical_per_worker))
-    shard_count += 1  # The one that is being computed.
+    critical_count = ceil(work.critical_per_worker)
+    shard_count = max(retained_count, critical_count) + critical_count
     # The forecaster's gradient is quantized as it is computed; a PyTorch model's is stored.
     vector_count = WEIGHT_BUFFER_COUNT + (2 if spec.config.model.factory else 0)
     stream_bytes = STEPS_IN_FLIGHT * (work.message_bytes + costs.update_bytes * parameter_count)

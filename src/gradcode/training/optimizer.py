@@ -145,6 +145,10 @@ class Optimizer:
         """Return uninitialized weights and moments."""
         return self._weight_pool.allocate_array(), self._moment_pool.allocate_array()
 
+    def reserve_states(self, count: int) -> None:
+        self._weight_pool.reserve_arrays(count)
+        self._moment_pool.reserve_arrays(count)
+
     def release_surplus_states(self) -> None:
         self._weight_pool.release_surplus_arrays()
         self._moment_pool.release_surplus_arrays()

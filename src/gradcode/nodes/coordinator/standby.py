@@ -19,6 +19,7 @@ from gradcode.history.reader import apply_entry, read_input_blob, restore_checkp
 from gradcode.nodes.coordinator.audit_pool import OffloadingJobResources
 from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.nodes.runtime import trim_heap
+from gradcode.protocol.leader.pipeline import MAX_UNSAVED_CANDIDATES
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.schema.task import BlobReader, FloatArray
@@ -37,6 +38,8 @@ MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snap
 MIN_VALIDATION_INTERVAL_SECONDS = 5.0
 VALIDATION_DUTY_CYCLE = 0.1
 MAX_STANDBY_LAG_SECONDS = 5.0
+# A follower reserves a leader's states: a virtual machine may need 5 s for each new gigabyte.
+STATE_COUNT = 1 + MAX_UNSAVED_CANDIDATES
 
 
 @dataclass
@@ -66,8 +69,8 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
 def release_idle_memory(job: LoadedJob) -> None:
     """Return the buffers of a load, a restore or a term as leader, which no step reuses."""
     gc.collect()
-    job.resources.numerics.optimizer.release_surplus_states()
     trim_heap()
+    job.resources.numerics.optimizer.reserve_states(STATE_COUNT)
 
 
 def _iterate_once(buffers: list[memoryview]) -> Iterator[memoryview]:
@@ -173,7 +176,8 @@ class Standby:
             # The state is freed as soon as it is in the page cache, long before it is on the disk.
             buffers = encode_checkpoint(job.resources.numerics, job.checkpoint)
             await self._replica.write_snapshot(job_id, version, _iterate_once(buffers))
-            job.resources.numerics.optimizer.release_surplus_states()
+            if not self.is_following:
+                job.resources.numerics.optimizer.release_surplus_states()
             job.snapshot_version = version
             if storage.keep_versions is not None:
                 await self._replica.prune_blobs(job_id, version - storage.keep_versions + 1)

@@ -215,6 +215,8 @@ class Worker:
                 self._coordinators.send_to_leader,
                 self._update_executor,
             )
+            # Nobody serves the parents of a former leader's plans, which the next plan ends.
+            await self._weight_client.wait_for_plan()
             await self._weight_client.run()
 
     async def _load_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:

@@ -71,6 +71,9 @@ class WeightClient:
         if self._reply and not self._reply.done() and reply.weights_id == self._requested_id:
             self._reply.set_result(reply)
 
+    async def wait_for_plan(self) -> None:
+        await self._has_new_plan.wait()
+
     async def run(self) -> None:
         while True:
             self._has_new_plan.clear()
@@ -79,7 +82,7 @@ class WeightClient:
                     if await self._load_parent(plan):
                         break
                 else:
-                    await self._has_new_plan.wait()
+                    await self.wait_for_plan()
             except TimeoutError as error:
                 logger.warning("retrying the download of weights: %s", error)
 

@@ -12,6 +12,7 @@ from itertools import takewhile
 from math import ceil
 from statistics import median
 
+from gradcode.compression.quantizer import choose_storage_type
 from gradcode.protocol.group.attempt import GroupAttempt
 from gradcode.protocol.messages import Assign
 from gradcode.protocol.timing import compute_timeout
@@ -28,7 +29,7 @@ MIN_LOST_SECONDS = 0.5
 # A group's median may differ from the fleet's by this factor, so a coalition cannot move it far.
 MAX_MEDIAN_RATIO = 2
 # Until the sum is checked, a worker keeps its gradients. It gets no audit beyond these limits.
-MAX_RETAINED_BYTES, MIN_RETAINED_COUNT = 512 << 20, 3
+MAX_RETAINED_BYTES, MIN_RETAINED_COUNT = 800 << 20, 3
 # While others can take them, a worker gets no audits beyond this multiple of an equal share.
 MAX_SHARE_FACTOR = 1.4
 REPORT_BYTES = 280  # Of a shard's Progress and Attestation, without the summary.
@@ -89,7 +90,7 @@ class StepTasks:
                 ranked[name].append((rotated, shard))
         self.held = {name: [shard for _, shard in sorted(ranked[name])] for name in ranked}
         self.names = sorted(ranked, key=lambda name: min(ranked[name], default=(1 << 20, 0)))
-        vector_bytes = 2 * attempt.layout.padded_length
+        vector_bytes = choose_storage_type(attempt.spec).itemsize * attempt.layout.padded_length
         self.retention_limit = max(MIN_RETAINED_COUNT, MAX_RETAINED_BYTES // vector_bytes)
         summary_bytes = get_summary_type(attempt.layout.segment_count).itemsize
         self.report_bytes = REPORT_BYTES + summary_bytes
