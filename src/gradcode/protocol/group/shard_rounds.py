@@ -22,6 +22,8 @@ MIN_SPARE_COUNT = 2
 MAX_SENDER_SHARD_FACTOR = 2
 # In median message durations. Past it, another worker sends the shard too.
 OVERDUE_MESSAGE_FACTOR = 1.25
+# The coordinator audits mainly where workers share a machine, so that a hedge delays other work.
+TRUSTED_OVERDUE_MESSAGE_FACTOR = 2
 # For this many versions, no shard counts on a worker whose message had to be replaced.
 LATE_VERSION_COUNT = 64
 WITHHELD_MESSAGE_PENALTY = 0.5  # Most of it is still missing when the step is verified.
@@ -53,7 +55,9 @@ class ShardRounds(GroupRounds):
         self._shards: dict[str, int] = {}  # By worker: the one that it computes in order to send.
         self._uncut_shards = set(self._by_shard)  # Fewer than stripe_count messages are ordered.
         self._exhausted_shards: set[int] = set()  # No worker is left to replace an overdue one.
-        self._overdue_seconds = compute_timeout(attempt.latencies.part, OVERDUE_MESSAGE_FACTOR)
+        self._hedges_early = all(attempt.signer_counts[shard] for shard in attempt.own_shards)
+        factor = OVERDUE_MESSAGE_FACTOR if self._hedges_early else TRUSTED_OVERDUE_MESSAGE_FACTOR
+        self._overdue_seconds = compute_timeout(attempt.latencies.part, factor)
         self._distrusted = list(filter(self._was_late, names))
         self._first_ordered_at: dict[int, float] = {}  # By shard.
         self._is_rerouted = False
@@ -163,7 +167,7 @@ class ShardRounds(GroupRounds):
         if not missing_counts:
             return
         # After one timeout, a further message makes a second one unlikely.
-        surplus_count = int(any(map(attempt.is_available, overdue_names)))
+        surplus_count = int(self._hedges_early and any(map(attempt.is_available, overdue_names)))
         for name in self._list_candidates(shard):
             slices = [
                 index
@@ -181,7 +185,7 @@ class ShardRounds(GroupRounds):
         if missing_count <= 0 and shard in self._uncut_shards:
             self._uncut_shards.remove(shard)
             self._record_slow_workers(shard)
-        if (copy_count := max(missing_count, len(overdue_names))) > 0:
+        if (copy_count := max(missing_count, len(overdue_names) * self._hedges_early)) > 0:
             copy_count = self._prepare_copies(shard, list(missing_counts), copy_count, now)
             if copy_count < missing_count:
                 self._exhausted_shards.add(shard)
@@ -265,7 +269,7 @@ class ShardRounds(GroupRounds):
     def _is_on_time(self, name: str, now: float) -> bool:
         """Workers with idle time race for a copy before it is overdue."""
         attempt, scheduler = self._attempt, self._scheduler
-        if not scheduler.steps[attempt].has_idle_time:
+        if not (self._hedges_early and scheduler.steps[attempt].has_idle_time):
             return not scheduler.queues[name].is_overdue
         return scheduler.get_age(name, now) <= scheduler.shard_seconds * (name in attempt.ready_at)
 
