@@ -50,16 +50,19 @@ The first 1,700 seeds had three missed exclusions (354, 1350 and 1698). The lead
 wrong sum for a wraparound and orders a repair; a refusal during that repair dropped the signed
 parts. A refused attempt now disputes every group with an open repair.
 
-These windows remain, and the checker exempts exactly them:
+Four windows then remained, and crashes aimed at the first two erased 10,791 of about 160,000
+contradicted statements.
 
-| Window | Why it stays |
+| Window | Change |
 | --- | --- |
-| The leader crashes within two writes of the contradiction: the one in progress and its own. | Nothing is durable sooner. |
-| The leader crashes during the repair of a wrong group sum. | Closing it costs a write for every honest wraparound. |
-| The attempt ends before a relay's trace has located the group. | No signer is known yet. |
-| The statement arrives after the job has ended, or after its attempt has left the last three or four. | It is not read. |
+| The leader crashes within two writes of the contradiction. | Dispatchers and relays send their recent statements and traces to the next leader. A save waits for the note of disputes, so a later plan acknowledges them. |
+| The leader crashes during the repair of a wrong group sum. | The signed parts are stored when the repair starts. The write overlaps the repair. |
+| The attempt ends before a relay's trace has located the group. | Relays keep its sums, and the leader continues its check and traces. |
+| The statement arrives after its attempt has left the last three or four. | 32 attempts stay, without weights or ticks. Any bounded memory has such a limit. |
 
-With crashes aimed at the first two, 10,791 of about 160,000 contradicted statements were lost.
+The checker now exempts a crash within two writes, unless dispatchers outside the leader had both
+statements. That is 1,107 of about 18,000 in 2,500 schedules, half of which have no such dispatcher.
+Replicating each statement before reading it would only turn those into statements that nobody read.
 
 One wrong guess was the checker's. It first combined an attestation that one leader had read with a
 recomputation by the next, which never had that attestation (seeds 627, 2919 and 3002).

@@ -26,7 +26,8 @@ Each hole could be closed, but the probability would still depend on every timeo
 | **Eleven equal signatures, or one recomputation by a coordinator** | 11, or 4 | Chosen: it depends on no timing |
 
 `verification/rule.py` is the rule. With it an audit is only a task, so any worker may take it, two
-may race, and the stored draws, their redraw deadlines and the probabilities are gone.
+may race, and the stored draws, their redraw deadlines and the probabilities are gone. So is the secret
+of the group assignment: the count holds for any placement.
 
 ## Audits before the key
 
