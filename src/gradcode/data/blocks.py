@@ -121,13 +121,10 @@ class Block:
         rows = np.flatnonzero(has_begun)
         bits = np.unpackbits(np.frombuffer(stored.row_bits, np.uint8), count=len(rows))
         self._rows = rows[bits.astype(bool)]
-        # Per plane: the codes, their base, and the code of NaN if the plane has it, else 0.
-        self._planes: list[tuple[NDArray[Any], int, int]] = []
-        for plane in stored.planes:
-            codes = np.frombuffer(plane.data, plane.type_code).reshape(-1, stored.length)
-            nan_code = (1 << 8 * codes.itemsize) - 1
-            has_nan_code = codes.dtype.kind == "u" and codes.max() == nan_code
-            self._planes.append((codes, plane.base, nan_code if has_nan_code else 0))
+        self._planes: list[tuple[NDArray[Any], int]] = [
+            (np.frombuffer(plane.data, plane.type_code).reshape(-1, stored.length), plane.base)
+            for plane in stored.planes
+        ]
 
     def copy_values(self, output: Planes, first_row: int, start: int) -> None:
         """Write the values that fall in output, whose first cell is (first_row, start)."""
@@ -137,12 +134,9 @@ class Block:
             return
         is_dense = last - first == output.shape[1]
         rows = slice(None) if is_dense else self._rows[first:last] - first_row
-        for destination, (plane, base, nan_code) in zip(output, self._planes, strict=True):
+        for destination, (plane, base) in zip(output, self._planes, strict=True):
             values = codes = plane[first:last, low - self._start : high - self._start]
-            if base or nan_code:
-                values = codes.astype(output.dtype)
-            if base:
-                values += base
-            if nan_code:
-                np.putmask(values, codes == nan_code, np.nan)
+            if codes.dtype.kind == "u":
+                values = np.add(codes, base, dtype=output.dtype)
+                values[codes == (1 << 8 * codes.itemsize) - 1] = np.nan
             destination[rows, low - start : high - start] = values

@@ -4,7 +4,7 @@ The origin of a window is the first time index that it forecasts.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 from itertools import chain, islice, pairwise
 
 import numpy as np
@@ -22,6 +22,7 @@ MAX_DRAW_COUNT = 4
 SAMPLES_PER_DRAW = 128
 MAX_VALIDATION_PANELS = 128
 PARTS_PER_BATCH = 8
+MAX_UNPACKED_VALUE_COUNT = 1 << 21  # A dataset with no more values stays unpacked in memory.
 
 
 class Windows(Struct, frozen=True):
@@ -79,6 +80,19 @@ class WindowReader:
             return compute_holdout(panel.starts, panel.ends, horizon, revision)
 
         self._get_holdout = get_holdout
+        manifest = dataset.manifest
+        times = range(manifest.start - context_length, manifest.end + horizon)
+        value_count = manifest.series_count * dataset.channel_count * (times.stop - times.start)
+        self._is_small, self._first_time = value_count <= MAX_UNPACKED_VALUE_COUNT, times.start
+
+        @cache
+        def unpack_panel(panel_index: int) -> FloatArray:
+            panel = dataset.read_panel(panel_index)
+            dataset.prefetch_values([(panel, times.start, times.stop)])
+            return dataset.read_values(panel, slice(None), times.start, times.stop)
+
+        self._unpack_panel = unpack_panel
+        self._has_sampled = False  # A reader that audits one batch reads only that batch's blocks.
 
     def sample_batch(self, spec: JobSpec, version: int, shard: int) -> Windows:
         """Return the training windows of shard for the step that produces version."""
@@ -103,12 +117,14 @@ class WindowReader:
             self._draw_origins(series, anchor, numbers[draw_count + draw :: draw_count], revision)
             for draw, anchor in enumerate(anchors)
         ]
-        self.dataset.prefetch_values(
-            (panel, *self._get_span(origins)) for panel, _, origins, _ in draws
-        )
+        if not (self._is_small and self._has_sampled):
+            self.dataset.prefetch_values(
+                (panel, *self._get_span(origins)) for panel, _, origins, _ in draws
+            )
         windows = concatenate_windows([self._cut_windows(*draw[:3]) for draw in draws])
         target_counts = np.concatenate([draw[3] for draw in draws])
         windows.targets[np.arange(self.horizon) >= target_counts[:, None]] = np.nan
+        self._has_sampled = True
         return windows
 
     def _draw_origins(
@@ -148,11 +164,15 @@ class WindowReader:
         return int(origins.min()) - self.context_length, int(origins.max()) + self.horizon
 
     def _cut_windows(self, panel: Panel, rows: IntegerArray, origins: IntegerArray) -> Windows:
-        low, (start, stop) = int(rows.min()), self._get_span(origins)
-        values = self.dataset.read_values(panel, slice(low, int(rows.max()) + 1), start, stop)
+        if self._is_small and self._has_sampled:
+            low, start = 0, self._first_time
+            values = self._unpack_panel(panel.first_series // PANEL_SIZE)
+        else:
+            low, (start, stop) = int(rows.min()), self._get_span(origins)
+            values = self.dataset.read_values(panel, slice(low, int(rows.max()) + 1), start, stop)
         length = self.context_length + self.horizon
         # A sliding window view as [row, window, channel, time], without its costly validation.
-        shape = (values.shape[1], stop - start - length + 1, len(values), length)
+        shape = (values.shape[1], values.shape[2] - length + 1, len(values), length)
         strides = [values.strides[axis] for axis in (1, 2, 0, 2)]
         views = np.ndarray(shape, np.float32, values, strides=strides)
         windows = views[rows - low, origins - (start + self.context_length)]
