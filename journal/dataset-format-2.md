@@ -31,11 +31,26 @@ was built.
 
 The phase spreads the merges over the days. Integers are stored in 1 or 2 bytes, which needs no
 decompressor in the workers: the 72M-row synthetic table takes 154 MB in 1,913 blobs, against 398 MB.
-An appended day writes 1.45 times its Parquet size on average over 20 days, and at most 2.53. With
-few groups the merges cannot be spread, and a merge day exceeds 5.
+An appended day writes 1.45 times its Parquet size on average over 20 days, and at most 2.53.
+
+With few groups the merges cannot be spread: over 400 appends the worst day wrote 42 times its size at
+1,000 series, 9.1 at 10,000 and 4.9 at 30,000. Blobs are immutable and appends must give the blobs of
+one `prepare`, so a bound of 5 on every day is a bound on every blob, however the merges are scheduled.
+
+| Longest span | Worst day, 1,000 and 10,000 series | Blobs at 10,000 | `load_batch` from packed blocks |
+| --- | --- | --- | --- |
+| 256 | 42; 9.1 | about 260, from 793 at 30,000 | 0.46 ms |
+| 64 | 13; 3.4 | 411 | 0.52 ms |
+| 16 | 4.2; 1.9 | 1,197 | 1.35 ms |
+
+A peak is under 2 MB and rare, while every worker reads the blobs every night. So 256 stays the
+default, and `--block-steps` selects the others.
 
 The cost is in small datasets: 205 windows take 0.26 ms of CPU in place of 0.18 ms. From 100,000
 series they take 0.6 to 1.0 ms in place of 6 ms, because a shard's blocks now fit in the cache.
+Skipping the NaN mask of full blocks gained nothing. Keeping a dataset of up to 2M values unpacked
+did: with three versions sharing a core, three times, `load_batch` took 0.69 to 0.78 ms against 1.09
+to 1.24 ms before and 0.82 to 0.93 ms in format 1.
 
 Sums are float64, and future columns keep counts, so that the order of the appends does not show.
 The list of summed files is outside the manifest. Files are identified by their rows and their name:

@@ -40,3 +40,10 @@ all of them, since they share one function that creates contexts. The roots of a
 such lists, so the root is signed again with the same key and name. etcd's authority serves only
 three machines and is simply replaced, which costs a joint restart. Instead of editing etcd's member
 list, members are discarded when the addresses change and founded again, as in every local resume.
+
+## The installed etcd
+
+The automatic installation stays at 3.4.16. That was conda-forge's newest build on offer, and Debian
+12 has 3.4.23. The 3.5.1 on PyPI is a third party's copy from 2021. The makers' own archives could not
+be downloaded, so neither their checksums nor an upgrade of stored data could be tested. A 3.5 on
+`PATH` takes precedence, and the Dockerfile has one.
