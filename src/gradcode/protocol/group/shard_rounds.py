@@ -30,17 +30,22 @@ WITHHELD_MESSAGE_PENALTY = 0.5  # Most of it is still missing when the step is v
 
 
 def has_spare_senders(attempt: GroupAttempt, scheduler: TaskScheduler) -> bool:
-    spec, max_seconds = attempt.spec, MAX_SENDER_SHARD_FACTOR * scheduler.shard_seconds
-    slow_count = sum(
-        bool(queue.samples) and median(queue.samples) > max_seconds
-        for name, queue in scheduler.queues.items()
-        if name in attempt.members
-    )
-    spare_count = len(attempt.members) - slow_count - spec.shards_per_group * spec.code.stripe_count
-    coding = spec.config.coding
+    """Slow workers may only be spare ones."""
+    spec, coding = attempt.spec, attempt.spec.config.coding
+    spare_count = len(attempt.members) - spec.shards_per_group * spec.code.stripe_count
+    slow_count = len(_list_slow_names(attempt, scheduler))
     return coding.schedule == "adaptive" and spare_count >= max(
-        coding.max_stragglers, MIN_SPARE_COUNT
+        coding.max_stragglers, MIN_SPARE_COUNT, slow_count
     )
+
+
+def _list_slow_names(attempt: GroupAttempt, scheduler: TaskScheduler) -> list[str]:
+    max_seconds = MAX_SENDER_SHARD_FACTOR * scheduler.shard_seconds
+    return [
+        name
+        for name, queue in scheduler.queues.items()
+        if name in attempt.members and queue.samples and median(queue.samples) > max_seconds
+    ]
 
 
 class ShardRounds(GroupRounds):
@@ -118,7 +123,10 @@ class ShardRounds(GroupRounds):
             names = (*attempt.holders[shard], *attempt.members)
             shards[next(name for name in names if name not in shards)] = shard
         settled: set[str] = set()
-        separated = dict.fromkeys([*self._distrusted, *self._scheduler.separated_names])
+        slow_names = _list_slow_names(attempt, self._scheduler)
+        separated = dict.fromkeys(
+            [*slow_names, *self._distrusted, *self._scheduler.separated_names]
+        )
         for name, shard in zip(filter(shards.__contains__, separated), cycle(attempt.own_shards)):
             others = [n for n in shards if shards[n] == shard and n not in settled]
             other = name if name in others else others[0]
