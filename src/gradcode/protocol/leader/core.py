@@ -204,7 +204,16 @@ class LeaderCore:
             return f"version {version} is waiting: {reason}", True
         if pipeline.steps and pipeline.steps[0].phase != "collecting":
             return f"verifying version {version}", False
-        return f"computing version {version}", False
+        return f"computing version {version}{self._describe_awaited_groups()}", False
+
+    def _describe_awaited_groups(self) -> str:
+        """A stall can be reported before any dispatcher's timeout has named its cause."""
+        for step in self.pipeline.steps[:1]:
+            decodable_at, count = step.collection.relays.decodable_at, len(step.attempt.groups)
+            if groups := [group for group in range(count) if group not in decodable_at]:
+                others = f" and {len(groups) - 1} more" if groups[1:] else ""
+                return f": awaiting the messages of group {groups[0]}{others}"
+        return ""
 
     def list_nodes(self) -> list[NodeStatus]:
         now, control, fleet = self._environment.get_time(), self._control.latest, self.fleet
