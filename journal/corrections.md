@@ -15,7 +15,7 @@ of a trace, the download of a corrected update or contention on the leader.
 | Lie | Placement | 4M before | 4M (median 0.30) | 200M, `merged` (median 2.6) |
 | --- | --- | --- | --- | --- |
 | Default `collude` | One group | 0.53 (11) | 0.37 (8) | 4.0 (8) |
-| | Ten groups | 1.10 (88) | 0.37 (19) | 12.8 (21) |
+| | Ten groups | 1.10 (88) | 0.37 (19) | 5.9 (22) |
 | Fingerprints only | One group | 0.47 (11) | 0.41 (13) | 4.9 (12) |
 | | Ten groups | 0.70 (65) | 0.34 (10) | 5.6 (10) |
 | Messages only | One group | 0.72 (8) | 0.46 (12) | 5.0 (12) |

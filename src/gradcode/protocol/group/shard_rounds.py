@@ -211,7 +211,9 @@ class ShardRounds(GroupRounds):
             and len(attempt.select_agreeing(shard, names)) < min(2, self._stripe_count)
             and self._scheduler.steps[attempt].has_running_copy(shard)
         ):
-            return names[: self._stripe_count - 1]
+            # A first sender counts even if it has left, since the relays may have its parts.
+            first_names = list(attempt.checksums[shard])[: self._stripe_count - 1]
+            return [name for name in first_names if name in names]
         return sorted(names, key=self._distrusted.__contains__)
 
     def _reject_dissenters(self, shard: int) -> None:
