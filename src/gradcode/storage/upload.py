@@ -94,15 +94,17 @@ class Uploader:
         stream = await self._open_stream() if is_new else self._idle_streams.pop()
         reply = asyncio.ensure_future(announce(stream.secret, is_new))
         try:
-            await asyncio.gather(reply, asyncio.to_thread(stream.send_buffers, buffers))
+            result, _ = await asyncio.gather(reply, asyncio.to_thread(stream.send_buffers, buffers))
         except BaseException:
             reply.cancel()
             stream.abort()
             self.close_idle_streams()  # They are probably broken too.
             raise
+        finally:
+            del reply  # Its exception refers to this frame, and that cycle would retain buffers.
         stream.active_at = time.monotonic()
         self._idle_streams.append(stream)
-        return reply.result()
+        return result
 
     def close_idle_streams(self) -> None:
         self._idle_streams.clear()
