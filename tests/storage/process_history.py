@@ -19,7 +19,8 @@ def list_others(index):
 
 
 class ProcessHistory:
-    def __init__(self, cluster):
+    def __init__(self, cluster, blob_sizes=()):
+        self._blob_sizes = blob_sizes
         self.cluster = cluster
         self.events = []
         self._readers = {}
@@ -35,6 +36,7 @@ class ProcessHistory:
                     cluster.get_data_directory(index),
                     cluster.get_mark_directory(index),
                     LISTEN_HOST,
+                    *map(str, self._blob_sizes),
                     stdout=asyncio.subprocess.PIPE,
                     stderr=log_file,
                 )

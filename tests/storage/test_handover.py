@@ -1,15 +1,24 @@
 """The rules by which a better-placed coordinator takes the lease."""
 
+import asyncio
 from itertools import product
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from gradcode.storage import health
 from gradcode.storage.decisions import decide_takeover
-from gradcode.storage.handover import compute_cooldown, decide_handover, describe_disadvantage
-from gradcode.storage.health import BusyTimer
-from gradcode.storage.messages import Health
+from gradcode.storage.handover import (
+    ProbePlan,
+    compute_cooldown,
+    decide_handover,
+    describe_disadvantage,
+    is_probe_due,
+    plan_probe,
+)
+from gradcode.storage.health import BusyTimer, HealthMonitor
+from gradcode.storage.messages import Health, LinkHealth
 
 HEALTHY = Health(48, disk_fraction=0.05, starved_fraction=0.01, cpu_slowdown=1.2)
 FAULTY = {
@@ -18,7 +27,19 @@ FAULTY = {
     "waits for its disk 90% of the time": Health(48, disk_fraction=0.9),
     "is paused 50% of the time": Health(48, paused_fraction=0.5),
     "runs 9.0 times slower": Health(48, starved_fraction=0.8, cpu_slowdown=9),
+    "loses 50% of its CPU time": Health(48, steal_fraction=0.22, steal_share=0.5),
 }
+SLOW_LINK = LinkHealth(0.8, sent_rate=70e6, blob_count=8, blob_size=30_000_000)
+FAST_LINK = LinkHealth(disk_fraction=0.1, received_rate=25e6, probe_rate=600e6)
+
+
+def create_steal_health(steal_percent, busy_percent):
+    share = steal_percent / (steal_percent + busy_percent)
+    return Health(8, steal_fraction=steal_percent / 100, steal_share=share)
+
+
+def create_link_healths(leader, first=FAST_LINK, second=FAST_LINK):
+    return Health(8, link=leader), {"b": Health(8, link=first), "c": Health(8, link=second)}
 
 
 @pytest.mark.parametrize("reason", FAULTY)
@@ -49,6 +70,78 @@ def test_faulty_leader_hands_over_to_the_healthy_follower_and_does_not_get_the_l
 )
 def test_leader_keeps_the_lease(leader, follower):
     assert decide_handover("a", leader, {"b": follower, "c": follower}) is None
+
+
+@pytest.mark.parametrize(
+    ("leader", "follower", "expected"),
+    [
+        ((22, 22), (1, 12), True),
+        ((31, 22), (5, 35), True),
+        ((11, 12), (1, 35), False),
+        ((20, 70), (1, 35), False),
+        ((31, 22), (10, 12), False),
+    ],
+)
+def test_steal_time_causes_a_handover_only_from_an_overloaded_host(leader, follower, expected):
+    followers = {"b": create_steal_health(*follower)}
+    assert bool(decide_handover("a", create_steal_health(*leader), followers)) is expected
+
+
+def test_monitor_reports_the_steal_time_of_the_last_window(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    times = SimpleNamespace(user=0.0, nice=0.0, system=0.0, irq=0.0, softirq=0.0, steal=900.0)
+    monkeypatch.setattr(health, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(health, "psutil", SimpleNamespace(cpu_times=lambda: times))
+    monkeypatch.setattr(health, "os", SimpleNamespace(cpu_count=lambda: 64))
+    monitor = HealthMonitor(BusyTimer(), application_thread_id=0)
+    for stolen_cpus in [0] * 10 + [2] * 5:
+        clock.now += 1
+        times.user += 1.5
+        times.softirq += 0.5
+        times.steal += stolen_cpus
+        asyncio.run(monitor.add_sample())
+        asyncio.run(monitor.add_steal_sample())
+    result = monitor.get_health(8, True, False, None)
+    assert (result.steal_fraction, result.steal_share) == (0.25, 0.5)
+
+
+def test_leader_with_a_slow_link_hands_over_to_the_follower_with_a_fast_probe():
+    healths = create_link_healths(SLOW_LINK, first=replace(FAST_LINK, probe_rate=70e6))
+    assert decide_handover("a", *healths) == ("c", "a sends 100 MB/s, not 600 MB/s")
+
+
+@pytest.mark.parametrize(
+    ("leader_fields", "follower_fields", "expects_probe"),
+    [
+        pytest.param({}, {"probe_rate": 70e6}, True, id="equal links"),
+        pytest.param({}, {"probe_rate": 0}, True, id="no recent probe"),
+        pytest.param({"sent_rate": 500e6}, {}, True, id="saturated by its job"),
+        pytest.param({"sent_rate": 0}, {"received_rate": 200e6}, True, id="loopback"),
+        pytest.param({"waiting_fraction": 0.3}, {}, False, id="short waits"),
+        pytest.param({}, {"disk_fraction": 0.7}, False, id="slow disks"),
+    ],
+)
+def test_link_causes_no_handover(leader_fields, follower_fields, expects_probe):
+    follower = replace(FAST_LINK, **follower_fields)
+    healths = create_link_healths(replace(SLOW_LINK, **leader_fields), follower, follower)
+    assert decide_handover("a", *healths) is None
+    assert bool(plan_probe("b", *healths)) is expects_probe
+
+
+def test_probe_has_the_leaders_blobs_up_to_one_second_at_the_required_rate():
+    assert plan_probe("b", *create_link_healths(SLOW_LINK)) == pytest.approx((8, 30e6, 400e6))
+    leader = replace(SLOW_LINK, sent_rate=8e6, blob_count=16)
+    healths = create_link_healths(leader, LinkHealth(), LinkHealth())
+    assert plan_probe("b", *healths) == (8, 5e6, 40e6)
+
+
+@pytest.mark.parametrize(
+    ("last_rate", "failure_count", "interval_s"), [(400e6, 5, 3), (70e6, 1, 6), (0, 10_000, 120)]
+)
+def test_probe_backs_off_while_its_rate_is_insufficient(last_rate, failure_count, interval_s):
+    plan = ProbePlan(8, 30_000_000, 400e6)
+    assert is_probe_due(plan, last_rate, interval_s, failure_count)
+    assert not is_probe_due(plan, last_rate, interval_s - 0.1, failure_count)
 
 
 def test_isolated_leader_hands_over_even_to_a_slow_follower_in_cooldown():

@@ -14,9 +14,11 @@ from gradcode.storage.handover import (
     compute_cooldown,
     decide_handover,
     describe_disadvantage,
+    plan_probe,
 )
 from gradcode.storage.health import HealthMonitor, Workload
 from gradcode.storage.ledger import LeaderRecord, Ledger
+from gradcode.storage.link import LinkMonitor
 from gradcode.storage.majority import MajorityWriter
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
 from gradcode.storage.messages import Health
@@ -49,12 +51,14 @@ class Election:
         writer: MajorityWriter,
         membership: Membership,
         monitor: HealthMonitor,
+        link_monitor: LinkMonitor,
     ) -> None:
         self.term: Term | None = None
         self.application_ran_at = time.monotonic()  # Updated from the caller's event loop.
         self.workload: Workload | None = None  # Likewise.
         self._store = store
         self._monitor = monitor
+        self._link_monitor = link_monitor
         self._term_end_times: list[float] = []
         self._peers = {peer.name: peer for peer in peers}
         self._copier = copier
@@ -149,6 +153,7 @@ class Election:
             workload.reached_count,
             is_eligible=workload.is_prepared and is_running and self._is_eligible(ledger),
             is_in_cooldown=bool(ends) and now - ends[-1] < compute_cooldown(len(ends)),
+            link=self._link_monitor.get_health(),
         )
 
     def _collect_follower_healths(self, ledger: Ledger) -> dict[str, Health]:
@@ -160,11 +165,23 @@ class Election:
         healths[ledger.name] = self.get_health()
         return {name: health for name, health in healths.items() if health}
 
-    def _find_handover(self, ledger: Ledger) -> Handover | None:
+    def _get_leader_health(self, ledger: Ledger) -> Health | None:
         leader = self._peers.get(ledger.leader.name)
-        if leader is None or leader.health is None or leader.silent_s > MAX_HEALTH_AGE_S:
+        return leader.health if leader and leader.silent_s <= MAX_HEALTH_AGE_S else None
+
+    def _find_handover(self, ledger: Ledger) -> Handover | None:
+        if (leader := self._get_leader_health(ledger)) is None:
             return None
-        return decide_handover(leader.name, leader.health, self._collect_follower_healths(ledger))
+        return decide_handover(ledger.leader.name, leader, self._collect_follower_healths(ledger))
+
+    async def probe_follower_link(self) -> None:
+        """Measure the rate to the other follower if the leader waits for its own link."""
+        ledger = await self._wait_for_refresh()
+        if (leader := self._get_leader_health(ledger)) is None:
+            return
+        if plan := plan_probe(ledger.name, leader, self._collect_follower_healths(ledger)):
+            (name,) = self._peers.keys() - {ledger.leader.name}
+            await self._link_monitor.probe_if_due(self._peers[name], plan)
 
     def _has_better_candidate(self, ledger: Ledger) -> bool:
         healths = self._collect_follower_healths(ledger)

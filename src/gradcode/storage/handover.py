@@ -15,7 +15,19 @@ MIN_REACHED_FRACTION = 0.75
 MIN_DISK_FRACTION = 0.4
 MIN_PAUSED_FRACTION = 0.2
 MIN_STARVED_FRACTION = 0.3
+MIN_LINK_FRACTION = 0.5
 SLOWDOWN_FACTOR = 4
+# A leader on an overloaded hypervisor had a steal_fraction from 0.22 and a steal_share from 0.5.
+# Healthy leaders had a steal_fraction of up to 0.11.
+MIN_STEAL_FRACTION = 0.15
+MIN_STEAL_SHARE = 0.4
+STEAL_SHARE_FACTOR = 2
+MIN_LINK_RATE = 1e6  # Bytes per second. A lower rate is below the resolution of the counters.
+MAX_PROBE_BLOB_COUNT, MAX_PROBE_BLOB_SIZE = 8, 32 << 20
+PROBE_DURATION_S = 1.0  # The maximum for one transfer at ProbePlan.required_rate.
+PROBE_TIMEOUT_S = 2.0
+PROBE_LIFETIME_S = 5.0
+MIN_PROBE_INTERVAL_S, MAX_PROBE_INTERVAL_S = PROBE_LIFETIME_S - PROBE_TIMEOUT_S, 120.0
 # A single stall stays in a Health for health.WINDOW_S, which is shorter than this.
 HANDOVER_DELAY_S = 3.0
 MIN_COOLDOWN_S, MAX_COOLDOWN_S = 15.0, 900.0
@@ -26,11 +38,57 @@ class Handover(NamedTuple):
     reason: str
 
 
+class ProbePlan(NamedTuple):
+    blob_count: int
+    blob_size: int
+    required_rate: float  # The bytes per second that justify a handover.
+
+
+def _estimate_link_rate(leader: Health, followers: Mapping[str, Health]) -> float | None:
+    """Return an upper bound of the leader's egress rate, or None if its link delays no save."""
+    links = [health.link for health in followers.values() if health.link]
+    if leader.link is None or len(links) < 2:
+        return None
+    # An acknowledgment also waits for the follower's fsync.
+    fraction = leader.link.waiting_fraction - max(link.disk_fraction for link in links)
+    if fraction < MIN_LINK_FRACTION:
+        return None
+    # sent_rate includes the traffic to workers and relays, which would move with the lease.
+    mean_rate = max(leader.link.sent_rate, sum(link.received_rate for link in links))
+    return max(mean_rate / fraction, MIN_LINK_RATE)
+
+
+def plan_probe(name: str, leader: Health, followers: Mapping[str, Health]) -> ProbePlan | None:
+    """Return a transfer like the leader's for follower name, or None if it needs no probe."""
+    own, rate = followers.get(name), _estimate_link_rate(leader, followers)
+    if not (rate and leader.link and own and own.is_eligible) or own.is_in_cooldown:
+        return None
+    required_rate = SLOWDOWN_FACTOR * rate
+    blob_count = min(leader.link.blob_count, MAX_PROBE_BLOB_COUNT)
+    max_blob_size = min(int(required_rate * PROBE_DURATION_S / blob_count), MAX_PROBE_BLOB_SIZE)
+    return ProbePlan(blob_count, min(leader.link.blob_size, max_blob_size), required_rate)
+
+
+def is_probe_due(plan: ProbePlan, last_rate: float, age_s: float, failure_count: int) -> bool:
+    """A last_rate that would justify a handover is kept current; otherwise probes back off.
+
+    failure_count is the number of consecutive probes that were below their required_rate.
+    """
+    exponent = 0 if last_rate >= plan.required_rate else min(failure_count, 16)
+    return age_s >= min(MIN_PROBE_INTERVAL_S * 2**exponent, MAX_PROBE_INTERVAL_S)
+
+
 def _reaches_far_fewer(own: Health, other: Health) -> bool:
     return own.reached_count < MIN_REACHED_FRACTION * other.reached_count
 
 
-def _describe_slowness(own: Health, other: Health) -> str | None:
+def _describe_slowness(own: Health, other: Health, link_rate: float | None = None) -> str | None:
+    min_steal_share = max(MIN_STEAL_SHARE, STEAL_SHARE_FACTOR * other.steal_share)
+    if own.steal_fraction >= MIN_STEAL_FRACTION and own.steal_share >= min_steal_share:
+        return (
+            f"loses {own.steal_share:.0%} of its CPU time to the hypervisor, "
+            f"not {other.steal_share:.0%}"
+        )
     if own.paused_fraction >= max(MIN_PAUSED_FRACTION, SLOWDOWN_FACTOR * other.paused_fraction):
         return f"is paused {own.paused_fraction:.0%} of the time, not {other.paused_fraction:.0%}"
     is_starved = own.starved_fraction >= MIN_STARVED_FRACTION
@@ -39,32 +97,35 @@ def _describe_slowness(own: Health, other: Health) -> str | None:
             f"runs {own.cpu_slowdown:.1f} times slower for lack of CPU time, "
             f"not {other.cpu_slowdown:.1f} times"
         )
-    # This comes last, since the return from an fsync also waits for a CPU.
+    # This follows the CPU rules, since the return from an fsync also waits for a CPU.
     if own.disk_fraction >= max(MIN_DISK_FRACTION, SLOWDOWN_FACTOR * other.disk_fraction):
         return (
             f"waits for its disk {own.disk_fraction:.0%} of the time, not {other.disk_fraction:.0%}"
         )
+    if link_rate and other.link and other.link.probe_rate >= SLOWDOWN_FACTOR * link_rate:
+        return f"sends {link_rate / 1e6:.0f} MB/s, not {other.link.probe_rate / 1e6:.0f} MB/s"
     return None
 
 
-def describe_disadvantage(own: Health, other: Health) -> str | None:
+def describe_disadvantage(own: Health, other: Health, link_rate: float | None = None) -> str | None:
     """Return why a coordinator is a much worse leader than other, or None if it is not."""
     if _reaches_far_fewer(own, other):
         return f"reaches {own.reached_count} workers and relays, not {other.reached_count}"
     if _reaches_far_fewer(other, own) or _describe_slowness(other, own):
         return None
-    return _describe_slowness(own, other)
+    return _describe_slowness(own, other, link_rate)
 
 
 def decide_handover(
     leader_name: str, leader: Health, followers: Mapping[str, Health]
 ) -> Handover | None:
     """Return the follower that should take the lease, or None if the leader should keep it."""
+    link_rate = _estimate_link_rate(leader, followers)
     reasons = {
         name: reason
         for name, health in followers.items()
         if health.is_eligible
-        and (reason := describe_disadvantage(leader, health))
+        and (reason := describe_disadvantage(leader, health, link_rate))
         and (not health.is_in_cooldown or 2 * leader.reached_count < health.reached_count)
     }
     for name in sorted(reasons):

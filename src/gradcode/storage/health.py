@@ -1,15 +1,43 @@
 """Measures how much a slow disk, pauses and a shortage of CPU time delay this coordinator."""
 
+import os
 import threading
 import time
 from collections import deque
 from pathlib import Path
 from typing import NamedTuple
 
-from gradcode.storage.messages import Health
+import psutil
+
+from gradcode.storage.messages import Health, LinkHealth
 
 SAMPLE_INTERVAL_S = 0.025
 WINDOW_S = 2.0
+# Steal time and traffic vary with the phases of a step, which takes seconds for a large model.
+RATE_WINDOW_S = 5.0
+STEAL_SAMPLE_INTERVAL_S = 0.25
+# A coordinator keeps at most this many CPUs busy, and an idle CPU accrues no steal time.
+MAX_BUSY_CPU_COUNT = 8
+
+
+class RateWindow:
+    """Differentiates cumulative counters over the last RATE_WINDOW_S."""
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, ...]] = deque()
+
+    def add_sample(self, now: float, *counters: float) -> None:
+        self._samples.append((now, *counters))
+        while len(self._samples) > 1 and now - self._samples[1][0] >= RATE_WINDOW_S:
+            self._samples.popleft()
+
+    def compute_rates(self) -> list[float] | None:
+        """Return each counter's increase per second, or None until the window is full."""
+        if not self._samples:
+            return None
+        pairs = zip(self._samples[0], self._samples[-1], strict=True)
+        elapsed_s, *increases = (last - first for first, last in pairs)
+        return [value / elapsed_s for value in increases] if elapsed_s >= RATE_WINDOW_S else None
 
 
 class BusyTimer:
@@ -70,6 +98,14 @@ class HealthMonitor:
         self._application_thread_id = application_thread_id
         self._samples: deque[Sample] = deque()
         self._runnable_s = 0.0
+        self._steal_window = RateWindow()
+        self._cpu_count = min(os.cpu_count() or 1, MAX_BUSY_CPU_COUNT)
+
+    async def add_steal_sample(self) -> None:
+        """Call this every STEAL_SAMPLE_INTERVAL_S."""
+        times = psutil.cpu_times()
+        busy_s = times.user + times.nice + times.system + times.irq + times.softirq
+        self._steal_window.add_sample(time.monotonic(), times.steal, busy_s)
 
     async def add_sample(self) -> None:
         """Call this every SAMPLE_INTERVAL_S."""
@@ -89,12 +125,13 @@ class HealthMonitor:
             self._samples.popleft()
 
     def get_health(
-        self, reached_count: int, is_eligible: bool, is_in_cooldown: bool
+        self, reached_count: int, is_eligible: bool, is_in_cooldown: bool, link: LinkHealth | None
     ) -> Health | None:
         """Return None until the samples cover WINDOW_S."""
         if not self._samples or self._samples[-1].wall_s - self._samples[0].wall_s < WINDOW_S:
             return None
         window = Sample(*map(float.__sub__, self._samples[-1], self._samples[0]))
+        stolen_cpus, busy_cpus = self._steal_window.compute_rates() or (0.0, 0.0)
         return Health(
             reached_count,
             is_eligible,
@@ -103,4 +140,7 @@ class HealthMonitor:
             paused_fraction=window.paused_s / window.wall_s,
             starved_fraction=window.waiting_s / window.wall_s,
             cpu_slowdown=1 + window.waiting_s / max(window.running_s, 1e-3),
+            steal_fraction=stolen_cpus / self._cpu_count,
+            steal_share=stolen_cpus / max(stolen_cpus + busy_cpus, 1e-3),
+            link=link,
         )

@@ -1,13 +1,14 @@
 """Writes that are durable on a majority: on this replica and on the faster of its peers."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
 from typing import Any, TypeVar
 
 from gradcode.common.hashing import Buffer, compute_joint_digest
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import MAX_BLOB_SIZE, Entry, Expiry, Note, check_size
 from gradcode.storage.ledger import Holder
+from gradcode.storage.link import LinkMonitor
 from gradcode.storage.messages import EntryWrite, Fence, Inventory, NoteWrite
 from gradcode.storage.peers import Peer, call_fastest
 from gradcode.storage.store import LocalStore
@@ -28,15 +29,16 @@ async def hash_blob(buffers: list[memoryview]) -> str:
 class MajorityWriter:
     """Each method retries until a peer acknowledges, and raises OSError if the local disk fails."""
 
-    def __init__(self, store: LocalStore, peers: list[Peer], copier: Copier) -> None:
+    def __init__(
+        self, store: LocalStore, peers: list[Peer], copier: Copier, link_monitor: LinkMonitor
+    ) -> None:
         self._store = store
         self._peers = peers
         self._copier = copier
+        self._link_monitor = link_monitor
 
-    async def _write_both(
-        self, local_write: Awaitable[None], remote_write: Callable[[Peer], Awaitable[T]]
-    ) -> T:
-        writes: list[Awaitable[Any]] = [local_write, call_fastest(self._peers, remote_write)]
+    async def _write_both(self, local_write: Awaitable[None], remote_write: Awaitable[T]) -> T:
+        writes: list[Awaitable[Any]] = [local_write, remote_write]
         return (await run_all(writes))[1]
 
     async def stage_blob(
@@ -47,7 +49,12 @@ class MajorityWriter:
         async def upload_blob(peer: Peer) -> Holder:
             return peer.name, await peer.upload_blob(digest, buffers, expiry)
 
-        return await self._write_both(self._store.write_blob(digest, buffers, expiry), upload_blob)
+        async def replicate_blob() -> Holder:
+            with self._link_monitor.track_upload(sum(map(len, buffers))):
+                return await call_fastest(self._peers, upload_blob)
+
+        local_write = self._store.write_blob(digest, buffers, expiry)
+        return await self._write_both(local_write, replicate_blob())
 
     async def pin_blob(self, fence: Fence, digest: str, buffers: list[memoryview]) -> None:
         # The local pin comes first: a peer that rejoins after its acknowledgment copies it.
@@ -63,9 +70,10 @@ class MajorityWriter:
     async def write_entry(self, fence: Fence, entry: Entry) -> Entry | None:
         """Record a committed entry. Return the peer's head if it is further."""
         reply_type: Any = Entry | None
+        request = EntryWrite(fence, entry)
         further_head = await self._write_both(
             self._copier.advance_log(fence, entry),
-            lambda peer: peer.call("entry", EntryWrite(fence, entry), reply_type),
+            call_fastest(self._peers, lambda peer: peer.call("entry", request, reply_type)),
         )
         self._store.check_fence(fence)
         return further_head

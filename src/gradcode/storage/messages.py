@@ -9,6 +9,18 @@ from gradcode.storage.entry import DIGEST_PATTERN, MAX_BLOB_SIZE, Entry, Expiry,
 PATH_PREFIX = "/v1/"
 
 
+class LinkHealth(Struct, frozen=True):
+    """A coordinator's recent replication traffic. Rates are in bytes per second."""
+
+    waiting_fraction: float = 0.0  # Of the time: no peer had acknowledged one of its blobs.
+    disk_fraction: float = 0.0  # Of the same time: a write waited for the disk.
+    sent_rate: float = 0.0  # Of its host's network interfaces, to any destination.
+    received_rate: float = 0.0  # Of the blobs that were uploaded to it.
+    blob_count: int = 0  # The mean number of unacknowledged blobs while it waited.
+    blob_size: int = 0  # Their mean size.
+    probe_rate: float = 0.0  # To the other follower; 0 without a recent probe.
+
+
 class Health(Struct, frozen=True):
     """How well a coordinator is placed to lead the running job. Fractions are of recent time."""
 
@@ -19,6 +31,9 @@ class Health(Struct, frozen=True):
     paused_fraction: float = 0.0  # The process was stopped.
     starved_fraction: float = 0.0  # The application's thread waited for a CPU.
     cpu_slowdown: float = 1.0  # That thread's runnable time divided by its running time.
+    steal_fraction: float = 0.0  # The hypervisor withheld the host's CPUs.
+    steal_share: float = 0.0  # Steal time divided by the sum of steal time and busy time.
+    link: LinkHealth | None = None
 
 
 class Status(Struct, frozen=True):
@@ -69,6 +84,7 @@ class BlobUpload(Struct, frozen=True):
     expiry: Expiry | None
     stream_secret: bytes
     is_new_stream: bool
+    is_probe: bool = False  # The receiver discards the blob.
 
 
 class EntryRange(Struct, frozen=True):

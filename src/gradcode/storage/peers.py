@@ -133,14 +133,19 @@ class Peer:
         raise Unavailable(message)
 
     async def upload_blob(
-        self, digest: str, buffers: Sequence[memoryview], expiry: Expiry | None = None
+        self,
+        digest: str,
+        buffers: Sequence[memoryview],
+        expiry: Expiry | None = None,
+        is_probe: bool = False,
     ) -> str:
         """Return the incarnation of the peer that has made the concatenation of buffers durable."""
         size = sum(map(len, buffers))
         self._traffic.sent_bytes += size
 
         async def announce_blob(secret: bytes, is_new: bool) -> str:
-            return await self.call("blob", BlobUpload(digest, size, expiry, secret, is_new), str)
+            upload = BlobUpload(digest, size, expiry, secret, is_new, is_probe)
+            return await self.call("blob", upload, str)
 
         try:
             async with self._abort_on_silence():

@@ -24,6 +24,7 @@ from gradcode.storage.entry import (
     Unavailable,
 )
 from gradcode.storage.files import check_chunks
+from gradcode.storage.link import LinkMonitor, write_probe_blob
 from gradcode.storage.membership import Membership
 from gradcode.storage.messages import (
     PATH_PREFIX,
@@ -54,12 +55,14 @@ class StorageServer:
         copier: Copier,
         membership: Membership,
         traffic: Traffic,
+        link_monitor: LinkMonitor,
         get_health: Callable[[], Health | None],
     ) -> None:
         self._store = store
         self._copier = copier
         self._membership = membership
         self._traffic = traffic
+        self._link_monitor = link_monitor
         self._get_health = get_health
         self._listener: StorageListener | None = None
         self._authorized_connections: WeakSet[Any] = WeakSet()
@@ -183,7 +186,12 @@ class StorageServer:
         ledger = self._membership.get_ready_ledger()
         self._traffic.received_bytes += upload.size
         chunks = check_chunks(stream.receive_chunks(upload.size), digest)
-        write = asyncio.create_task(self._store.write_blob(digest, chunks, upload.expiry))
+        if upload.is_probe:
+            directory = self._store.files.get_blob_path(digest).parent
+            write = asyncio.create_task(asyncio.to_thread(write_probe_blob, directory, chunks))
+        else:
+            chunks = self._link_monitor.count_received_bytes(chunks)
+            write = asyncio.create_task(self._store.write_blob(digest, chunks, upload.expiry))
         uploads[digest] = stream
         try:
             while not (await asyncio.wait([write], timeout=UPLOAD_IDLE_TIMEOUT_S))[0]:

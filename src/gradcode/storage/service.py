@@ -14,7 +14,8 @@ from gradcode.pki.credentials import Credentials
 from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
 from gradcode.storage.entry import DivergedLog, Entry, Unavailable, get_index
-from gradcode.storage.health import SAMPLE_INTERVAL_S, HealthMonitor
+from gradcode.storage.health import SAMPLE_INTERVAL_S, STEAL_SAMPLE_INTERVAL_S, HealthMonitor
+from gradcode.storage.link import LINK_SAMPLE_INTERVAL_S, LinkMonitor
 from gradcode.storage.majority import MajorityWriter, hash_blob, list_buffers
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
 from gradcode.storage.messages import Status
@@ -58,14 +59,17 @@ class StorageService:
         ]
         self.copier = copier = Copier(store, peers)
         self.scrubber = Scrubber(store, copier)
-        self._writer = MajorityWriter(store, peers, copier)
+        self._link_monitor = link_monitor = LinkMonitor(store.files.sync_timer)
+        self._writer = MajorityWriter(store, peers, copier, link_monitor)
         self.membership = Membership(credentials, store, peers, copier, etcd, self._listen_ip)
         self.membership.bootstrap = options.bootstrap
         self.membership.accept_data_loss = options.accept_data_loss
         self._monitor = HealthMonitor(store.files.sync_timer, options.application_thread_id)
-        self.election = Election(store, peers, copier, self._writer, self.membership, self._monitor)
+        self.election = Election(
+            store, peers, copier, self._writer, self.membership, self._monitor, link_monitor
+        )
         self._server = StorageServer(
-            store, copier, self.membership, traffic, self.election.get_health
+            store, copier, self.membership, traffic, link_monitor, self.election.get_health
         )
 
     @asynccontextmanager
@@ -82,6 +86,9 @@ class StorageService:
                 *((peer.poll_status, 0.0) for peer in self._peers),
                 (self.membership.run_cycle, CYCLE_INTERVAL_S),
                 (self._monitor.add_sample, SAMPLE_INTERVAL_S),
+                (self._monitor.add_steal_sample, STEAL_SAMPLE_INTERVAL_S),
+                (self._link_monitor.add_sample, LINK_SAMPLE_INTERVAL_S),
+                (self.election.probe_follower_link, 0.0),
                 (self.election.watch_term, 0.0),
                 (self.election.release_unused_lease, 0.0),
                 (self.election.follow_leader, 0.0),
