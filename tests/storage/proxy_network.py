@@ -18,6 +18,7 @@ class ProxyNetwork:
         self.cut_links = []  # Sets of two replica indices.
         self._egress_rates = {}  # Bytes per second, by replica index.
         self._egress_idle_at = {}  # The end of the last transmission, by replica index.
+        self._lookup_lock = asyncio.Lock()
         self._cluster = cluster
         self._sources = {}  # Replica index by client address.
         self._delay_s = round_trip_s / 2
@@ -51,8 +52,9 @@ class ProxyNetwork:
         self._sources |= await asyncio.to_thread(self._find_sources)
         self.cut_links = links
 
-    def limit_egress(self, rates):
+    async def limit_egress(self, rates):
         """Limit the total rate of each replica index in rates, in bytes per second."""
+        self._sources |= await asyncio.to_thread(self._find_sources)
         self._egress_rates = rates
 
     def _get_read_size(self, sender):
@@ -61,7 +63,9 @@ class ProxyNetwork:
     async def _wait_for_egress(self, sender, size):
         """sender is a replica index or a client address."""
         if isinstance(sender, tuple) and sender not in self._sources:
-            self._sources |= {sender: None} | self._find_sources()
+            async with self._lookup_lock:
+                if sender not in self._sources:
+                    self._sources |= {sender: None} | await asyncio.to_thread(self._find_sources)
         index = self._sources.get(sender, sender)
         if rate := self._egress_rates.get(index):
             started_at = max(self._egress_idle_at.get(index, 0), time.monotonic() - BURST_S)

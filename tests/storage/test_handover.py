@@ -11,6 +11,7 @@ from gradcode.storage import health
 from gradcode.storage.decisions import decide_takeover
 from gradcode.storage.handover import (
     ProbePlan,
+    ProbeResult,
     compute_cooldown,
     decide_handover,
     describe_disadvantage,
@@ -128,20 +129,33 @@ def test_link_causes_no_handover(leader_fields, follower_fields, expects_probe):
     assert bool(plan_probe("b", *healths)) is expects_probe
 
 
+def test_only_the_first_possible_successor_probes():
+    leader, followers = create_link_healths(SLOW_LINK)
+    assert [name for name in followers if plan_probe(name, leader, followers)] == ["b"]
+    followers["b"] = replace(followers["b"], is_in_cooldown=True)
+    assert [name for name in followers if plan_probe(name, leader, followers)] == ["c"]
+
+
 def test_probe_has_the_leaders_blobs_up_to_one_second_at_the_required_rate():
-    assert plan_probe("b", *create_link_healths(SLOW_LINK)) == pytest.approx((8, 30e6, 400e6))
+    assert plan_probe("b", *create_link_healths(SLOW_LINK)) == pytest.approx((8, 30e6, 300e6))
     leader = replace(SLOW_LINK, sent_rate=8e6, blob_count=16)
     healths = create_link_healths(leader, LinkHealth(), LinkHealth())
-    assert plan_probe("b", *healths) == (8, 5e6, 40e6)
+    assert plan_probe("b", *healths) == (8, 3.75e6, 30e6)
 
 
 @pytest.mark.parametrize(
-    ("last_rate", "failure_count", "interval_s"), [(400e6, 5, 3), (70e6, 1, 6), (0, 10_000, 120)]
+    ("last", "interval_s"),
+    [
+        (ProbeResult(400e6, 500e6, 5), 3),
+        (ProbeResult(0, 900e6, 5), 3),
+        (ProbeResult(70e6, 400e6, 1), 6),
+        (ProbeResult(0, 400e6, 10_000), 120),
+    ],
 )
-def test_probe_backs_off_while_its_rate_is_insufficient(last_rate, failure_count, interval_s):
+def test_probe_backs_off_until_the_leaders_rate_falls(last, interval_s):
     plan = ProbePlan(8, 30_000_000, 400e6)
-    assert is_probe_due(plan, last_rate, interval_s, failure_count)
-    assert not is_probe_due(plan, last_rate, interval_s - 0.1, failure_count)
+    assert is_probe_due(plan, last, interval_s)
+    assert not is_probe_due(plan, last, interval_s - 0.1)
 
 
 def test_isolated_leader_hands_over_even_to_a_slow_follower_in_cooldown():

@@ -28,7 +28,7 @@ async def test_leader_with_a_slow_link_hands_over_once(cluster):
         history = ProcessHistory(cluster, BLOB_SIZES)
         await history.start(*ALL)
         leader = await history.wait_until_healthy()
-        network.limit_egress({leader: SLOW_RATE})
+        await network.limit_egress({leader: SLOW_RATE})
         limited_at = time.time()
         async with asyncio.timeout(OBSERVATION_S):
             event = await history.wait_for_event("lead", list_others(leader))
@@ -36,7 +36,7 @@ async def test_leader_with_a_slow_link_hands_over_once(cluster):
         assert event["reason"].startswith(f"coordinator-{leader} sends ")
         await asyncio.sleep(OBSERVATION_S)
         assert len(history.list_events("lead")) == 2
-        network.limit_egress({})
+        await network.limit_egress({})
         await history.check_history()
 
 
@@ -47,9 +47,9 @@ async def test_leader_keeps_the_lease_if_its_link_is_not_slower(cluster, slow_li
         await history.start(*ALL)
         leader = await history.wait_until_healthy()
         indices = ALL if slow_links == "all" else list_others(leader)[:1]
-        network.limit_egress(dict.fromkeys(indices, SLOW_RATE))
+        await network.limit_egress(dict.fromkeys(indices, SLOW_RATE))
         await asyncio.sleep(OBSERVATION_S)
         await history.wait_for_event("save")
         assert len(history.list_events("lead")) == 1
-        network.limit_egress({})
+        await network.limit_egress({})
         await history.check_history()

@@ -15,13 +15,14 @@ MIN_REACHED_FRACTION = 0.75
 MIN_DISK_FRACTION = 0.4
 MIN_PAUSED_FRACTION = 0.2
 MIN_STARVED_FRACTION = 0.3
-MIN_LINK_FRACTION = 0.5
 SLOWDOWN_FACTOR = 4
 # A leader on an overloaded hypervisor had a steal_fraction from 0.22 and a steal_share from 0.5.
 # Healthy leaders had a steal_fraction of up to 0.11.
 MIN_STEAL_FRACTION = 0.15
 MIN_STEAL_SHARE = 0.4
 STEAL_SHARE_FACTOR = 2
+MIN_LINK_FRACTION = 0.5
+LINK_RATE_FACTOR = 3  # Between a lower bound for the follower and an upper bound for the leader.
 MIN_LINK_RATE = 1e6  # Bytes per second. A lower rate is below the resolution of the counters.
 MAX_PROBE_BLOB_COUNT, MAX_PROBE_BLOB_SIZE = 8, 32 << 20
 PROBE_DURATION_S = 1.0  # The maximum for one transfer at ProbePlan.required_rate.
@@ -44,6 +45,12 @@ class ProbePlan(NamedTuple):
     required_rate: float  # The bytes per second that justify a handover.
 
 
+class ProbeResult(NamedTuple):
+    rate: float = 0.0
+    required_rate: float = 0.0
+    failure_count: int = 0  # Consecutive probes whose rate was below their required_rate.
+
+
 def _estimate_link_rate(leader: Health, followers: Mapping[str, Health]) -> float | None:
     """Return an upper bound of the leader's egress rate, or None if its link delays no save."""
     links = [health.link for health in followers.values() if health.link]
@@ -60,21 +67,21 @@ def _estimate_link_rate(leader: Health, followers: Mapping[str, Health]) -> floa
 
 def plan_probe(name: str, leader: Health, followers: Mapping[str, Health]) -> ProbePlan | None:
     """Return a transfer like the leader's for follower name, or None if it needs no probe."""
-    own, rate = followers.get(name), _estimate_link_rate(leader, followers)
-    if not (rate and leader.link and own and own.is_eligible) or own.is_in_cooldown:
+    rate = _estimate_link_rate(leader, followers)
+    names = [key for key, item in followers.items() if item.is_eligible and not item.is_in_cooldown]
+    # One follower probes, since two concurrent probes would compete for both hosts' CPUs.
+    if rate is None or leader.link is None or name != min(names, default=None):
         return None
-    required_rate = SLOWDOWN_FACTOR * rate
+    required_rate = LINK_RATE_FACTOR * rate
     blob_count = min(leader.link.blob_count, MAX_PROBE_BLOB_COUNT)
     max_blob_size = min(int(required_rate * PROBE_DURATION_S / blob_count), MAX_PROBE_BLOB_SIZE)
     return ProbePlan(blob_count, min(leader.link.blob_size, max_blob_size), required_rate)
 
 
-def is_probe_due(plan: ProbePlan, last_rate: float, age_s: float, failure_count: int) -> bool:
-    """A last_rate that would justify a handover is kept current; otherwise probes back off.
-
-    failure_count is the number of consecutive probes that were below their required_rate.
-    """
-    exponent = 0 if last_rate >= plan.required_rate else min(failure_count, 16)
+def is_probe_due(plan: ProbePlan, last: ProbeResult, age_s: float) -> bool:
+    """Probes back off, unless last.rate justifies a handover or the leader's rate has halved."""
+    is_urgent = plan.required_rate <= max(last.rate, last.required_rate / 2)
+    exponent = 0 if is_urgent else min(last.failure_count, 16)
     return age_s >= min(MIN_PROBE_INTERVAL_S * 2**exponent, MAX_PROBE_INTERVAL_S)
 
 
@@ -102,7 +109,7 @@ def _describe_slowness(own: Health, other: Health, link_rate: float | None = Non
         return (
             f"waits for its disk {own.disk_fraction:.0%} of the time, not {other.disk_fraction:.0%}"
         )
-    if link_rate and other.link and other.link.probe_rate >= SLOWDOWN_FACTOR * link_rate:
+    if link_rate and other.link and other.link.probe_rate >= LINK_RATE_FACTOR * link_rate:
         return f"sends {link_rate / 1e6:.0f} MB/s, not {other.link.probe_rate / 1e6:.0f} MB/s"
     return None
 

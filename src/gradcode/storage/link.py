@@ -14,7 +14,13 @@ import psutil
 from gradcode.common.hashing import Buffer, compute_joint_digest
 from gradcode.storage.copier import run_all
 from gradcode.storage.entry import Unavailable
-from gradcode.storage.handover import PROBE_LIFETIME_S, PROBE_TIMEOUT_S, ProbePlan, is_probe_due
+from gradcode.storage.handover import (
+    PROBE_LIFETIME_S,
+    PROBE_TIMEOUT_S,
+    ProbePlan,
+    ProbeResult,
+    is_probe_due,
+)
 from gradcode.storage.health import BusyTimer, RateWindow
 from gradcode.storage.messages import LinkHealth
 from gradcode.storage.peers import Peer
@@ -63,8 +69,7 @@ class LinkMonitor:
         self._waiting_s = self._blob_seconds = self._byte_seconds = 0.0
         self._received_bytes = 0
         self._received_lock = threading.Lock()
-        self._probe_rate, self._probed_at = 0.0, -math.inf
-        self._failure_count = 0
+        self._probe, self._probed_at = ProbeResult(), -math.inf
 
     @contextmanager
     def track_upload(self, size: int) -> Iterator[None]:
@@ -101,12 +106,11 @@ class LinkMonitor:
         )
 
     async def probe_if_due(self, peer: Peer, plan: ProbePlan) -> None:
-        age_s = time.monotonic() - self._probed_at
-        if is_probe_due(plan, self._probe_rate, age_s, self._failure_count):
-            self._probe_rate = await measure_upload_rate(peer, plan)
+        if is_probe_due(plan, self._probe, time.monotonic() - self._probed_at):
+            rate = await measure_upload_rate(peer, plan)
+            failure_count = 0 if rate >= plan.required_rate else self._probe.failure_count + 1
+            self._probe = ProbeResult(rate, plan.required_rate, failure_count)
             self._probed_at = time.monotonic()
-            is_sufficient = self._probe_rate >= plan.required_rate
-            self._failure_count = 0 if is_sufficient else self._failure_count + 1
 
     def get_health(self) -> LinkHealth | None:
         if (rates := self._window.compute_rates()) is None:
@@ -120,5 +124,5 @@ class LinkMonitor:
             received_rate,
             blob_count=round(mean_count / waiting_fraction) if waiting_fraction else 0,
             blob_size=round(mean_bytes / mean_count) if mean_count else 0,
-            probe_rate=self._probe_rate if is_probe_valid else 0.0,
+            probe_rate=self._probe.rate if is_probe_valid else 0.0,
         )
