@@ -45,6 +45,47 @@ In the run of 12.8 s the busy processes took one of the cluster's three cores, w
 more than 20%; the time of its handover was not recorded. Every run had exactly two terms. The slow
 disk is a delay in the coordinator's process, so its etcd member stayed fast.
 
+## Steal time and slow links
+
+At 200M parameters, a leader on an overloaded hypervisor kept its lease for four minutes at 12 s a
+step; its successor took 3 s. It sent 70 MB/s instead of 900.
+
+**Steal time** was 22 to 31% of its CPUs, with 22% busy. The followers had 1 to 5% with 12 to 35%
+busy, and healthy leaders up to 11%. The thresholds lie between these figures. The rule has unit
+tests with them, and has not run on an overloaded hypervisor.
+
+**The link** of an idle follower has no measured rate, so a follower probes the other one.
+
+| False alarm | Exclusion |
+| --- | --- |
+| All links are slow | The probe is slow too. Its result expires after 5 s. |
+| The job saturates the link | The leader's rate counts all egress, divided by only the time that it waited. |
+| One follower is slow | The wait ends at the first acknowledgment. |
+| All disks are slow | The followers' fsync time is subtracted from the wait. |
+| Round trips dominate | The first 0.1 s of a wait is ignored, and the probe has the leader's blob count and size. |
+
+At first both followers probed, which lowered each result, and a saturated leader's backoff delayed
+the probe after a later fault.
+
+Three replicas on 5 cores append continuously through `tests/storage/proxy_network.py`, 20 ms
+apart. One run each, with 8 blobs of 30 MiB an entry:
+
+| Leader's egress | Seconds to the next term |
+| --- | --- |
+| 100 Mbit/s | 7.4 |
+| 300 Mbit/s | 7.4 |
+| 500 Mbit/s | None in 18 s: the probe reached 152 MB/s through the proxy, and needed 193 |
+
+**Memory.** The slow leader's peak rose from 9.8 to 13.5 GB, which was not reproduced. Uploads to a
+stalled follower retain a bounded number of blobs. A failed upload retained its blob in a reference
+cycle (17 of 40 blobs with garbage collection off); that is fixed. By reading the code, a snapshot
+that is still being copied holds a fourth state (2.4 GB), and workers that resynchronize hold up to
+1.6 GB of weights. The estimate of 49 bytes a parameter includes neither.
+
+**TLS handshakes.** Status polls reuse their connections. An etcd transaction that takes over 0.3 s
+is hedged, and each cancelled request closes its connection: 30 new connections in 13 s at
+100 Mbit/s, and at most 3 in 16 s without a limit. This was left as it is.
+
 ## A silent leader
 
 The lease of 3 s also covers a leader that is loading a job. Once a follower holds the running job,
