@@ -24,6 +24,7 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         body = self.rfile.read(int(self.headers["Content-Length"] or 0))
         store = self.server
+        store.requested_paths.append(self.path)
         store.on_client_request(self.client_address[1])
         path = store.directory / unquote(urlsplit(self.path).path).lstrip("/")
         expected_header = "Basic " + base64.b64encode(f"{USER}:{PASSWORD}".encode()).decode()
@@ -62,6 +63,7 @@ class MockStore(ThreadingHTTPServer):
         self.directory, self.requires_password = directory, requires_password
         self.missing_status = missing_status  # Also the answer to a listing.
         self.outage_status = None
+        self.requested_paths = []
         self.on_request = lambda: None
         self.on_client_request = lambda client_port: self.on_request()
         user_information = f"{USER}:{PASSWORD}@" * requires_password

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Executor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate
 
@@ -58,7 +58,11 @@ class GroupStore:
         return entries[index], starts[index]
 
     def _load_group(self, entry: GroupEntry) -> Group:
-        return read_group(self._read_blob, entry)
+        """Read the series list and the header concurrently, in one storage round trip."""
+        digests = split_digests(entry.series_digests + entry.header_digests)
+        with ThreadPoolExecutor(len(digests)) as executor:
+            blobs = dict(zip(digests, executor.map(self._read_blob, digests), strict=True))
+        return read_group(blobs.__getitem__, entry)
 
     def _load_block(self, key: tuple[GroupEntry, int]) -> Block:
         group = self._groups.get_value(key[0])

@@ -77,6 +77,11 @@ class Link:
     def is_connected(self) -> bool:
         return self._connection is not None
 
+    @property
+    def peer_site(self) -> str | None:
+        """The site in the server's certificate, or None without a connection."""
+        return self._connection.peer.site if self._connection else None
+
     def send(self, message: Message, payload: Buffer = b"") -> None:
         if self._connection is not None:
             self._connection.send(message, payload)

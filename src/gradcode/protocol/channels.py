@@ -4,6 +4,7 @@ from gradcode.protocol.dispatch_messages import DispatcherReport, DispatchOrder,
 from gradcode.protocol.messages import (
     Blob,
     BlobRequest,
+    BlockRequest,
     Denylist,
     Dismissal,
     DispatcherDirectory,
@@ -56,6 +57,6 @@ CoordinatorOutput = (
     | DispatchOrder
     | Ping
 )
-RelayInput = Part | SliceSum | BlobRequest | Subscription
+RelayInput = Part | SliceSum | BlobRequest | BlockRequest | Subscription
 DispatcherClientInput = Hello | Heartbeat | DispatcherInput
 DispatcherOutput = Heartbeat | Round | WorkerOrder

@@ -101,6 +101,12 @@ class BlobRequest(Message, frozen=True):
     digests: tuple[str, ...]
 
 
+class BlockRequest(Message, frozen=True):
+    """Asks a hosted relay for a blob of the job's remote dataset. The reply is a Blob."""
+
+    digest: str
+
+
 class Blob(Message, frozen=True):
     """Payload: the content, if found."""
 

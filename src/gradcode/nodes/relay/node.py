@@ -14,6 +14,7 @@ from gradcode.nodes.chunk_feed import ChunkFeed
 from gradcode.nodes.downloads import MAX_REQUEST_DIGESTS, BlobCache
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.nodes.probe import RELEASE_DIGEST
+from gradcode.nodes.relay.block_server import BlockServer, create_block_server
 from gradcode.nodes.relay.root_links import RootLinks
 from gradcode.nodes.runtime import NodeEnvironment
 from gradcode.pki.credentials import Credentials
@@ -24,6 +25,7 @@ from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
     Blob,
     BlobRequest,
+    BlockRequest,
     Denylist,
     Dismissal,
     Hello,
@@ -74,6 +76,7 @@ class Relay:
         self._advertise_host = advertise_host or ""
         self._core: RelayCore | None = None
         self._cache = BlobCache(CACHE_BYTES)
+        self._block_server: BlockServer | None = None
         self._chunk_feed = ChunkFeed(self._send_chunk)
         self._downloads: dict[str, PendingDownload] = {}
         self._workers: dict[str, Connection] = {}
@@ -113,6 +116,7 @@ class Relay:
         finally:
             listener.close()
             self._coordinators.close()
+            self._replace_block_server(None)
             self._root_links.close()
             for connection in self._awaited:
                 connection.close()
@@ -149,6 +153,8 @@ class Relay:
             connection.close(f"a {connection.peer.role} may not send {type(message).__name__}")
         elif isinstance(message, BlobRequest):
             self._serve_blobs(connection, message)
+        elif self._block_server and isinstance(message, BlockRequest):
+            self._block_server.handle_request(connection, message.digest)
         elif isinstance(message, Subscription):
             self._chunk_feed.add_subscription(connection.peer.name, message)
         elif self._core and isinstance(message, Part):
@@ -215,6 +221,7 @@ class Relay:
                     self._core.resend_traces(previous)
                     self._core.request_receipts = partial(self._schedule_receipts, self._core)
                     self._core.merger.is_root_down = self._root_links.is_down
+                self._replace_block_server(spec)
                 self._chunk_feed.clear_chunks()
                 self._root_links.close()
             case Denylist() if message.readmission_count >= self._readmission_count:
@@ -227,6 +234,14 @@ class Relay:
                         connection.close()
             case Dismissal():
                 self._environment.fail(GradcodeError(f"this relay is {message.reason}"))
+
+    def _replace_block_server(self, spec: JobSpec | None) -> None:
+        """Only a hosted relay reads the dataset; a dedicated one gets no secrets of its URL."""
+        if self._block_server:
+            self._block_server.close()
+            self._block_server = None
+        if spec and self.credentials.identity.role == "worker":
+            self._block_server = create_block_server(spec.inputs, self.send_blob)
 
     def _serve_blobs(self, connection: Connection, request: BlobRequest) -> None:
         now, awaited, missing = time.monotonic(), self._awaited[connection], []

@@ -13,6 +13,7 @@ from gradcode.data.circuit_breaker import CircuitBreaker
 from gradcode.data.disk_cache import open_block_cache
 from gradcode.errors import find_store_error
 from gradcode.nodes.downloads import BlobCache, BlobNotFound, Downloader
+from gradcode.nodes.worker.block_client import BlockClient
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader
 
@@ -42,19 +43,27 @@ async def retry_during_outage(
 
 
 class InputSource:
-    def __init__(self, downloader: Downloader, on_store_delay: Callable[[], None]) -> None:
+    def __init__(
+        self, downloader: Downloader, block_client: BlockClient, on_store_delay: Callable[[], None]
+    ) -> None:
         """on_store_delay runs in the event loop whenever a remote store delays a read."""
         self._downloader, self._on_store_delay = downloader, on_store_delay
+        self._block_client = block_client
         self._disk_cache = open_block_cache()
         self._memory_cache = BlobCache(MEMORY_CACHE_BYTES)
 
     def open_reader(self, inputs: JobInputs) -> BlobReader:
         """Return a reader that raises StoreUnavailable. Call the reader outside the event loop."""
-        loop, read_from_location = asyncio.get_running_loop(), open_input_reader(inputs)
-        is_remote = has_remote_dataset(inputs)
+        loop, read_from_store = asyncio.get_running_loop(), open_input_reader(inputs)
+
+        def read_through_relay(digest: str) -> Buffer:
+            fetch = asyncio.run_coroutine_threadsafe(self._block_client.fetch_blob(digest), loop)
+            return read_from_store(digest) if (data := fetch.result()) is None else data
+
+        is_remote, read_from_location = has_remote_dataset(inputs), read_from_store
         if is_remote:
             on_delay = partial(loop.call_soon_threadsafe, self._on_store_delay)
-            read_from_location = CircuitBreaker(read_from_location, on_delay).read_blob
+            read_from_location = CircuitBreaker(read_through_relay, on_delay).read_blob
 
         def read_blob(digest: str) -> Buffer:
             data: Buffer | None = self._disk_cache.read_blob(digest)

@@ -19,6 +19,7 @@ from gradcode.nodes.downloads import Downloader
 from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.probe import compute_probe
 from gradcode.nodes.runtime import NodeEnvironment, trim_heap
+from gradcode.nodes.worker.block_client import BlockClient
 from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.nodes.worker.update_receiver import get_weight_buffer_limit
 from gradcode.nodes.worker.weight_client import WeightClient
@@ -72,7 +73,10 @@ class Worker:
         self._relays: list[Link] = []
         self._relay_links: dict[str, Link] = {}
         self._downloader = Downloader(self._list_sources, self._charge_request)
-        self._inputs = InputSource(self._downloader, self._report_store_delay)
+        self._block_client = BlockClient(
+            credentials.identity.site, lambda: self._relays, self._charge_request
+        )
+        self._inputs = InputSource(self._downloader, self._block_client, self._report_store_delay)
         self._next_delay_report_at = 0.0
         self._spec: JobSpec | None = None
         self._job_task: asyncio.Task[None] | None = None
@@ -114,9 +118,12 @@ class Worker:
                 # The subscription that a plan causes is charged to its step.
                 if isinstance(message, Plan) and self._weight_client:
                     self._weight_client.handle_plan(message)
+                    self._block_client.reset_quota(self._core.job.spec.byte_budget)
                 self._core.handle_message(message)
             case UpdateChunk() if self._weight_client:
                 self._weight_client.handle_chunk(name, message, payload)
+            case Blob() if self._block_client.is_pending(name, message.digest):
+                self._block_client.handle_reply(name, message.digest, payload)
             case Blob(found=True):
                 self._downloader.handle_blob(message.digest, payload)
             case Blob() if name in self._coordinators.links:  # A relay's denial is not trusted.
@@ -201,6 +208,7 @@ class Worker:
             loop = asyncio.get_running_loop()
             loop.call_soon(_free_job_memory, weakref.ref(self._core.job), MIN_FREE_DELAY_SECONDS)
         self._job_task = self._core = self._weight_client = self._probe = None
+        self._block_client.reset_quota(0)
         gc.collect()  # The next job would otherwise load beside the buffers of this one.
 
     async def _run_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:

@@ -16,6 +16,8 @@ from gradcode.schema.job import JobSpec
 MAX_AUDITS_PER_GROUP = 4
 # In tasks per worker. Auditors of another site defeat any coalition that is confined to one.
 SAME_SITE_COST, SAME_GROUP_COST = 0.75, 1.5
+# Every site that signs a shard reads its batch from the dataset's store, so two sites suffice.
+THIRD_SITE_COST = 0.25
 # Below this share of the shards, the coordinator's audits would not shorten a step.
 MIN_TRUSTED_FRACTION = 0.25
 
@@ -43,7 +45,8 @@ class AuditDeal:
         self._sizes = np.array([len(group.members) for group in groups])
         self._speeds = _estimate_speeds(groups)
         sites = np.array([group.site for group in groups])
-        self._costs = SAME_SITE_COST * (sites[:, None] == sites)
+        self._is_same_site = sites[:, None] == sites
+        self._costs = SAME_SITE_COST * self._is_same_site
         np.fill_diagonal(self._costs, SAME_GROUP_COST)
         self._costs += np.random.default_rng(random.getrandbits(64)).random(self._costs.shape) / 50
         self._loads = np.full(len(groups), float(spec.shards_per_group * spec.contributor_count))
@@ -107,8 +110,11 @@ class AuditDeal:
         # A group keeps spare workers if it can, so that its stragglers delay no audit.
         preferred = np.maximum(room - self._spec.config.coding.max_stragglers, 0)
         room = preferred if preferred.sum() >= count else room
+        has_batch = self._is_same_site[own_group]  # For each group, whether its site reads it.
         while count > 0:
             costs = self._loads / self._speeds + self._costs[own_group]
+            if changed:
+                costs += THIRD_SITE_COST * ~has_batch
             group = int(np.where(room > 0, costs, np.inf).argmin())
             added = min(count, MAX_AUDITS_PER_GROUP, int(room[group]))
             self.signer_counts[group][shard] = self.signer_counts[group].get(shard, 0) + added
@@ -116,6 +122,7 @@ class AuditDeal:
             room[group] -= added
             count -= added
             changed[group] = None
+            has_batch = has_batch | self._is_same_site[group]
         return changed
 
 

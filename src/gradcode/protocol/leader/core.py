@@ -14,6 +14,7 @@ from gradcode.protocol.leader.pipeline import Pipeline
 from gradcode.protocol.leader.stalls import describe_outage
 from gradcode.protocol.leader.timings import Timings
 from gradcode.protocol.messages import (
+    HOSTED_RELAY_SUFFIX,
     Dismissal,
     JobOffer,
     Part,
@@ -63,7 +64,7 @@ class LeaderCore:
         self._control = control
         self._events = events
         self._offer = JobOffer(term, start.job.spec, start.probe_scales.tobytes())
-        # Only workers read the job's inputs.
+        # Only workers and their hosted relays read the job's inputs.
         self._redacted_offer = JobOffer(term, redact_job_spec(start.job.spec))
         timings = Timings(start.job.spec.group_count, start.job.layout.parameter_count)
         self.fleet = Fleet(timings, self._add_event)
@@ -104,7 +105,8 @@ class LeaderCore:
         if member.name not in self._joined_names:
             self._joined_names.add(member.name)
             self._last_join_at = now
-        self._environment.send(member.name, self._redacted_offer if address else self._offer)
+        reads_inputs = address is None or member.name.endswith(HOSTED_RELAY_SUFFIX)
+        self._environment.send(member.name, self._offer if reads_inputs else self._redacted_offer)
         if address is None:  # It downloads the job's inputs before it has a group.
             member.directory = list_addresses(
                 self.pipeline.planner.select_relays(identity.site, now)
