@@ -1,13 +1,14 @@
 """A worker lies in one attempt only. Its exclusion must survive whatever happens next."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import msgspec
 import pytest
 from protocol.protocol_fixtures import count_recoveries, finish_simulation, get_excluded_names
 from protocol.test_collusion import THREE_SITES, hold_attestations
 from simulation.cluster import Simulation
-from simulation.schedule import Fault
+from simulation.schedule import Fault, Schedule
 
 from gradcode.protocol.leader.adjudicator import decode_disputes
 from gradcode.protocol.messages import TraceReply
@@ -101,6 +102,20 @@ def test_a_failover_does_not_repeat_an_exclusion_that_an_operator_has_lifted():
     control.update(exclusions={}, readmissions=(readmission,))
     simulation.run_until(lambda: control.saved is control.latest)
     simulation.inject_fault(FAILOVER)
+    assert get_excluded_names(finish_simulation(simulation)) == set()
+
+
+def test_delayed_statements_of_another_job_exclude_no_worker():
+    """Jobs with equal initial weights share the parent_id of version 1, whatever their data."""
+    lie = Lie(step=0, workers=(LIAR,), target="fingerprint")
+    previous = Simulation(replace(THREE_SITES, behaviors=(lie,), step_count=2, dispatcher_count=0))
+    dispatcher = finish_simulation(previous).leader.core.pipeline.dispatchers.local
+    spec = msgspec.structs.replace(previous.spec, job_id="next-job")
+    with patch.object(Schedule, "create_spec", return_value=spec):
+        simulation = Simulation(replace(THREE_SITES, step_count=2, amplitudes={(1, 0): 0.5}))
+    assert dispatcher.list_statements()[0].plan.parent_id == simulation.initial.weights_id
+    for statements in dispatcher.list_statements():
+        simulation.leader.core.handle_dispatcher_message("dispatcher-0", statements)
     assert get_excluded_names(finish_simulation(simulation)) == set()
 
 

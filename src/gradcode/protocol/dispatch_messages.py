@@ -129,6 +129,7 @@ class Reports(Message, frozen=True):
 class StepStatements(Message, frozen=True):
     """What one group has signed in an attempt of an earlier leader."""
 
+    job_id: str  # Two jobs can share a parent_id.
     plan: Plan
     group: int
     members: dict[str, Identity]

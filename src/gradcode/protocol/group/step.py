@@ -143,6 +143,7 @@ class GroupStep:
 
     def list_statements(self) -> StepStatements:
         return StepStatements(
+            self.attempt.spec.job_id,
             self.attempt.plan,
             self.attempt.group,
             self.attempt.members,

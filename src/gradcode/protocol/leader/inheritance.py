@@ -47,6 +47,8 @@ class InheritedDisputes:
                 self._add_case(dispute)
 
     def handle_statements(self, message: StepStatements) -> None:
+        if message.job_id != self._job.spec.job_id:
+            return
         plan, cells = message.plan, dict[Cell, None]()
         self._statements[plan.step_id, message.group] = message
         self._dispute_parts((plan.step_id, message.group))
