@@ -69,10 +69,12 @@ def connect_locally(credentials, port, peer_name="coordinator", timeout=30):
     return connect(credentials, HOST, port, peer_name, Note, Recorder(), LIMITS, timeout)
 
 
-async def open_stock_client(context, port):
+async def open_stock_client(context, port, session=None):
     """Return a socket of the ssl module, which shares no code with the transport's TLS."""
     tcp_socket = socket.create_connection((HOST, port), timeout=30)
-    return await asyncio.to_thread(context.wrap_socket, tcp_socket, server_hostname="coordinator")
+    return await asyncio.to_thread(
+        context.wrap_socket, tcp_socket, server_hostname="coordinator", session=session
+    )
 
 
 @contextlib.asynccontextmanager
@@ -265,6 +267,24 @@ async def test_flooding_peer_is_throttled_and_loses_no_frame(credentials):
 
 
 @run_on_uvloop
+async def test_records_of_one_byte_do_not_block_other_callbacks(credentials):
+    recorder, payload = Recorder(), random.Random(0).randbytes(40_000)
+    async with await listen_locally(credentials["coordinator"], recorder) as listener:
+        with (
+            await open_stock_client(credentials["worker"].client_context, listener.port) as client,
+            contextlib.closing(await recorder.connections.get()),
+        ):
+            for byte in add_prefix(encode_header(Note(0)), len(payload)) + payload:
+                client.send(bytes([byte]))
+            byte_counts = [traffic.received_bytes]
+            while recorder.frames.empty():
+                await asyncio.sleep(0)
+                byte_counts.append(traffic.received_bytes)
+    assert recorder.frames.get_nowait()[1] == payload
+    assert np.diff(byte_counts).max() <= 640 << 10 < byte_counts[-1] - byte_counts[0]
+
+
+@run_on_uvloop
 async def test_handler_exception_is_reported_and_closes_the_connection(credentials):
     reports = []
     asyncio.get_running_loop().set_exception_handler(lambda _, report: reports.append(report))
@@ -303,6 +323,24 @@ async def test_server_refuses_a_client_without_a_certificate(credentials):
             with pytest.raises(ssl.SSLError, match="certificate required"):
                 await asyncio.to_thread(client.recv, 1)
             assert recorder.connections.empty()
+
+
+@run_on_uvloop
+async def test_server_resumes_no_session_and_refuses_tls_1_2(credentials):
+    context, recorder, session = credentials["worker"].create_client_context(), Recorder(), None
+    async with await listen_locally(credentials["coordinator"], recorder) as listener:
+        for _ in range(2):
+            with (
+                await open_stock_client(context, listener.port, session=session) as client,
+                contextlib.closing(await recorder.connections.get()) as server,
+            ):
+                server.send(Note(0))
+                await asyncio.to_thread(client.recv, 1)  # Reads any session tickets.
+                assert not client.session_reused
+                session = client.session
+        context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1_2
+        with pytest.raises(ssl.SSLError, match="protocol version"):
+            await open_stock_client(context, listener.port)
 
 
 @run_on_uvloop

@@ -50,6 +50,9 @@ static int decrypt_records(const TlsSession* session, char* output, long capacit
     int error = session->ssl_get_error(session->ssl, size);
     if (error != TLS_ERROR_WANT_READ)
       return error == TLS_ERROR_ZERO_RETURN ? TLS_END_OF_FILE : TLS_FAILURE;
+    /* Tiny or padded records must not keep an event loop in this call. */
+    if (!session->is_blocking && progress->wire_size > progress->size + TLS_RECEIVE_SIZE)
+      return EINTR;
     size = read(session->descriptor, records, sizeof records);
     if (size < 0 && errno == EINTR) continue;
     if (size <= 0) return size ? errno : TLS_END_OF_FILE;

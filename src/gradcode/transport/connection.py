@@ -268,7 +268,7 @@ class Connection:
             output = parser.window or memoryview(bytearray(RECORD_SIZE))
             size = session.receive_into(output)
             traffic.received_bytes += session.received_bytes
-            remaining_bytes -= size
+            remaining_bytes -= max(size, session.received_bytes)
             try:
                 if output is parser.window:
                     parser.advance(size, self)
@@ -277,7 +277,7 @@ class Connection:
             except (FrameError, MemoryError) as error:
                 logger.warning("closing the connection to %s: %r", self.peer.name, error)
                 self.close(str(error))
-            if size < len(output):
+            if not session.may_have_input:
                 if isinstance(session.receive_error, ssl.SSLEOFError):
                     self._handle_end_of_file()
                 elif session.receive_error:

@@ -158,6 +158,7 @@ class TlsSession:
             tcp_socket.fileno(),
             tcp_socket.getblocking(),
         )
+        self.may_have_input = True  # After the last call of receive_into.
         self.receive_error: OSError | None = None
         self._unsent_records = memoryview(b"")
         self._encrypted_size = 0  # Of the data that send has not finished.
@@ -198,9 +199,10 @@ class TlsSession:
         return x509.load_der_x509_certificate(ffi.unpack(data[0], size))
 
     def receive_into(self, output: memoryview) -> int:
-        """Return the bytes written: len(output), unless the socket would block or receive_error."""
+        """Return the bytes written. A blocking socket fills output or sets receive_error."""
         status, size, self.received_bytes = kernels.receive_tls_records(self._session, output)
-        if status not in (0, errno.EAGAIN):
+        self.may_have_input = status in (0, errno.EINTR)
+        if not self.may_have_input and status != errno.EAGAIN:
             self.receive_error = _create_error(status)
         return size
 
