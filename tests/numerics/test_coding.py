@@ -50,6 +50,15 @@ def test_encoding_matches_numpy_at_extreme_values(rng, prime, stripe_count):
 
 
 @pytest.mark.parametrize("prime", PRIMES)
+@pytest.mark.parametrize("shard_count", [4, 16, 17])
+def test_arbitrary_shard_messages_decode_to_residues(rng, prime, shard_count):
+    """A relay that signs a sum outside the residues is excluded."""
+    size = coding.get_message_size(LENGTH, 2, prime)
+    messages = [{shard: rng.bytes(size), 40: b"\xff" * size} for shard in range(shard_count)]
+    assert coding.decode_shard_messages(messages, 48, 2, prime, LENGTH).max() < prime
+
+
+@pytest.mark.parametrize("prime", PRIMES)
 @pytest.mark.parametrize("copy_count,stripe_count", [(1, 1), (3, 2), (5, 1), (7, 3)])
 def test_every_sufficient_subset_decodes_exactly(rng, prime, copy_count, stripe_count):
     shards, _, messages, dimension = create_round(rng, prime, 7, copy_count, stripe_count)

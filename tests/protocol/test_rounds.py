@@ -96,6 +96,20 @@ def test_a_patch_never_spends_the_reserve_for_the_terminal_message():
     assert group.kinds == ["first", "terminal"]
 
 
+@pytest.mark.parametrize("late_count", [1, 2])
+def test_late_joint_messages_need_no_terminal_round_at_a_budget_of_four_and_a_half_bits(
+    late_count, monkeypatch
+):
+    monkeypatch.setattr("gradcode.protocol.group.step.has_spare_senders", lambda *_: False)
+    group = Group(worker_count=16, shard_count=2, bit_budget=4.5, audits=None)
+    (first,) = group.rounds.list_headers()
+    group.answer_orders(first.workers[:late_count])
+    group.hedge()
+    group.answer_orders()
+    assert group.is_decoded()
+    assert "terminal" not in group.kinds
+
+
 @pytest.mark.parametrize("shard_count", [2, 4])
 @pytest.mark.parametrize("late_count", [1, 2, 3])
 def test_late_messages_need_no_terminal_round_at_a_budget_of_four_and_a_half_bits(

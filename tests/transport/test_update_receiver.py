@@ -151,6 +151,15 @@ def test_feed_sends_a_subscriber_one_large_update_and_keeps_only_recent_ones():
     assert sent == [("stalled", "0", 0), ("stalled", "0", 1)]
 
 
+def test_feed_stops_sending_small_updates_to_a_stalled_subscriber():
+    sizes, chunk = [], bytes(SUBSCRIPTION_WINDOW_BYTES // 8)
+    feed = ChunkFeed(lambda _, __, chunk: sizes.append(len(chunk)))
+    feed.add_subscription("stalled", Subscription("0", (0,)))
+    for version in range(20):
+        feed.add_chunk(UpdateChunk(str(version), 0), chunk)
+    assert sum(sizes) == SUBSCRIPTION_WINDOW_BYTES
+
+
 @pytest.mark.parametrize(("chunk_size", "expected_count"), [(1000, 1), (2**17, 4), (2**20, 60)])
 def test_worker_renews_its_subscription_before_the_window_ends(chunk_size, expected_count):
     pushed_ids, requests, chunk = [], [], bytes(chunk_size)
