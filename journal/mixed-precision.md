@@ -37,36 +37,67 @@ settings rarely reach it. With DIANA at 251, the gradient error rises from 0.08%
 
 ## Branches that float32 cannot resolve
 
-The gradient jumps where a ReLU's or the pinball loss's argument crosses zero. If the argument is
-within float32 rounding of zero, float32 and float64 may take different branches, and one outlying
-sample then moves a segment by about 1%. No float32 implementation avoids this, and both slopes are
-subgradients. So the float64 gradient takes the float32 branch where the argument is within 2^-16
-of its layer's RMS, and nowhere else. "Strict" below is without this rule.
+The gradient jumps where a ReLU's or the pinball loss's argument crosses zero, and float32 and
+float64 may take different branches there. In revision 2 the reference followed float32 within 2^-16
+of zero. Against a strict reference, 5 of 360 sampled versions at 4093 exceeded the bound, by up to
+1.87 times. Over about 500 consecutive versions of the flights table, the largest jump alone was 2.4
+bounds at 4093 and 0.22 at 251.
 
-Recomputing such samples in float64 during training would remove the difference. It needs another
-pass over the weights for an estimated sixth of all shards, and was not built.
+| Option | Verdict |
+| --- | --- |
+| Add the ties' jumps to the stored bound | Needs a new verified value per segment, and leaves the error in the gradient. Not built. |
+| Recompute only the tie's own sum | The rounding of earlier layers remains. Not built. |
+| Resolve only above the prime 251 | A jump grows as the batch shrinks or a block dies, so 0.22 is no margin. Not built. |
+| A float64 forward pass of every sample with a tie | Nearly what happens at 4093: 5% at 4M parameters, 20% at 200M. |
+| **The same, but for ReLU only if the jumps are large** | 2.5% at 4M and 1% at 200M, at 251. |
+
+The costs are median ratios of a shard's CPU time in revisions 3 and 2, alternating in one process
+on a busy machine: 205 samples, 600 shards at 4M and 30 at 200M. The ratios of the totals were 2.8%
+and 3.8%, and other runs at 4M gave medians of 2.3% to 3.5%. At 4M the float64 passes take 0.9%;
+the rest is the search for ties, which the product's last loop could do instead.
+
+A tie is an argument below `2^-23 * sqrt(depth)` times its row's RMS. On four models of up to 4M
+parameters, the float32 error near zero had an RMS of 0.02 to 0.13 of this and a maximum of 0.70.
+The rule fails if all of a row's arguments cancel, which a test constructed and no run showed. The
+forward values are continuous, so only the backward pass changes, where each jump's size is known.
+
+## Spikes, which sampled versions had missed
+
+Comparing all 500 versions at a learning rate of 0.03, a batch of 64 and the default prime found 6
+whose int16 rounding alone was 0.64 to 1.15 bounds, more than the slack. The scales of inactive units
+had shrunk, and when the units came back, overflows enlarged them only until the integers fit the
+repair range. The limit of 1,023 had applied only to predictions. Exceeding the limit is now an
+overflow: that run has 27 overflows instead of 12, and its worst segment is at 0.79.
+
+A barely active unit's value is mostly float32 error. In a constructed segment of such units, the
+error was 173 bounds. A floor of 2^-20 of the largest scale removes that; in ordinary runs the scales
+span 2^9.
+
+Wrong guess: that 1,023 was low enough. With it, a synthetic table (seed 977) at 10M parameters and
+4093 had one of 88 versions at 1.03. The limit is now 511, which doubles the quantization error at
+4093 from 0.4% to 0.8%. That table was replaced by a new one, not run again. The limit is empirical;
+`float32` does not need it.
 
 ## Result
 
-`benchmarks/error_bound.py`, 1,000 steps, batch 2,048, 40 versions a run. The largest error of any
-segment over its bound; in parentheses, the strict figure where it is above 1, and the number of
-versions. Flights and tourism are the public tables of `benchmarks/public_data`; the synthetic table
-is `gradcode generate --series 3000 --days 500 --seed 41`.
+`benchmarks/error_bound.py`, 1,000 steps, batch 2,048, against the strict reference. It compares 40
+evenly spaced versions and those with unusually large integers. The cells have the largest error of
+any segment over its bound, and the number of versions. No constant was chosen on these tables: two
+are from `benchmarks/public_data`, and one is `gradcode generate --series 5000 --days 400 --seed 1201`.
 
-| Parameters, prime | Flights | Tourism | Synthetic |
+| Parameters, prime | M3 monthly | Employment | Synthetic |
 | --- | --- | --- | --- |
-| 2M, 251 | 0.78 * | 0.79 * | 0.78 * |
-| 10M, 251 | 0.78 * | 0.78 * | 0.78 * |
-| 2M, 4093 | 0.85 (1.09; 1) | 0.80 | 0.94 (1.87; 1) |
-| 10M, 4093 | 0.87 † | 0.81 † | 0.80 * |
+| 2M, 251 | 0.78 (73) | 0.78 (58) | 0.78 (75) |
+| 10M, 251 | 0.78 (77) | 0.78 (79) * | 0.78 (70) * |
+| 2M, 4093 | 0.78 (68) | 0.78 (75) | 0.78 (73) |
+| 10M, 4093 | 0.78 (69) | 0.78 (66) | 0.81 (82) |
 
-\* With the input layer still in int16, which only adds error.
-† Strict was not measured. Earlier runs of these cells gave 1.14 (2 versions) and 1.07 (1 version).
+\* With the limit of 1,023, and seed 977 for the synthetic table. Six runs at 251 that were made
+with both limits gave equal figures.
 
-The table was measured with a limit of 2,047. The 0.94 is one segment of a block's `down` matrix,
-whose int16 error was 0.17%. That thin margin led to the limit of 1,023, which only coarsens scales.
-Only that cell was run again: 0.82, strict 0.87, with a median bound of 0.75% of the norm, not 0.58%.
-The limit on the int16 error is empirical, not proved. `float32` removes it.
+At 262,144 parameters and a batch of 512, three runs of 4,000 steps stayed at 0.78, and no bound
+exceeded 0.44 of the gradient's norm. With 480 workers at 4093 and the limit of 1,023, 10 of 100
+versions gave at most 0.81.
 
 ## Which gradient replay holds a job to
 
