@@ -109,7 +109,7 @@ fell to 1.34 over 300 as the probations grew. The slowest of seven combinations 
 idle progress with parts and sums just inside their timeouts, held 1.39 over
 200 steps. So the search is no upper bound.
 
-### Open: groups that take turns in a large fleet
+### Groups that take turns in a large fleet
 
 Every worker is forgiven one point in 20 versions, whatever the fleet's size, but one late group
 delays all. If the four workers of each group withhold their parts in one version of 20, few of them
@@ -126,6 +126,23 @@ At 480 workers over 60 steps, late attestations gave 1.42 and relays that drop t
 
 Forgiving in inverse proportion to the number of groups should bound the share of delayed steps at
 any size. It is not done: at 480 workers an honest worker could then be late with an attestation
-only once in 68 versions, and how often that happens on real machines has not been measured. The
-other way is a cheaper hedge: four late workers now cost about three timeouts in sequence.
-`test_slowdown.py` keeps the case as an expected failure.
+only once in 68 versions, and how often that happens on real machines has not been measured. In the
+model of that fleet it is once in 35.
+
+A [cheaper hedge](shard-codewords.md) solved it, with 64 versions in which no shard counts on such a
+worker: 1.05 at 160 workers and 1.12 at 480, over 60 steps. The new form had attacks of its own:
+
+| Attack | Before | After | Change |
+| --- | --- | --- | --- |
+| All four workers of a shard withhold their reports, with slow sums; 160 workers | 1.52 | 1.06 | They get different shards. |
+| The same in turns, with late parts and attestations | 1.51 | 1.23; 1.35 at 480 | The same |
+| The first at 4.5 bits, 48 workers | 1.59 | 1.01 | Slow workers stay as spare senders. |
+
+A search of 125 strategies at 8.5 bits and 48 workers, before these two changes, reached 1.48 over 40
+steps and 1.30 over 150.
+
+### Open: a budget of 4.5 bits
+
+A search of 98 strategies holds 1.83 over 150 steps; the same strategy gives 1.27 at 8.5 bits. With
+four of 16 workers on probation or excluded, a group has no spare sender. It uses the joint codeword
+and computes two shards in sequence, which alone costs about 1.45. The rest was not analysed.

@@ -63,6 +63,5 @@ other, and a step waits for the slowest of 30 groups and 48 relays.
 ## Not tried
 
 - Use the workers' own relays beside the separate ones, to halve the bytes per relay.
-- Do not count a worker as silent while most of the fleet is.
 - Move the leader's 48 sums and its update chunks to bulk streams.
 - Forgive penalties at a rate that falls with the number of groups ([adversary.md](adversary.md)).

@@ -72,4 +72,7 @@ parameters on four cores the largest had 94 MB (mean 65). With the limit on the 
 (mean 51), though the leader recomputed 95% of the shards in that run and 68% in the first, and other
 changes lie between them. Without trusted audits, the largest of 80 workers had 71 MB.
 
+With 256 workers on those cores, beside a simulation, steps took 15 s, seven attempts were refused,
+mostly for starved dispatchers, and the largest worker reached 80.7 MB. 1,000 workers have not run.
+
 The limit costs 2% where computation limits the rate (0.585 s against 0.573 s in the model).
