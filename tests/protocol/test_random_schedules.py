@@ -29,6 +29,10 @@ def test_a_random_schedule_keeps_every_promise(seed):
     run_schedule(draw_schedule(seed))
 
 
+def test_a_small_fleet_recovers_after_every_worker_has_withheld_its_progress():
+    run_schedule(draw_schedule(800200))
+
+
 def test_a_seed_gives_the_same_trace_in_another_process():
     digests = [
         subprocess.check_output(

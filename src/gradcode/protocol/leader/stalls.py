@@ -60,11 +60,7 @@ def judge_blockage(
 ) -> Stall | None:
     """placement is the one that a new attempt would get."""
     attempt = step.attempt
-    blocked = {
-        group: blockage
-        for group, (blockage, reported_at) in step.blockages.items()
-        if now - reported_at < BLOCKAGE_SECONDS and step.awaits_workers(group)
-    }
+    blocked = _find_blockages(step, now)
     if not blocked:
         return None
     if isinstance(placement, str):
@@ -101,6 +97,9 @@ def measure_stuck_seconds(step: Step, backoff_factor: int, now: float) -> float:
     if idle_seconds < latencies.stall_timeout or _list_update_blockages(step, now):
         return 0.0
     copy_count = spec.code.holder_count + spec.config.coding.signer_count
+    awaited_count = sum(map(step.awaits_workers, range(len(attempt.groups))))
+    if 0 < awaited_count == len(_find_blockages(step, now)):
+        copy_count = 0  # Workers with a long queue would still report shards.
     backlog = 4 + copy_count * spec.shard_count / max(1, len(attempt.fleet.workers))
     timeout = latencies.stall_timeout + backlog * latencies.shard
     timeout += compute_timeout(latencies.part, 8)
@@ -129,6 +128,14 @@ def list_unready_names(step: Step, now: float) -> list[str]:
     if now - attempt.started_at < UNREADY_FACTOR * (times[index] - attempt.started_at):
         return []
     return [name for b in _list_update_blockages(step, now) for name in b.missing_names]
+
+
+def _find_blockages(step: Step, now: float) -> dict[int, Blockage]:
+    return {
+        group: blockage
+        for group, (blockage, reported_at) in step.blockages.items()
+        if now - reported_at < BLOCKAGE_SECONDS and step.awaits_workers(group)
+    }
 
 
 def _list_update_blockages(step: Step, now: float) -> list[Blockage]:
