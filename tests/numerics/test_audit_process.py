@@ -48,8 +48,8 @@ class AuditedJob:
 
     def check_version(self, version):
         """Return whether a child computed the shard."""
-        weights = self.weights * np.float32(1 + version / 100)
-        arguments = (weights, version, version % 4, self.scales / np.float32(version))
+        weights = self.weights * np.float32(1 + version / 1000)
+        arguments = (weights, version, version % 4, self.scales / np.float32(1 + version % 8))
         result, expected = (j.compute_shard(*arguments) for j in (self.resources, self.reference))
         assert np.array_equal(result.quantized.values, expected.quantized.values)
         assert np.array_equal(result.quantized.energies, expected.quantized.energies)
