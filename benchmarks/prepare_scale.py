@@ -71,16 +71,13 @@ def main():
     parser.add_argument("--series", type=int, default=100_000)
     parser.add_argument("--order", choices=["series", "date"], default="series")
     parser.add_argument("--appends", type=int, default=4, help="days, each with 0.1%% new series")
-    parser.add_argument("--block-steps", default="256")
     arguments = parser.parse_args()
     table = arguments.directory / f"{arguments.series}-by-{arguments.order}"
     if not table.exists():
         generate_table(table, arguments.series, arguments.order)
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
         location, day_path = Path(directory, "dataset"), Path(directory, "day.parquet")
-        seconds, cpu_seconds, gigabytes = run_prepare(
-            table, location, "--block-steps", arguments.block_steps
-        )
+        seconds, cpu_seconds, gigabytes = run_prepare(table, location)
         size, written_sizes, ratios, durations = measure_size(location), [], [], []
         print(
             f"{table.name}: {measure_size(table) / 1e9:.2f} GB to {size / 1e9:.2f} GB in "

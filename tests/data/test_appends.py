@@ -4,6 +4,7 @@ import hashlib
 import random
 import shutil
 from collections import Counter
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -19,12 +20,20 @@ from data.data_fixtures import (
     prepare_rows,
     read_series,
     run_command,
+    train_weights,
     write_csv,
     write_table,
 )
 from msgspec.structs import replace
 
-from gradcode.data import dataset_writer, group_writer, groups, parquet_files, worker_pool
+from gradcode.data import (
+    block_schedule,
+    dataset_writer,
+    group_writer,
+    groups,
+    parquet_files,
+    worker_pool,
+)
 from gradcode.data.blobs import open_input_reader
 from gradcode.data.dataset import find_dataset
 from gradcode.data.prepare import PrepareOptions, prepare_dataset
@@ -49,8 +58,9 @@ def list_files(location):
 
 @pytest.fixture
 def small_layout(monkeypatch):
-    """Several groups, pages, slabs and splits in a table of a few series."""
+    """Several groups, block spans, pages, slabs and splits in a table of a few series."""
     monkeypatch.setattr(groups, "GROUP_VALUE_COUNT", 4)
+    monkeypatch.setattr(block_schedule, "MIN_GROUP_COUNTS", {64: 1, 256: 2})
     monkeypatch.setattr(dataset_writer, "PAGE_GROUP_COUNT", 2)
     monkeypatch.setattr(group_writer, "MAX_SLAB_CELL_COUNT", 100)
     monkeypatch.setattr(parquet_files, "MIN_SPLIT_ROW_COUNT", 100)
@@ -204,26 +214,44 @@ def test_each_new_day_writes_at_most_five_times_its_size(tmp_path):
 
 
 @pytest.mark.long
-def test_block_steps_bounds_every_append_and_keeps_the_digest_of_one_prepare(tmp_path):
-    ids = [f"lane-{index}" for index in range(100)]
+def test_each_append_is_bounded_while_a_small_dataset_grows(tmp_path, monkeypatch):
+    monkeypatch.setattr(groups, "GROUP_VALUE_COUNT", 64)
+    ids = [f"lane-{index:04}" for index in range(2500)]
 
-    def prepare_days(name, days, *options):
-        table = write_csv(tmp_path / "table.csv", build_rows(ids, days))
-        run_command("prepare", table, tmp_path / name, *options)
+    def prepare_table(name, rows, *options):
+        run_command("prepare", write_csv(tmp_path / "table.csv", rows), tmp_path / name, *options)
         return sum(path.stat().st_size for path in (tmp_path / name / "blobs").iterdir())
 
-    def read_digest(name):
-        return find_dataset(str(tmp_path / name)).digest
-
-    size = prepare_days("appended", range(260), "--block-steps=16")
-    for day in range(260, 324):
-        previous_size, size = size, prepare_days("appended", [day], "--append")
+    rows = build_rows(ids[:100], range(260))
+    size = prepare_table("appended", rows)
+    for day in range(260, 328):
+        new_rows = build_rows(ids[:100] if day < 324 else ids, [day])
+        previous_size, size = size, prepare_table("appended", new_rows, "--append")
         assert size - previous_size <= 5 * (tmp_path / "table.csv").stat().st_size
-    prepare_days("short", range(324), "--block-steps=16")
-    prepare_days("default", range(324))
-    assert read_digest("appended") == read_digest("short") != read_digest("default")
-    prepare_days("appended", [323], "--append", "--block-steps=256")
-    assert read_digest("appended") == read_digest("default")
+        rows += new_rows
+    prepare_table("whole", rows)
+    appended, whole = (find_dataset(str(tmp_path / name)) for name in ("appended", "whole"))
+    assert len(appended.manifest.group_starts) >= block_schedule.MIN_GROUP_COUNTS[64]
+    assert appended.digest == whole.digest
+
+
+def test_blocks_are_long_from_the_time_at_which_enough_groups_begin(tmp_path, monkeypatch):
+    monkeypatch.setattr(groups, "GROUP_VALUE_COUNT", 1)  # Each series is a group.
+    monkeypatch.setattr(block_schedule, "MIN_GROUP_COUNTS", {64: 2, 256: 3})
+    first_days = {"a": 0, "b": 300, "c": 600}
+    rows = [row for name, day in first_days.items() for row in build_rows(name, range(day, 900))]
+    dataset = prepare_rows(tmp_path, rows)
+    bounds = np.array(dataset.store.list_time_ranges(dataset.read_panel(0)))
+    starts, stops = (bounds - dataset.manifest.start).T
+    assert [(stops - starts)[stops <= day].max() for day in (300, 600, 900)] == [16, 64, 256]
+
+
+def test_append_converts_a_dataset_without_group_starts(tmp_path):
+    old_rows, new_rows = build_rows("ab", range(150)), build_rows("a", [150])
+    table, location = write_csv(tmp_path / "old.csv", old_rows), str(tmp_path / "old")
+    prepare_dataset(str(table), location, DataConfig(), PrepareOptions(expects_appends=False))
+    run_command("prepare", write_csv(tmp_path / "day.csv", new_rows), location, "--append")
+    assert find_dataset(location).digest == prepare_rows(tmp_path, old_rows + new_rows).digest
 
 
 def build_format_1_rows(ids, days):
@@ -270,6 +298,20 @@ def test_job_resumes_on_its_state_until_that_is_pruned(tmp_path):
     run_command("prepare", table, location, "--append", "--prune")
     with pytest.raises(InputError, match="was pruned"):
         resume_inputs(spec, location, tmp_path / "run")
+
+
+@pytest.mark.parametrize("names", [("table.csv", "dataset"), ("dataset", "table.csv")])
+def test_job_resumes_on_either_a_table_or_its_prepared_dataset(tmp_path, names):
+    for directory, day_count in ((tmp_path, 60), (tmp_path / "other", 61)):
+        table = write_table(directory / "table.csv", build_rows("ab", range(day_count)))
+        run_command("prepare", table, directory / "dataset")
+    spec = create_spec(tmp_path / "run", tmp_path / names[0])
+    inputs = resume_inputs(spec, tmp_path / names[1], tmp_path / "work")
+    assert inputs.manifest == spec.inputs.manifest
+    assert np.array_equal(train_weights(replace(spec, inputs=inputs), 1), train_weights(spec, 1))
+    with suppress(InputError):
+        inputs = resume_inputs(spec, tmp_path / "other" / names[1], tmp_path / "work")
+        assert inputs.manifest != spec.inputs.manifest
 
 
 def test_job_on_a_table_of_format_1_resumes_on_its_own_copy(tmp_path, format_1_location):

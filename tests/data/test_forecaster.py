@@ -243,7 +243,8 @@ def test_wape_of_seasonal_naive(tmp_path):
 def test_manifest_depends_on_content_and_lists_every_blob(table, tmp_path):
     run_command("prepare", table, tmp_path / "dataset")
     spec = create_spec(tmp_path / "first", tmp_path / "dataset")
-    assert spec.inputs.manifest == create_spec(tmp_path / "second", table).inputs.manifest
+    run_command("prepare", table, copy := tmp_path / "copy")
+    assert spec.inputs.manifest == create_spec(tmp_path / "second", copy).inputs.manifest
     read_blob = open_input_reader(spec.inputs)
     job_blobs, dataset_blobs = list_blobs(spec.inputs, read_blob)
     assert job_blobs == [path.name for path in (tmp_path / "first" / "blobs").iterdir()]

@@ -137,8 +137,9 @@ def server_url(tmp_path):
         server.shutdown()
 
 
-def test_http_urls(tmp_path, server_url, expected_digest):
-    write_csv(tmp_path / "table.csv", ROWS)
+def test_http_urls(tmp_path, server_url):
+    config = DataConfig(str(write_csv(tmp_path / "table.csv", ROWS)))
+    expected_digest = resolve_dataset(config, tmp_path / "local")[0].digest
     pq.write_table(build_arrow_table(), tmp_path / "table.parquet")
     for name in ("table.csv", "table.parquet", "table.csv?signature=1", "dataset"):
         dataset, _ = resolve_dataset(DataConfig(f"{server_url}/{name}"), tmp_path / "dataset")

@@ -4,13 +4,15 @@ import threading
 
 import numpy as np
 import pytest
-from data.data_fixtures import FIRST_DATE, build_rows, create_spec, prepare_table, write_csv
+from data.data_fixtures import FIRST_DATE, build_rows, create_spec, write_csv
 
 from gradcode.data import dataset as dataset_module
 from gradcode.data.blobs import open_blob_reader
 from gradcode.data.cache import BoundedCache
 from gradcode.data.dataset import Dataset
+from gradcode.data.sources import resolve_dataset
 from gradcode.data.windows import WindowReader, concatenate_windows, get_shard_series
+from gradcode.schema.config import DataConfig
 
 DAY_COUNT, CONTEXT_LENGTH, HORIZON = 600, 56, 14
 FIRST_INDEX = np.datetime64(FIRST_DATE).astype(int)
@@ -20,7 +22,7 @@ FIRST_INDEX = np.datetime64(FIRST_DATE).astype(int)
 def location(tmp_path_factory):
     directory = tmp_path_factory.mktemp("windows")
     rows = build_rows([f"lane-{index:03d}" for index in range(150)], range(DAY_COUNT))
-    prepare_table(write_csv(directory / "table.csv", rows), directory)
+    resolve_dataset(DataConfig(str(write_csv(directory / "table.csv", rows))), directory)
     return directory
 
 

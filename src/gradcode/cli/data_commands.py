@@ -99,13 +99,6 @@ def add_commands(subparsers: Subparsers) -> None:
         help="memory for the rows that are sorted at once (default: 268 per core, and at most a "
         "quarter of the available memory)",
     )
-    parser.add_argument(
-        "--block-steps",
-        type=int,
-        choices=[16, 64, 256],
-        help="time steps of the longest block; fewer make the largest append smaller and reads "
-        "slower (default: the dataset's, else 256)",
-    )
     stages = parser.add_argument_group(
         "several machines", "run --scan on each of N machines, then --write, then --commit on one"
     ).add_mutually_exclusive_group()
@@ -188,7 +181,6 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
         replaces_values=arguments.replace,
         identical_files=arguments.identical_files,
         memory_limit=arguments.memory_mb and arguments.memory_mb * 10**6,
-        block_steps=arguments.block_steps,
     )
     inputs = arguments.table, arguments.dataset, load_job_config(arguments.job, arguments.set).data
     if not (arguments.scan or arguments.write or arguments.commit):

@@ -20,12 +20,12 @@ from gradcode.data.blobs import (
     write_blob,
     write_chunks,
 )
+from gradcode.data.block_schedule import GroupStarts, compute_span_starts
 from gradcode.data.covariates import fit_numeric_covariate, fit_static_covariate
 from gradcode.data.dataset import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.data.frequency import Frequency
 from gradcode.data.group_writer import GroupWriter, WriteSettings
 from gradcode.data.groups import (
-    BLOCK_SPANS,
     NO_END,
     NO_START,
     PAGE_GROUP_COUNT,
@@ -59,7 +59,7 @@ class WritePlan(Struct, frozen=True):
     first_incomplete: int | None  # The time indices of periods that the rows cover only in part.
     last_incomplete: int | None
     replaces_values: bool = False  # Whether a new value replaces a stored sum.
-    block_steps: int = BLOCK_SPANS[0]
+    group_starts: GroupStarts | None = None  # As in Manifest.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -111,12 +111,18 @@ class PartWriter:
         self._source, self._summary, self._plan = source, summary, plan
         config, read_blob = plan.config, open_blob_reader(plan.location)
         adds_values = config.duplicates == "sum" and not plan.replaces_values
+        span_starts = compute_span_starts(plan.group_starts, plan.frequency)
+        self._has_new_spans = base is not None and span_starts != compute_span_starts(
+            base.manifest.group_starts, plan.frequency
+        )
         self._settings = WriteSettings(
-            config, plan.frequency, adds_values, bool(base), read_blob, plan.block_steps
+            config, plan.frequency, adds_values, bool(base), read_blob, span_starts
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
-        self._keys = sorted({"", *summary.group_keys, *(entry.key for entry in self._base_entries)})
+        self._keys = sorted(
+            {"", *summary.group_starts, *(entry.key for entry in self._base_entries)}
+        )
         self._defers_sync = len(self._keys) >= MIN_DEFERRED_GROUP_COUNT
         self._written: dict[int, _GroupResult] = {}  # By group index, after an earlier tile.
 
@@ -162,7 +168,7 @@ class PartWriter:
         if not new.ids and rows.start == rows.stop:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
-        if entry is None or new.ids or rows != slice(0, len(group.ids)):
+        if entry is None or new.ids or self._has_new_spans or rows != slice(0, len(group.ids)):
             blobs = BlobBatch(plan.location, self._defers_sync)
             known_digests = set(list_group_blobs(entry, group.blocks) if entry else ())
             write_data = partial(
@@ -271,7 +277,7 @@ def write_manifest(parts: Sequence[PartSummary], plan: WritePlan) -> Dataset:
         start=min(group.start for group in groups),
         target_count=sum(group.target_count for group in groups),
         incomplete_indices=tuple(index for index in incomplete_indices if index is not None),
-        block_steps=plan.block_steps,
+        group_starts=plan.group_starts,
     )
     digest = write_blob(plan.location, msgspec.json.encode(manifest))
     return Dataset(digest, open_blob_reader(plan.location))

@@ -57,7 +57,7 @@ class WriteSettings(Struct, frozen=True):
     adds_values: bool  # False: a new value replaces the stored one.
     replaces_static_values: bool
     read_blob: BlobReader
-    block_steps: int
+    span_starts: dict[int, int]  # See compute_block_bounds.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -248,7 +248,7 @@ class GroupWriter:
             where=has_target, initial=np.iinfo(records.indices.dtype).min
         )
         end = max(int(group.ends.max()), int(last_index) + 1 if has_target.any() else NO_END)
-        compute_bounds = partial(compute_block_bounds, group.key, end, self._settings.block_steps)
+        compute_bounds = partial(compute_block_bounds, group.key, end, self._settings.span_starts)
         indices = [_list_distinct(records.indices, allows_superset=not self._old.blocks)]
         if self._old.blocks:
             has_value = ~np.all([np.isnan(values) for values in records.values], axis=0)

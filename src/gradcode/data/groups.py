@@ -1,12 +1,12 @@
 """The stored structure of a dataset of format 2 (journal/dataset-format-2.md).
 
 Series are sorted by id. A group starts at each id whose hash is a multiple of the mean group
-size, so a new series changes only its own group. A group's times are cut into blocks of
+size, so a new series changes only its own group. A group's times are cut into blocks of up to
 BLOCK_SPANS[0] steps, and into shorter ones around its last target, so a new day rewrites little.
 The layout is a function of the content, whatever the appends that led to it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -77,16 +77,19 @@ def get_mean_group_size(channel_count: int) -> int:
 
 
 def compute_block_bounds(
-    group_key: str, group_end: int, max_span: int, indices: IntegerArray
+    group_key: str, group_end: int, span_starts: Mapping[int, int], indices: IntegerArray
 ) -> tuple[IntegerArray, IntegerArray]:
     """Return the start and the stop of the block that holds each time index.
 
     Each group has its own phase, so that the groups merge their short blocks on different days.
+    A block of a span in span_starts must stop after the time index of that span.
     """
     phase = derive_seed("block phase", group_key) % BLOCK_SPANS[0]
     spans = np.full(len(indices), BLOCK_SPANS[-1])
-    for span in reversed(BLOCK_SPANS[BLOCK_SPANS.index(max_span) : -1]):
-        spans[(indices - phase) // span != (group_end - phase) // span] = span
+    for span in reversed(BLOCK_SPANS[:-1]):
+        starts = indices - (indices - phase) % span
+        excludes_end = starts != group_end - (group_end - phase) % span
+        spans[excludes_end & (starts + span > span_starts.get(span, NO_END))] = span
     starts = indices - (indices - phase) % spans
     return starts, starts + spans
 

@@ -9,7 +9,7 @@ from msgspec import Struct
 from gradcode.common.hashing import Buffer
 from gradcode.data.blocks import PlaneLayout
 from gradcode.data.frequency import Frequency, IntegerArray
-from gradcode.data.groups import BLOCK_SPANS, NO_END, Page
+from gradcode.data.groups import NO_END, Page
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 
@@ -55,9 +55,9 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
     start: int = NO_END  # The first time index that has a target and is complete.
     target_count: int = 0
     incomplete_indices: tuple[int, ...] = ()  # Their targets are stored, but read as absent.
-    # The longest block. Below 256 it bounds the appends to a small dataset, but adds to the blobs
-    # that every job reads; lower it only if writes are costly (journal/dataset-format-2.md).
-    block_steps: int = BLOCK_SPANS[0]
+    # The time indices at which the earliest groups begin, which limit the length of the blocks
+    # (data/block_schedule.py). None: no limit.
+    group_starts: dict[str, int] | None = None
 
 
 class Pointer(Struct, frozen=True, omit_defaults=True):

@@ -19,6 +19,7 @@ from gradcode.common.parallel import get_core_count
 from gradcode.data import added_files
 from gradcode.data.added_files import IdenticalFiles
 from gradcode.data.blobs import open_blob_reader, read_chunks, write_chunks, write_file
+from gradcode.data.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
 from gradcode.data.calendar_inference import (
     TimestampError,
     extend_frequency,
@@ -29,7 +30,7 @@ from gradcode.data.chunks import list_conventions
 from gradcode.data.dataset import Dataset, read_pointer
 from gradcode.data.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
 from gradcode.data.frequency import Frequency
-from gradcode.data.groups import BLOCK_SPANS
+from gradcode.data.groups import NO_START
 from gradcode.data.manifest import DATASET_FORMAT_VERSION, POINTER_FILE, Pointer
 from gradcode.data.row_sources import DatasetSource, RowSource, TableSource
 from gradcode.data.sources import merge_dataset_config
@@ -56,7 +57,7 @@ class PrepareOptions(Struct, frozen=True):
     identical_files: IdenticalFiles = "error"
     memory_limit: int | None = None  # Bytes for the rows that are sorted at once.
     frequency: Frequency | None = None  # The interval and the slots that the table must have.
-    block_steps: int | None = None  # None: the dataset's Manifest.block_steps, else the default.
+    expects_appends: bool = True  # False: the longest blocks, whatever the number of groups.
 
     def choose_memory_limit(self) -> int:
         available_size = int(MEMORY_FRACTION * psutil.virtual_memory().available)
@@ -94,6 +95,14 @@ def adapt_dataset(dataset: Dataset, expected: Frequency, location: str) -> Datas
         new_frequency = match_frequency(summary.decode_times(), config, expected)
     except TimestampError as error:
         raise InputError(_describe_dataset_error(error)) from error
+    return copy_dataset(dataset, new_frequency, location, summary)
+
+
+def copy_dataset(
+    dataset: Dataset, new_frequency: Frequency, location: str, summary: TableSummary | None = None
+) -> Dataset:
+    """Write dataset to location with new_frequency and the longest blocks."""
+    config, frequency = dataset.manifest.config, dataset.manifest.frequency
     indices = np.array(dataset.manifest.incomplete_indices, np.int64)
     new_indices = new_frequency.compute_indices(frequency.compute_times(indices))
     is_first = indices < dataset.manifest.start
@@ -127,8 +136,6 @@ class Preparation:
             self.pointer, self.base = pointer, Dataset(pointer.manifest, open_blob_reader(location))
             config = merge_dataset_config(self.base, config)
         self.config = config
-        default_block_steps = self.base.manifest.block_steps if self.base else BLOCK_SPANS[0]
-        self.block_steps = options.block_steps or default_block_steps
         self.source: RowSource = TableSource(
             list_table_files(table, config, directory, location), config
         )
@@ -143,10 +150,30 @@ class Preparation:
     def _read_base_times(self, base: Dataset) -> TimeSummary:
         if self.pointer and self.pointer.time_summary:
             return decode_time_summary(read_chunks(base.read_blob, list(self.pointer.time_summary)))
-        self._base_summary = TableScanner(DatasetSource(base), self.config, 0).scan_table(
-            (), Part()
-        )
-        return self._base_summary.decode_times()
+        return self._scan_base(base).decode_times()
+
+    def _scan_base(self, base: Dataset) -> TableSummary:
+        if self._base_summary is None:
+            scanner = TableScanner(DatasetSource(base), self.config, 0)
+            self._base_summary = scanner.scan_table((), Part())
+        return self._base_summary
+
+    def _find_group_starts(self, summary: TableSummary, frequency: Frequency) -> GroupStarts:
+        """Return Manifest.group_starts for the rows of the table and of the dataset before it."""
+
+        def convert_to_indices(starts: GroupStarts) -> GroupStarts:
+            keys = [key for key, timestamp in starts.items() if timestamp != NO_START]
+            # Without its UTC offset, the least timestamp has the least index.
+            times = get_clock_times(np.array([starts[key] for key in keys], np.int64))
+            return dict(zip(keys, frequency.compute_indices(times).tolist(), strict=True))
+
+        parts = [convert_to_indices(summary.group_starts)]
+        if base := self.base:
+            base_starts = base.manifest.group_starts
+            if base_starts is None or base.manifest.frequency != frequency:
+                base_starts = convert_to_indices(self._scan_base(base).group_starts)
+            parts.append(base_starts)
+        return select_earliest_starts(merge_group_starts(parts))
 
     def plan_dataset(self, summary: TableSummary) -> tuple[WritePlan, TimeSummary]:
         """Choose the calendar. Also return the times of the table and of the dataset before it."""
@@ -168,7 +195,9 @@ class Preparation:
             message = describe_timestamp_error(error, self.source, summary, config)
             raise InputError(message or _describe_dataset_error(error)) from error
         first, last = find_incomplete_periods(times, frequency, config)
-        settings = self._options.replaces_values, self.block_steps
+        options = self._options
+        starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
+        settings = options.replaces_values, starts
         return WritePlan(self.location, config, frequency, first, last, *settings), times
 
     def drop_repeated_files(self, summary: TableSummary) -> TableSummary:
@@ -184,12 +213,11 @@ class Preparation:
         return replace(summary, splits=[s for s in summary.splits if s.key[0] not in indices])
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
-        """Return the writer of the new files. A base of another calendar or layout is rewritten."""
+        """Return the writer of the new files. A base of another calendar or format is rewritten."""
         base = self.base
         if base and (
             base.manifest.format_version != DATASET_FORMAT_VERSION
             or base.manifest.frequency != plan.frequency
-            or base.manifest.block_steps != plan.block_steps
         ):
             base = convert_dataset(base, plan, self.memory_limit, self._base_summary)
         return PartWriter(self.source, summary, base, plan)

@@ -63,7 +63,7 @@ def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, 
         location = split_state(config.path)[0]
         return dataset, location if "://" in location else str(Path(location).resolve())
 
-    from gradcode.data.prepare import prepare_dataset
+    from gradcode.data.prepare import PrepareOptions, prepare_dataset
     from gradcode.data.synthetic import generate_history, write_history
 
     with tempfile.TemporaryDirectory(prefix="gradcode-history-") as directory:
@@ -71,6 +71,7 @@ def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, 
             table = f"{directory}/history.parquet"
             has_covariates = bool(config.static_columns or config.future_columns)
             write_history(Path(table), generate_history(has_covariates=has_covariates))
-        prepared = prepare_dataset(table, str(work_directory), config)
+        options = PrepareOptions(expects_appends=False)
+        prepared = prepare_dataset(table, str(work_directory), config, options)
     logger.info("%s", describe_table(prepared))
     return prepared.dataset, None

@@ -27,8 +27,7 @@ class _StageFile(Struct, Generic[Result]):
 
 def _digest_inputs(preparation: Preparation, summary: TableSummary | None = None) -> str:
     names = [name.rpartition("/")[2] for name in preparation.source.file_names]
-    settings = preparation.config, preparation.block_steps
-    return compute_object_digest((names, settings, preparation.pointer, summary))
+    return compute_object_digest((names, preparation.config, preparation.pointer, summary))
 
 
 def _write_result(

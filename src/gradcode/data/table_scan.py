@@ -9,11 +9,12 @@ import numpy as np
 import pyarrow.compute as pc
 from msgspec import Struct
 
+from gradcode.data.block_schedule import GroupStarts, merge_group_starts
 from gradcode.data.calendar_inference import TimestampError
 from gradcode.data.chunks import Chunk, Conventions, hash_ids, list_conventions, mix_bits
 from gradcode.data.conventions import Evidence, choose_conventions
 from gradcode.data.frequency import IntegerArray
-from gradcode.data.groups import get_mean_group_size
+from gradcode.data.groups import NO_START, get_mean_group_size
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.data.sorted_chunks import SortedChunk, compute_memory_size, sort_chunk
 from gradcode.data.timestamps import (
@@ -50,7 +51,7 @@ class SplitSummary(Struct, frozen=True, array_like=True):
 
 class TableSummary(Struct, frozen=True):
     splits: list[SplitSummary]  # Those that have rows.
-    group_keys: list[str]
+    group_starts: GroupStarts  # Timestamps; NO_START for a key without a target.
     time_summary: bytes
     column_names: list[str]
     conventions: list[str | None]  # Per column after the id, if the whole table has one.
@@ -72,7 +73,7 @@ class _SplitResult(Struct):
     timestamps: list[int] = []
     fingerprint: int = 0
     memory_size: int = 0
-    group_keys: list[str] = []
+    group_starts: list[GroupStarts] = []
     times: list[TimeSummary] = []
     chunks: list[SortedChunk] = []
 
@@ -98,7 +99,7 @@ class TableScanner:
         self._memory_size = multiprocessing.get_context("fork").Value("q")
         # Each process remembers what it has reported, so that its later results are small.
         self._lock = threading.Lock()
-        self._group_keys: set[str] = set()
+        self._group_starts: GroupStarts = {}
         empty = np.unique(np.zeros(0, np.int64))  # Its first call imports modules: before the fork.
         self._sample_hashes = self._timestamps = self._target_timestamps = empty
         self.chunks: dict[SplitKey, list[SortedChunk]] | None = None
@@ -124,13 +125,26 @@ class TableScanner:
         sample = hashes[chunk.series_codes[rows]], timestamps[chunk.time_codes[rows]]
         return merge_time_summaries([TimeSummary(new, new_targets, *sample)])
 
+    def _find_group_starts(self, chunk: Chunk, key_codes: IntegerArray) -> GroupStarts:
+        """Return the starts of the series of key_codes that precede those already reported."""
+        starts = np.full(len(chunk.ids), NO_START)
+        is_key = np.zeros(len(chunk.ids), bool)
+        is_key[key_codes] = True
+        rows = np.flatnonzero(is_key.take(chunk.series_codes) if len(key_codes) else [])
+        rows = rows[~np.isnan(chunk.values[0][rows])]
+        np.minimum.at(starts, chunk.series_codes[rows], chunk.timestamps[chunk.time_codes[rows]])
+        items = zip(chunk.ids.take(key_codes).to_pylist(), starts[key_codes].tolist(), strict=True)
+        with self._lock:
+            known = self._group_starts
+            new = {key: start for key, start in items if key not in known or start < known[key]}
+            known.update(new)
+        return new
+
     def _add_chunk(self, result: _SplitResult, chunk: Chunk) -> None:
         hashes, size = hash_ids(chunk.ids), compute_memory_size(chunk)
         group_size = get_mean_group_size(1 + len(self._config.future_columns))
-        group_keys = set(chunk.ids.take(np.flatnonzero(hashes % group_size == 0)).to_pylist())
-        with self._lock:
-            result.group_keys += group_keys - self._group_keys
-            self._group_keys |= group_keys
+        key_codes = np.flatnonzero(hashes % group_size == 0)
+        result.group_starts.append(self._find_group_starts(chunk, key_codes))
         result.times.append(self._summarize_times(chunk, hashes))
         result.row_count += len(chunk.series_codes)
         result.memory_size += size
@@ -192,7 +206,7 @@ class TableScanner:
             keys.__contains__,
             lambda key, parse: self._scan_split(key, parse, choices[key[0]]),
         )
-        group_keys = sorted({key for result in results for key in result.group_keys})
+        starts = merge_group_starts(part for result in results for part in result.group_starts)
         empty = TimeSummary(*[np.zeros(0, np.int64)] * 4)
         times = merge_time_summaries(
             [empty, *(part for result in results for part in result.times)]
@@ -214,9 +228,7 @@ class TableScanner:
             for result in results
         ]
         names = results[0].names if results else []
-        return TableSummary(
-            splits, group_keys, encode_time_summary(times), names, _find_shared(splits)
-        )
+        return TableSummary(splits, starts, encode_time_summary(times), names, _find_shared(splits))
 
     def _check_id_columns(self, results: Sequence[_SplitResult]) -> None:
         files = {
@@ -236,7 +248,7 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
     splits = sorted((split for part in summaries for split in part.splits), key=lambda s: s.key)
     return TableSummary(
         splits,
-        sorted({key for part in summaries for key in part.group_keys}),
+        merge_group_starts(part.group_starts for part in summaries),
         encode_time_summary(merge_time_summaries([part.decode_times() for part in summaries])),
         next((part.column_names for part in summaries if part.splits), []),
         _find_shared(splits),

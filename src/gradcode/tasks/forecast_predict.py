@@ -53,7 +53,8 @@ def _prepare_table(
     table: str, location: str, config: DataConfig, model: ForecastModel
 ) -> PreparedTable:
     """The training job's READING_KEYS apply only to a table that is unreadable without them."""
-    options = PrepareOptions(frequency=model.description.architecture.features.frequency)
+    frequency = model.description.architecture.features.frequency
+    options = PrepareOptions(frequency=frequency, expects_appends=False)
     try:
         return prepare_dataset(table, location, config, options)
     except InputError as error:

@@ -22,6 +22,16 @@ class _TaskManifest(Struct):
     dataset: str | None
 
 
+def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: Path) -> bool:
+    """Return whether dataset has the rows of expected, a job's copy; if so, it has been written."""
+    from gradcode.data.prepare import copy_dataset
+
+    if dataset.manifest.target_count != expected.manifest.target_count:
+        return False
+    copy = copy_dataset(dataset, dataset.manifest.frequency, str(work_directory))
+    return copy.digest == expected.digest
+
+
 def prepare_resumed_inputs(
     stored: JobSpec, config: JobConfig, work_directory: Path, read_stored_blob: BlobReader
 ) -> JobInputs:
@@ -32,6 +42,9 @@ def prepare_resumed_inputs(
 
     def prepare_state(location: str) -> JobInputs:
         return prepare(replace(config, data=replace(config.data, path=f"{location}@{digest}")))
+
+    def prepare_copy() -> JobInputs:
+        return replace(prepare_state(str(work_directory)), dataset_location=None)
 
     digest = msgspec.json.decode(
         read_stored_blob(stored.inputs.manifest), type=_TaskManifest
@@ -45,15 +58,23 @@ def prepare_resumed_inputs(
         try:
             current.read_blob(digest)
         except FileNotFoundError:
+            if stored.inputs.dataset_location is None and _reproduce_job_dataset(
+                Dataset(digest, read_stored_blob), current, work_directory
+            ):
+                return prepare_copy()
             raise InputError(
                 f"cannot resume job {stored.job_id}: the content of its inputs has changed; "
                 f"data.path = {path!r} is another dataset, or its state {digest} was pruned"
             ) from None
         logger.info("The dataset has changed since the job started; the job keeps its state.")
         return prepare_state(split_state(path)[0])
-    if stored.inputs.dataset_location is not None:
-        return prepare(config)
-    dataset = Dataset(digest, read_stored_blob)
+    dataset = None if stored.inputs.dataset_location else Dataset(digest, read_stored_blob)
+    if dataset is None or dataset.manifest.group_starts is not None:
+        # The job started on the output of `prepare`, which has other blocks than a job's copy.
+        from gradcode.data.prepare import prepare_dataset
+
+        prepared = prepare_dataset(path, str(work_directory), config.data) if path else None
+        return prepare_copy() if prepared and prepared.dataset.digest == digest else prepare(config)
     if dataset.manifest.format_version > 1:
         return prepare(config)
     # No table gives a dataset of format 1, so the job's own copy stands in for the table.
@@ -61,4 +82,4 @@ def prepare_resumed_inputs(
         if not (work_directory / "blobs" / blob_digest).exists():
             write_blob(str(work_directory), read_stored_blob(blob_digest))
     logger.info("The job keeps the data that it started with; data.path is not read again.")
-    return replace(prepare_state(str(work_directory)), dataset_location=None)
+    return prepare_copy()
