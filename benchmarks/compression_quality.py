@@ -17,6 +17,7 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import create_job_spec
 from gradcode.tasks.registry import create_task, prepare_inputs
+from gradcode.tasks.validation import WINDOW_PREFIX
 from gradcode.training import chain, optimizer
 from gradcode.training.numerics import Numerics
 
@@ -127,7 +128,8 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         spec, task = create_job(arguments, Path(directory))
         weights, report = (train_compressed if arguments.prime else train_float32)(spec, task)
-        metrics = {name: round(value, 5) for name, value in task.evaluate(weights).items()}
+        values = task.evaluate(weights)
+    metrics = {key: round(values[key], 5) for key in values if not key.startswith(WINDOW_PREFIX)}
     print(json.dumps(vars(arguments) | {"shard_count": spec.shard_count} | report | metrics))
 
 

@@ -150,3 +150,35 @@ def test_gate_needs_the_margin_and_most_windows(baseline, wape, win_count, expec
     metrics |= {f"{baseline}_wape": 1, f"{baseline}_wins": win_count}
     assert judge_quality(GATED, 1, metrics).result == expected_result
     assert judge_quality(TrainingConfig(quality_gate=False), 200, metrics).result == "off"
+
+
+@pytest.mark.parametrize("baseline", ["seasonal_naive", "previous_model"])
+@pytest.mark.parametrize(
+    ("wape", "standard_error", "margin", "expected_result"),
+    [
+        (1.3, 0.2, 0.1, "passed"),
+        (1.3, 0.15, 0.1, "failed"),
+        (1.6, 9, 0.1, "failed"),
+        (1.01, 9, 0, "failed"),
+    ],
+)
+def test_gate_needs_a_significant_or_a_large_excess(
+    baseline, wape, standard_error, margin, expected_result
+):
+    metrics = {"validation_wape": wape, f"{baseline}_wape": 1}
+    metrics[f"{baseline}_standard_error"] = standard_error
+    config = TrainingConfig(quality_gate=True, quality_margin=margin)
+    assert judge_quality(config, 1, metrics).result == expected_result
+
+
+def test_standard_error_agrees_with_a_bootstrap(tmp_path, stores):
+    spec, weights = train_on_stores(tmp_path, stores, 2)
+    differences, volume = [], 0
+    for _, windows, forecasts in open_task(spec).iterate_validation_forecasts(weights):
+        medians, naive = forecasts[:, :, 1], windows.history[:, -52:-44]
+        errors = np.abs(np.stack([medians, naive]) - windows.targets).sum(axis=2)
+        differences.extend(errors[0] - errors[1])
+        volume += windows.targets.sum()
+    samples = np.random.default_rng(0).choice(differences, (4000, len(differences)))
+    standard_error = judge_model(spec, weights)[1]["seasonal_naive_standard_error"]
+    assert standard_error == pytest.approx(samples.sum(axis=1).std() / volume, rel=0.05)

@@ -12,6 +12,10 @@ from gradcode.schema.config import TrainingConfig
 QUALITY_GATE_VERSION = 200
 # The prefix of each baseline's metrics, and its name in a reason.
 BASELINES = {"seasonal_naive": "seasonal naive", "previous_model": "the previous model"}
+CRITICAL_VALUE = 1.645  # In standard errors: a one-sided test at the 5% level.
+# With few series, or one that dominates, no excess is significant. Beyond this many times
+# training.quality_margin, it need not be.
+MAX_INSIGNIFICANT_MARGINS = 5
 
 
 class QualityVerdict(Struct, frozen=True):
@@ -24,7 +28,7 @@ def judge_quality(
     config: TrainingConfig, version: int, metrics: Mapping[str, float]
 ) -> QualityVerdict:
     """Fail a model whose WAPE exceeds that of a baseline by more than config.quality_margin, if
-    that baseline also wins most of the validation windows."""
+    that baseline also wins most of the validation windows and the excess is significant."""
     wape, margin = metrics.get("validation_wape"), config.quality_margin
     baselines = [name for name in BASELINES if f"{name}_wape" in metrics]
     if wape is None or not baselines:
@@ -35,8 +39,13 @@ def judge_quality(
         value, win_count = metrics[f"{name}_wape"], metrics.get(f"{name}_wins", window_count)
         clause = f"{BASELINES[name]} has {value:.4g}"
         if wape > value * (1 + margin) and 2 * win_count > window_count:
-            clause += f", which it exceeds by more than {100 * margin:g}%,"
-            is_deficient = True
+            standard_error = metrics.get(f"{name}_standard_error", 0.0)
+            max_excess = MAX_INSIGNIFICANT_MARGINS * margin * value
+            if wape - value > min(CRITICAL_VALUE * standard_error, max_excess):
+                clause += f", which it exceeds by more than {100 * margin:g}%,"
+                is_deficient = True
+            else:
+                clause += f", not significantly less at a standard error of {standard_error:.2g},"
         clauses.append(f"{clause} and wins {win_count:g} of {window_count:g} windows")
     reason = "; ".join([f"validation WAPE is {wape:.4g}", *clauses])
     if config.quality_gate is False:

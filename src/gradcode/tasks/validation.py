@@ -10,6 +10,8 @@ from gradcode.schema.task import FloatArray, Task
 from gradcode.tasks.forecast_features import forecast_seasonal_naive
 
 WINDOW_PREFIX = "window_"
+# The suffixes of the terms of both WAPEs. There is a term for each series in each window.
+MODEL_TERM, NAIVE_TERM = "validation_term", "seasonal_naive_term"
 
 
 class ForecastErrors:
@@ -18,6 +20,7 @@ class ForecastErrors:
     def __init__(self, season_length: int) -> None:
         self._season_length = season_length
         self._totals: defaultdict[int, np.ndarray] = defaultdict(lambda: np.zeros(4))
+        self._series_errors: dict[str, float] = {}
 
     def add_forecasts(self, window_index: int, windows: Windows, forecasts: FloatArray) -> None:
         targets, is_present = windows.targets, ~np.isnan(windows.targets)
@@ -26,9 +29,16 @@ class ForecastErrors:
             terms = [forecasts - targets, naive - targets, targets, is_present]
             sums = [np.abs(term[is_present]).sum(dtype=np.float64) for term in terms]
             self._totals[window_index] += sums
+            errors = np.abs(terms[:2]).sum(axis=2, dtype=np.float64, where=is_present)
+            for series, (error, naive_error) in zip(windows.series, errors.T, strict=True):
+                prefix = f"{WINDOW_PREFIX}{window_index}_series_{series}_"
+                self._series_errors |= {
+                    prefix + MODEL_TERM: error,
+                    prefix + NAIVE_TERM: naive_error,
+                }
 
     def compute_metrics(self) -> dict[str, float]:
-        """Return both WAPEs over all windows and, after WINDOW_PREFIX and an index, for each.
+        """Return both WAPEs and, after WINDOW_PREFIX, their terms and the WAPEs of each window.
 
         If every target is zero, the errors are divided by the number of targets.
         """
@@ -39,11 +49,14 @@ class ForecastErrors:
         for prefix, (error, naive_error, volume, target_count) in totals.items():
             metrics[f"{prefix}validation_wape"] = float(error / (volume or target_count))
             metrics[f"{prefix}seasonal_naive_wape"] = float(naive_error / (volume or target_count))
+        for key, error in self._series_errors.items():
+            volume, target_count = totals[""][2:]
+            metrics[key] = float(error / (volume or target_count))
         return metrics
 
 
 def compute_validation_metrics(job: JobRecord, task: Task, weights: FloatArray) -> dict[str, float]:
-    """Return the metrics of task.evaluate, with each baseline's WAPE and the windows it wins."""
+    """Return the metrics of task.evaluate, and those that compare it with each baseline."""
     values = task.evaluate(weights)
     metrics = {key: value for key, value in values.items() if not key.startswith(WINDOW_PREFIX)}
     keys = [key for key in values if key not in metrics and key.endswith("validation_wape")]
@@ -52,13 +65,19 @@ def compute_validation_metrics(job: JobRecord, task: Task, weights: FloatArray) 
     baselines = {
         "seasonal_naive": [values[k.replace("validation", "seasonal_naive")] for k in keys]
     }
+    terms = {key: value for key, value in values.items() if key.endswith(MODEL_TERM)}
+    baseline_terms = {"seasonal_naive": [values[k.replace(MODEL_TERM, NAIVE_TERM)] for k in terms]}
     if job.has_previous_model:
         previous_values = task.evaluate(task.create_weights())
         metrics["previous_model_wape"] = previous_values["validation_wape"]
         baselines["previous_model"] = [previous_values[key] for key in keys]
+        baseline_terms["previous_model"] = [previous_values[key] for key in terms]
     metrics["validation_windows"] = float(len(keys))
     for name, wapes in baselines.items():
         metrics[f"{name}_wins"] = float(
             sum(wape < values[key] for key, wape in zip(keys, wapes, strict=True))
         )
+        differences = np.subtract(list(terms.values()), baseline_terms[name])
+        if np.isfinite(differences).all():
+            metrics[f"{name}_standard_error"] = float(np.sqrt(len(terms) * differences.var()))
     return metrics
