@@ -156,8 +156,8 @@ def test_gate_needs_the_margin_and_most_windows(baseline, wape, win_count, expec
 @pytest.mark.parametrize(
     ("wape", "standard_error", "margin", "expected_result"),
     [
-        (1.3, 0.2, 0.1, "passed"),
-        (1.3, 0.15, 0.1, "failed"),
+        (1.3, 0.13, 0.1, "passed"),
+        (1.3, 0.12, 0.1, "failed"),
         (1.6, 9, 0.1, "failed"),
         (1.01, 9, 0, "failed"),
     ],
@@ -182,3 +182,14 @@ def test_standard_error_agrees_with_a_bootstrap(tmp_path, stores):
     samples = np.random.default_rng(0).choice(differences, (4000, len(differences)))
     standard_error = judge_model(spec, weights)[1]["seasonal_naive_standard_error"]
     assert standard_error == pytest.approx(samples.sum(axis=1).std() / volume, rel=0.05)
+
+
+@pytest.mark.parametrize(("revision", "expected_weight"), [(2, None), (3, 0.5)])
+def test_export_blends_in_seasonal_naive_where_that_validates_better(
+    tmp_path, revision, expected_weight
+):
+    targets = [(50 if day < 60 else 200) + 10 * (day % 7) for day in range(99)]
+    rows = [("a", get_date(day), target) for day, target in enumerate(targets)]
+    table, model = write_csv(tmp_path / "table.csv", rows), tmp_path / "model"
+    export_model(create_spec(tmp_path / "run", table, revision=revision), model)
+    assert load_model(str(model)).description.seasonal_naive_weight == expected_weight

@@ -27,8 +27,8 @@ class QualityVerdict(Struct, frozen=True):
 def judge_quality(
     config: TrainingConfig, version: int, metrics: Mapping[str, float]
 ) -> QualityVerdict:
-    """Fail a model whose WAPE exceeds that of a baseline by more than config.quality_margin, if
-    that baseline also wins most of the validation windows and the excess is significant."""
+    """Fail a model whose WAPE exceeds that of a baseline by significantly more than
+    config.quality_margin, if that baseline also wins most of the validation windows."""
     wape, margin = metrics.get("validation_wape"), config.quality_margin
     baselines = [name for name in BASELINES if f"{name}_wape" in metrics]
     if wape is None or not baselines:
@@ -41,11 +41,11 @@ def judge_quality(
         if wape > value * (1 + margin) and 2 * win_count > window_count:
             standard_error = metrics.get(f"{name}_standard_error", 0.0)
             max_excess = MAX_INSIGNIFICANT_MARGINS * margin * value
-            if wape - value > min(CRITICAL_VALUE * standard_error, max_excess):
+            if wape - value > min(margin * value + CRITICAL_VALUE * standard_error, max_excess):
                 clause += f", which it exceeds by more than {100 * margin:g}%,"
                 is_deficient = True
             else:
-                clause += f", not significantly less at a standard error of {standard_error:.2g},"
+                clause += f", within the margin given a standard error of {standard_error:.2g},"
         clauses.append(f"{clause} and wins {win_count:g} of {window_count:g} windows")
     reason = "; ".join([f"validation WAPE is {wape:.4g}", *clauses])
     if config.quality_gate is False:

@@ -11,7 +11,12 @@ from gradcode.data.windows import Windows
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecast_features import MIN_RELATIVE_SCALE, FeatureSpec, build_batch
+from gradcode.tasks.forecast_features import (
+    MIN_RELATIVE_SCALE,
+    FeatureSpec,
+    build_batch,
+    forecast_seasonal_naive,
+)
 from gradcode.tasks.forecast_network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
@@ -20,7 +25,7 @@ WEIGHTS_FILE = "model.safetensors"
 SEASONAL_BASELINE_VERSION, RELATIVE_SCALE_VERSION = 2, 3
 
 
-class ModelDescription(Struct, frozen=True):
+class ModelDescription(Struct, frozen=True, omit_defaults=True):
     format_version: int
     parameters: int  # The value of model.parameters.
     architecture: Architecture
@@ -28,6 +33,7 @@ class ModelDescription(Struct, frozen=True):
     has_negative_target: bool
     weights_digest: str
     series_ids: list[str]  # One per embedding row.
+    seasonal_naive_weight: float | None = None  # See forecast_windows. None: 0.
 
 
 class ForecastModel(Struct, frozen=True):
@@ -36,19 +42,30 @@ class ForecastModel(Struct, frozen=True):
     weights: FloatArray
 
 
-def choose_export_version(features: FeatureSpec) -> int:
-    """Return the lowest format_version whose readers forecast correctly with features."""
-    if features.min_relative_scale != MIN_RELATIVE_SCALE:
+def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
+    """Return the lowest format_version whose readers forecast correctly."""
+    if features.min_relative_scale != MIN_RELATIVE_SCALE or seasonal_naive_weight:
         return RELATIVE_SCALE_VERSION
     return SEASONAL_BASELINE_VERSION if features.has_seasonal_baseline else 1
 
 
 def forecast_windows(
-    network: Network, weights: FloatArray, windows: Windows, has_negative_target: bool
+    network: Network,
+    weights: FloatArray,
+    windows: Windows,
+    has_negative_target: bool,
+    seasonal_naive_weight: float = 0.0,
 ) -> FloatArray:
-    """Return [sample, horizon, quantile]; non-negative for a series without negative targets."""
-    batch = build_batch(network.architecture.features, windows)
-    forecasts = network.predict_quantiles(weights, batch)
+    """Return [sample, horizon, quantile]; non-negative for a series without negative targets.
+
+    All quantiles are shifted by seasonal_naive_weight times seasonal naive minus the median.
+    """
+    features = network.architecture.features
+    forecasts = network.predict_quantiles(weights, build_batch(features, windows))
+    if seasonal_naive_weight:
+        naive = forecast_seasonal_naive(windows.history, features.season_length, features.horizon)
+        medians = forecasts[:, :, network.architecture.quantiles.index(0.5)]
+        forecasts = forecasts + seasonal_naive_weight * (naive - medians)[:, :, None]
     is_signed = has_negative_target | windows.is_signed | (windows.history < 0).any(axis=1)
     return np.where(is_signed[:, None, None] | ~(forecasts <= 0), forecasts, np.float32(0))
 

@@ -179,7 +179,11 @@ def _write_forecasts(
         _check_future_covariates(features, windows, dates)
         windows = _translate_windows(windows, dataset, features, rows)
         forecasts = forecast_windows(
-            model.network, model.weights, windows, description.has_negative_target
+            model.network,
+            model.weights,
+            windows,
+            description.has_negative_target,
+            description.seasonal_naive_weight or 0.0,
         )
         if len(invalid := np.argwhere(~np.isfinite(forecasts))):
             raise GradcodeError(f"the forecast of {windows.ids[invalid[0, 0]]!r} is not finite")

@@ -15,7 +15,7 @@ from gradcode.data.windows import WindowReader, Windows
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, GradientPart
 from gradcode.tasks.forecast_branches import choose_jump_limit
-from gradcode.tasks.forecast_features import ForecastBatch, build_batch
+from gradcode.tasks.forecast_features import ForecastBatch, build_batch, forecast_seasonal_naive
 from gradcode.tasks.forecast_inputs import read_manifest
 from gradcode.tasks.forecast_model import (
     ForecastModel,
@@ -27,6 +27,8 @@ from gradcode.tasks.forecast_model import (
 from gradcode.tasks.forecast_network import Network
 from gradcode.tasks.forecast_reference import add_reference_gradient
 from gradcode.tasks.validation import ForecastErrors
+
+SEASONAL_NAIVE_WEIGHTS = np.arange(6) / 10  # The candidates. Those above 0.5 gain nothing.
 
 
 class ForecastTask:
@@ -89,15 +91,32 @@ class ForecastTask:
         coverage = covered_count / max(target_count, 1)
         return {**errors.compute_metrics(), "validation_coverage": coverage}
 
+    def _fit_seasonal_naive_weight(self, weights: FloatArray) -> float:
+        """Return the blend with the least validation error (journal/small-tables.md)."""
+        features, errors = self.features, np.zeros(len(SEASONAL_NAIVE_WEIGHTS))
+        if self._spec.revision < 3 or not features.has_seasonal_baseline:
+            return 0.0
+        for _, windows, forecasts in self.iterate_validation_forecasts(weights):
+            medians = forecasts[:, :, self.network.architecture.quantiles.index(0.5)]
+            if not np.isfinite(medians).all():
+                return 0.0
+            naive = forecast_seasonal_naive(
+                windows.history, features.season_length, features.horizon
+            )
+            blends = medians + SEASONAL_NAIVE_WEIGHTS[:, None, None] * (naive - medians)
+            errors += np.nansum(np.abs(blends - windows.targets), axis=(1, 2))
+        return float(SEASONAL_NAIVE_WEIGHTS[errors.argmin()])
+
     def export(self, weights: FloatArray, output_directory: Path) -> None:
-        config = self._spec.config
+        config, seasonal_naive_weight = self._spec.config, self._fit_seasonal_naive_weight(weights)
         description = ModelDescription(
-            choose_export_version(self.features),
+            choose_export_version(self.features, seasonal_naive_weight),
             config.model.parameters,
             self.network.architecture,
             replace(merge_dataset_config(self.dataset, config.data), path=None),
             self.dataset.manifest.has_negative_target,
             compute_digest(weights.data),
             self.dataset.list_series_ids(),
+            seasonal_naive_weight or None,
         )
         save_model(ForecastModel(description, self.network, weights), str(output_directory))
