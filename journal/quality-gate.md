@@ -78,3 +78,24 @@ Six more sets and three earlier dates of the eleven gave two wrong rejections in
 validated at 1.34 on a single window and scored 0.75; flights at 1.16 on three and scored 0.84. A
 margin that passes both would also pass some of the overfitted weekly models above (1.1 to 2.9), so
 it stays at 10%.
+
+## Significance
+
+On the prisoners' only window the model won 56% of the 32 series, and one series made up 82% of the
+excess. I took each series in each window as one sample of the paired difference. The jobs had 200k
+parameters and batches of 1,024, at up to four dates of each set.
+
+| Model | Validation ratio | Excess, in standard errors | Future ratio |
+| --- | --- | --- | --- |
+| Prisoners, default job | 1.34 | 1.0 | 0.75 |
+| House sales, no weight decay | 1.12 | 1.9 | 0.55 |
+| M3 yearly | 1.13 | 2.8 | 1.14; 0.99 with the blend |
+| Weekly ridership, no weight decay, three dates | 1.41 to 1.63 | 3.5 to 6.8 | 0.97 to 1.23 |
+| Flights, two dates | 1.12; 1.18 | over 5 | 1.00; 0.88 |
+
+The excess must now exceed the margin by 1.645 standard errors, which passes the first three rows
+and fails the fourth. When one series dominates, an excess of any size is about one standard error,
+so five margins fail without the test. I chose that limit knowing the prisoners' 34%.
+
+Flights at 1.18 remains a wrong rejection. It lost all three windows and 73% of the samples, so its
+validation holds no sign of the later win.
