@@ -34,3 +34,19 @@ def test_each_record_is_one_json_line():
     }
     assert "ValueError: file" in failed["exception"]
     assert "deprecated" in warning["message"]
+
+
+def test_only_a_write_to_a_reset_connection_is_dropped_from_the_event_loop_errors():
+    program = """
+import asyncio
+from gradcode.monitoring.logs import configure_logging
+
+configure_logging("coordinator-0")
+loop = asyncio.new_event_loop()
+for message in "Fatal error on SSL protocol", "Exception in callback":
+    for text in "the handler is closed", "other":
+        loop.call_exception_handler({"message": message, "exception": RuntimeError(text)})
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, check=True)
+    errors = [json.loads(line)["exception"].split()[-1] for line in result.stderr.splitlines()]
+    assert errors == ["other", "closed", "other"]

@@ -40,10 +40,21 @@ class JsonFormatter(logging.Formatter):
         ).decode()
 
 
+def _is_relevant(record: logging.LogRecord) -> bool:
+    """Reject uvloop's report of its own write to a TLS connection that the peer has reset."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not (
+        record.getMessage().startswith("Fatal error on SSL protocol")
+        and isinstance(error, RuntimeError)
+        and str(error).endswith("the handler is closed")
+    )
+
+
 def configure_logging(node_name: str, level: int = logging.INFO) -> None:
     """Send gradcode's records from level up, and other libraries' warnings, to standard error."""
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("gradcode").setLevel(level)
+    logging.getLogger("asyncio").addFilter(_is_relevant)
     logging.captureWarnings(True)
