@@ -14,6 +14,7 @@ from simulation.cluster import Simulation
 from simulation.promises import find_forged_version
 from simulation.schedule import Fault, Schedule
 
+from gradcode.protocol.leader.verifier import Verifier
 from gradcode.protocol.messages import Assign, Attestation, Progress, Ready
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import Collude, Lie
@@ -100,6 +101,18 @@ def hold_attestations(worker):
     frames, send = [], worker.send
     worker.send = lambda *f: frames.append(f) if isinstance(f[1], Attestation) else send(*f)
     return lambda: [send(*frame) for frame in frames]
+
+
+def test_colluders_that_claim_shards_early_do_not_contradict_their_own_checksums(monkeypatch):
+    """Otherwise a recomputation would stop them, and no collusion test would reach the count."""
+    coding = CodingConfig(max_colluders=7, trusted_audits=False)
+    schedule = replace(ONE_GROUP, coding=coding, group_size=10, shards_per_group=16, step_count=3)
+    schedule = replace(schedule, liar_compute_factor=0.03)
+    disputes = []
+    monkeypatch.setattr(Verifier, "judge_checksums", lambda *arguments: disputes.append(arguments))
+    simulation = Simulation(add_coalition(schedule, schedule.worker_names))
+    simulation.run_until()
+    assert (find_forged_version(simulation), len(disputes)) == (2, 0)
 
 
 def test_a_lie_that_arrives_after_the_save_is_still_excluded():

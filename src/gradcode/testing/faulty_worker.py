@@ -140,6 +140,8 @@ class FaultyWorkerCore(SlowWorkerCore):
             # The dispatcher ignores the claims on shards that it has not dealt to this worker.
             shards = self.job.spec.get_group_shards(self.group)
             frames += [(Progress(step_id, shard, 0.0), b"") for shard in shards]
+        elif isinstance(message, Progress) and lie.strategy == "answer_first":
+            return [(replace(message, checksum=b""), payload)]  # As in the claims.
         elif isinstance(message, Progress) and lie.strategy == "covered":
             if message.shard in step.assignment.shards[: step.assignment.critical_count]:
                 self._announce_copy(step, message.shard)
