@@ -85,3 +85,21 @@ def test_a_group_whose_workers_all_stop_computing_is_refilled():
     names = tuple(probe.leader.core.pipeline.steps[0].attempt.groups[0].by_name)
     stop = Stop(step=1, workers=names, phase="compute", repeat=True)
     finish_simulation(Simulation(replace_fields(schedule, behaviors=(stop,))))
+
+
+def test_a_leader_saves_with_one_candidate_while_a_snapshot_holds_a_state(monkeypatch):
+    def count_peak_candidates(held_count):
+        simulation, counts = Simulation(SCHEDULE), []
+        simulation.run_until(lambda: simulation.leader is not None)
+        pipeline = simulation.leader.core.pipeline
+        monkeypatch.setattr(pipeline._environment, "count_held_states", lambda: held_count)
+
+        def record_count():
+            counts.append(sum(step.candidate is not None for step in pipeline.steps))
+            return pipeline.is_ended
+
+        simulation.run_until(record_count)
+        finish_simulation(simulation)
+        return max(counts)
+
+    assert [count_peak_candidates(held_count) for held_count in (0, 1)] == [2, 1]

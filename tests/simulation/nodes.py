@@ -89,6 +89,9 @@ class LeaderProcess(Process):
         if connection := self.sessions.get(name):
             connection.send(self, message, payload)
 
+    def count_held_states(self) -> int:
+        return 0
+
     def publish_chunk(self, parent_id, index, chunk, relay_names) -> None:
         """Downloads are simulated by their duration alone."""
 

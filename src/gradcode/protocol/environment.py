@@ -40,6 +40,9 @@ class LeaderEnvironment(Environment, Protocol):
 
     def get_unix_time(self) -> float: ...
 
+    def count_held_states(self) -> int:
+        """Return the number of states older than the saved one that a snapshot still occupies."""
+
     def take_traffic(self) -> tuple[int, int]:
         """Return the bytes that all coordinators received and sent since the previous call."""
 
@@ -48,8 +51,8 @@ class LeaderEnvironment(Environment, Protocol):
     ) -> None:
         """Push a chunk of parent_id's update to the workers.
 
-        Workers expect chunk index from relay index modulo the length of their directory, and
-        from the leader if it is empty. A later chunk with the same index replaces this one.
+        Workers expect it from the relays that chunk_routes selects, or from the leader if they
+        have none. A later chunk with the same index replaces this one.
         """
 
     def publish_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:

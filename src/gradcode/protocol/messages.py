@@ -67,7 +67,7 @@ class RelayAddress(Struct, frozen=True, array_like=True):
 
 
 class RelayDirectory(Message, frozen=True):
-    """The relays from which a worker downloads. Update chunk i is at relay i modulo their count."""
+    """The relays from which a worker downloads; see chunk_routes."""
 
     relays: tuple[RelayAddress, ...]
 

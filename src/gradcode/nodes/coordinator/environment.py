@@ -98,6 +98,10 @@ class LeadershipEnvironment(NodeEnvironment):
         self.weights = WeightServer(lambda: job.checkpoint) if job else None
         self.chunk_feed.clear_chunks()
 
+    def count_held_states(self) -> int:
+        job = self._job
+        return int(job is not None and job.held_version not in (None, job.checkpoint.state.version))
+
     def get_unix_time(self) -> float:
         return time.time()
 

@@ -50,6 +50,7 @@ class LoadedJob:
     probe_checks: dict[str, str]
     checkpoint: Checkpoint  # Always of a saved version.
     snapshot_version: int = 0
+    held_version: int | None = None  # Of the snapshot that is being written.
     current_at: float = -math.inf  # A time at which the log had no version after checkpoint.
 
 
@@ -175,7 +176,11 @@ class Standby:
         if version > job.snapshot_version and (is_due or record.state != "running"):
             # The state is freed as soon as it is in the page cache, long before it is on the disk.
             buffers = encode_checkpoint(job.resources.numerics, job.checkpoint)
-            await self._replica.write_snapshot(job_id, version, _iterate_once(buffers))
+            job.held_version = version
+            try:
+                await self._replica.write_snapshot(job_id, version, _iterate_once(buffers))
+            finally:
+                job.held_version = None
             if not self.is_following:
                 job.resources.numerics.optimizer.release_surplus_states()
             job.snapshot_version = version

@@ -190,9 +190,10 @@ class Pipeline:
         if self._ending is not None:
             self._record_ending(*self._ending)
             return
+        candidate_count = MAX_UNSAVED_CANDIDATES - self._environment.count_held_states()
         for index, step in enumerate(self.steps):
             is_parent_verified = index == 0 or self.steps[index - 1].phase == "verified"
-            step.advance(is_parent_verified, index < MAX_UNSAVED_CANDIDATES)
+            step.advance(is_parent_verified, index < candidate_count)
             if not self._review_step(index, step):
                 self._is_stale = True
                 return
