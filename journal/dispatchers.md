@@ -60,8 +60,4 @@ other, and a step waits for the slowest of 30 groups and 48 relays.
   silent until they had caught up. The fault file made every later member of that group a liar too, so
   the run ended with 28 exclusions and no clean digest to compare.
 
-## Not tried
-
-- Use the workers' own relays beside the separate ones, to halve the bytes per relay.
-- Move the leader's 48 sums and its update chunks to bulk streams.
-- Forgive penalties at a rate that falls with the number of groups ([adversary.md](adversary.md)).
+[relay-pipeline.md](relay-pipeline.md) has the next run on 480 machines, and what is still untried.

@@ -37,6 +37,28 @@ cause most of that was not confirmed: see [worker-step.md](worker-step.md).
 
 Not tried: fewer bytes through the tunnel's CPU by relaying on fewer machines.
 
+## With int8 shards and two senders a shard
+
+| Cluster | Mean s | Workers idle | The peer |
+| --- | --- | --- | --- |
+| ded3b14, the leader on an overloaded host | 12.5 | | |
+| The same after that leader was killed | 3.1 | 35% | |
+| 3645c18, other machines | 2.13 | 22% | 9.21 s |
+
+The first row led to the rules for steal time and slow links in
+[leader-handover.md](leader-handover.md). In the second, fast workers stopped at three retained shards
+and waited a second for the key; the last audit ended 4.4 s after the plan. The limit is now four. The
+two clusters differed, so the last row does not isolate that change. For the same reason the ratio to
+the peer is 4.3 on the same machines, but 2.9 against the peer's best run.
+
+The last merged sum arrives 1.46 s after the plan, and the workers' cores are busy for 1.6 s. What is
+left above those floors is the tail of the audits.
+
+A failover took 20 s from the new term to the first version. Workers waited 4.4 s for the parent of the
+former leader's last plan, and then downloaded a snapshot. The new leader's first two optimizer passes
+were slow too; a first touch of memory took 5 s a gigabyte there. Workers now wait for a new plan, and
+followers reserve a leader's three states, which costs them 2.3 GB. A power loss then cost 7.5 s in all.
+
 ## Memory
 
 | Change | Worker GB, without its relay's 0.25 | Leader GB |
@@ -54,3 +76,7 @@ kept all three. The leader held the same rejected weights for four more attempts
 
 One worker of 48 still peaked 0.5 GB above the rest for a moment. [worker-step.md](worker-step.md)
 has the likely cause, and the later changes.
+
+The leader peaked at 13.5 GB on the overloaded host, and at 11.9 GB after a takeover. By the code, it
+keeps up to 1.6 GB of weights for workers that resynchronize, and it held a fourth state while it wrote
+a snapshot. It now builds one candidate fewer during that write, which has not been timed at 200M.

@@ -72,3 +72,20 @@ Rows below 1.4 times the noise get a zero gradient, which is what a float32 run 
 Overall WAPE does not show it: 0.27603 with and 0.27605 without at 251, and 0.27688 and 0.27690 at
 61. Rare series were not scored separately. It is kept because the drift that it prevents grows with
 the length of the run.
+
+## Large embedding tables
+
+All runs above had at most a few thousand series. With 200,000, a batch uses few of the table's
+segments. The scales of the others fell by 30% a step, and their next use wrapped or overflowed. Each
+segment's predicted energy is now at least the median of the table's used segments. The maximum was
+rejected without a run: a few hot rows would coarsen all others until they were dropped as noise.
+
+`benchmarks/compression_quality.py --data`, three groups, batch 3,264, one seed:
+
+| | Wrapped steps, before | After | WAPE, before | After |
+| --- | --- | --- | --- | --- |
+| 4M parameters, 300 steps | 6 | 0 | 0.2281 | 0.2280 |
+| 30M parameters, 60 steps | 28 | 3 | 0.2353 | 0.2353 |
+
+The three that remain are in one segment of the input layer, probably of features that are rarely
+nonzero. Its scale cannot be held, since an unused segment looks like one whose scale is far too coarse.

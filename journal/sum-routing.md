@@ -35,5 +35,7 @@ within one. Real sites charge for that traffic or limit it, so it stays an optio
 
 `merged` from 64M parameters, and `site` below. The threshold is not measured: at 4M only `site` ran
 on real machines, and there the leader receives 14 MB a step, so a hop between sites should cost more
-than it saves. A relay that cannot connect to its root sends its sum to the leader, so closed ports
+than it saves. A later run at 480 workers was inconclusive ([relay-pipeline.md](relay-pipeline.md)).
+
+A relay that cannot connect to its root sends its sum to the leader, so closed ports
 between sites give the behavior of `site`.
