@@ -1,7 +1,53 @@
 # The cost model
 
-The first section describes today's model. The others describe that of release 0.1.0, whose
-collusion risk, calibration runs and cost files are gone.
+The first two sections describe today's model and its predecessor. The others describe that of
+release 0.1.0, whose collusion risk, calibration runs and cost files are gone.
+
+## The refit for one codeword per shard
+
+The model now takes the choice of codeword and the retention of updates and snapshots from the
+protocol. Before the refit it predicted 2.90 and 0.296 s for the two 48-worker runs, which took 2.13
+and 0.186 s. The main error was the 8 ns a byte that it charged to an event loop: most of that work
+is the kernel's and the tunnel's, and runs on any core.
+
+| Constant | Value | From the 48-worker runs |
+| --- | --- | --- |
+| `gradient_ns_per_sample`, `shard_base_seconds` | 0.022, 0.0065 | A shard of 272 samples takes 38 ms at 4M, and 1.58 CPU s at 200M (51% of four cores for 2.13 s, 2.75 shards) |
+| `thread_efficiency` | 0.67 | Workers that limit the step use 75% of four cores |
+| `network_ns_per_byte` | 4.0 | 16% system and softirq time for a calculated 340 MB per machine and step |
+| `speed_log_deviation` | 0.25 | Not fitted: the upper end of the machines' 2 to 3x range in speed |
+| States of the leader and of a follower | 3.2, 3.5 | 9.7 and 8.6 GB with etcd and a dispatcher |
+
+| Run | Use | Measured s | Model s | With equal machines |
+| --- | --- | --- | --- | --- |
+| 200M, 48 workers | fitted | 2.13 | 2.25 (+6%) | 2.25 (+6%) |
+| 4M, 48 workers | fitted | 0.186 | 0.180 (-3%) | 0.166 (-11%) |
+| 4M, 480 workers | held out | 0.357 | 0.313 (-12%) | 0.230 (-36%) |
+
+No constant comes from the 480-worker run, but its result was known when the term for the slowest
+relay was added, so it is not a blind test. Two errors partly cancel there: a relay's CPU time is
+188 ms in the model and 142 ms measured, and the critical path lacks the 0.07 s that the leader's
+event loop takes after the last sum (0.036 s at 48 workers). At 200M, a leader that served snapshots
+after a takeover peaked at 11.9 GB, above the estimate of 11.3 GB.
+
+### A prediction, recorded before the run
+
+```sh
+gradcode plan --workers 480 --sites 3 --worker-cores 4 --coordinator-cores 8 --link-gbit 4 \
+    --steps 5000 --set model.parameters=2e8 --set training.batch_size=32768 \
+    --costs benchmarks/calibration/virtual_machines.toml
+```
+
+| | Predicted |
+| --- | --- |
+| Step | 2.21 s, limited by the workers' CPU; 5,000 steps in 3 h 4 min |
+| Memory of a worker; of its relay | 3.0 GB; 0.33 GB |
+| Memory of the leader | 11.7 GB, of which 1.6 GB only while it serves snapshots |
+| Memory of a follower | 8.8 GB |
+
+The critical path is 1.87 s, against 1.38 s at 48 workers. Only 192 of the 480 workers relay, each
+with 2.5 times the traffic, and the model assumes that the others take over their audits and that a
+relay has all four cores. Both assumptions are optimistic.
 
 ## The model after verification became a count
 

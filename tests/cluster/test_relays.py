@@ -6,7 +6,7 @@ import psutil
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals, list_workers
 
-from gradcode.nodes.coordinator.weight_server import RETAINED_UPDATE_COUNT
+from gradcode.protocol.leader.weight_retention import RETAINED_UPDATE_COUNT
 
 long = pytest.mark.long
 

@@ -112,6 +112,31 @@ def test_workers_relay_by_default(run_plan, options, expected_counts):
     assert (workload["relay_count"], workload["sum_count"]) == expected_counts
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_counts"),
+    [
+        ("", (2, 8)),
+        ("--set coding.shards_per_group=6", (2, 12)),
+        ("--set coding.shards_per_group=8", (3, 16)),
+        ("--set coding.schedule=static", (8, 16)),
+    ],
+)
+def test_group_with_spare_workers_has_two_senders_per_shard(run_plan, options, expected_counts):
+    plan = run_plan(f"--workers 16 {options} --json")
+    assert (plan["workload"]["copy_count"], plan["workload"]["sender_count"]) == expected_counts
+    assert plan["computed_copies"] == 11
+
+
+def test_unequal_speeds_slow_the_relay_phases_only(run_plan, tmp_path):
+    path = tmp_path / "costs.toml"
+    path.write_text("speed_log_deviation = 0.25")
+    options = "--workers 480 --sites 3 --relays 48 --json"
+    equal = run_plan(options)["step_time"]["phases"]
+    unequal = run_plan(f"{options} --costs {path}")["step_time"]["phases"]
+    slower_names = [name for name in equal if unequal[name]["seconds"] > equal[name]["seconds"]]
+    assert slower_names == ["upload", "download"]
+
+
 def test_retention_bounds_the_disk(run_plan):
     def estimate_disk(options):
         return run_plan(f"{options} --json")["resources"]["coordinator_disk_bytes"]

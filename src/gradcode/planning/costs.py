@@ -9,7 +9,7 @@ from msgspec import Struct
 
 class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     # Nanoseconds of one core per parameter.
-    gradient_ns_per_sample: float = 0.034  # With all cores busy.
+    gradient_ns_per_sample: float = 0.022  # With all cores busy.
     gradient_ns_per_shard: float = 1.0  # Reading the weights.
     quantize_ns: float = 0.85  # Per shard.
     fingerprint_ns: float = 0.2  # Per shard.
@@ -20,16 +20,21 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     optimizer_ns: float = 3.0  # Includes the inverse rotation and the quantized update.
     save_ns: float = 2.5  # Packing and hashing.
 
+    # Seconds of one core per shard that do not depend on the number of parameters.
+    shard_base_seconds: float = 0.0065
+
     # Nanoseconds of one core, at each end of a connection.
-    transfer_ns_per_byte: float = 1.3
+    transfer_ns_per_byte: float = 1.3  # TLS and copies, in the thread that serves the connection.
+    network_ns_per_byte: float = 0.0  # In the kernel or a tunnel, on any core, beyond loopback's.
     frame_ns: float = 45_000
     signature_ns: float = 130_000
 
     # Speedup per additional core.
-    thread_efficiency: float = 0.8
+    thread_efficiency: float = 0.67
     optimizer_max_speedup: float = 12.0  # Memory bandwidth limits the leader's passes.
     # Time until the cut, divided by the time of a perfectly balanced schedule.
     schedule_overhead: float = 1.1
+    speed_log_deviation: float = 0.0  # The standard deviation of ln(speed) among machines.
     frames_per_worker: float = 6.0  # At its dispatcher, on the critical path.
     frames_per_copy: float = 3.0  # At the dispatcher: the task, its report and the attestation.
     round_trips_per_step: float = 3.0  # Between the leader and a worker.
@@ -47,8 +52,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     framing_overhead: float = 1.003  # TLS records and padding, as a factor.
 
     # Peak resident memory in multiples of the state.
-    follower_state_count: float = 3.2  # Reserved for a takeover, and a payload.
-    leader_state_count: float = 3  # The saved version and two candidates.
+    follower_state_count: float = 3.5  # Reserved for a takeover, and a payload.
+    leader_state_count: float = 3.2  # The saved version, two candidates and scratch buffers.
 
     # Resident bytes that do not depend on the model.
     worker_base_bytes: float = 25e6

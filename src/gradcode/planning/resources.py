@@ -16,12 +16,15 @@ from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
 from gradcode.planning.workload import Workload, measure_workload
 from gradcode.protocol.group.scheduler import MAX_RETAINED_BYTES, MIN_RETAINED_COUNT
 from gradcode.protocol.leader.recomputer import MAX_CACHED_BYTES
+from gradcode.protocol.leader.weight_retention import (
+    count_retained_snapshots,
+    count_retained_updates,
+)
 from gradcode.schema.job import JobSpec
 
 # A step starts while the previous one is audited and saved.
 STEPS_IN_FLIGHT = 2
 WEIGHT_BUFFER_COUNT = 2
-RETAINED_UPDATE_COUNT = 8  # Of a large model, for workers that have fallen behind.
 
 
 class Resources(Struct, frozen=True):
@@ -64,16 +67,22 @@ def estimate_resources(
     # Whoever decodes the messages keeps each group's sum until its step is verified.
     received_bytes = work.sender_count * work.message_bytes
     received_bytes += STEPS_IN_FLIGHT * spec.group_count * 2 * parameter_count
-    update_bytes, relay_bytes = costs.update_bytes * parameter_count, 0.0
+    update_bytes, relay_bytes = ceil(costs.update_bytes * parameter_count), 0.0
+    retained_bytes = count_retained_updates(update_bytes) * update_bytes
+    sum_bytes = STEPS_IN_FLIGHT * costs.site_sum_bytes * parameter_count
     if work.relay_count:
-        cached_bytes = work.relay_set_count * RETAINED_UPDATE_COUNT * update_bytes
+        cached_bytes = work.relay_set_count * retained_bytes
+        if work.sum_count < work.relay_set_count:  # Relays keep the inputs of a merged sum.
+            received_bytes += work.relay_set_count * sum_bytes
         relay_bytes = costs.relay_base_bytes + (received_bytes + cached_bytes) / work.relay_count
-        received_bytes = STEPS_IN_FLIGHT * work.sum_count * costs.site_sum_bytes * parameter_count
+        received_bytes = work.sum_count * sum_bytes
     base_bytes = costs.coordinator_base_bytes + framework_bytes
     base_bytes += work.dispatcher_count * costs.dispatcher_bytes
     follower_bytes = base_bytes + costs.follower_state_count * state_bytes
     leader_bytes = base_bytes + costs.leader_state_count * state_bytes + received_bytes
-    leader_bytes += STEPS_IN_FLIGHT * payload_bytes + RETAINED_UPDATE_COUNT * update_bytes
+    leader_bytes += STEPS_IN_FLIGHT * payload_bytes + retained_bytes
+    weight_bytes = 4 * parameter_count
+    leader_bytes += count_retained_snapshots(weight_bytes) * weight_bytes
     recomputed_bytes = min(work.trusted_count * 2 * parameter_count, MAX_CACHED_BYTES)
     leader_bytes += STEPS_IN_FLIGHT * recomputed_bytes
     leader_bytes += costs.leader_bytes_per_worker * fleet.worker_count

@@ -6,7 +6,8 @@ limit it only if they saturate a resource.
 """
 
 from collections import defaultdict
-from math import ceil
+from math import ceil, exp
+from statistics import NormalDist
 
 from msgspec import Struct
 
@@ -39,6 +40,11 @@ def _select_slowest(seconds_by_resource: dict[str, float]) -> Duration:
     return Duration(seconds_by_resource[resource], resource)
 
 
+def _estimate_max_slowdown(machine_count: int, costs: Costs) -> float:
+    """Return the median time of the slowest of machine_count machines, relative to one machine."""
+    return exp(costs.speed_log_deviation * NormalDist().inv_cdf(0.5 ** (1 / machine_count)))
+
+
 class _StepModel:
     """Names that end in _cpu are seconds of one core."""
 
@@ -49,6 +55,8 @@ class _StepModel:
         self.relay_speed = self.compute_speed(
             fleet.relay_cores if fleet.relay_count else fleet.worker_cores
         )
+        # A step needs every slice, so it waits for the slowest relay.
+        self.relay_slowdown = _estimate_max_slowdown(work.relay_count or 1, costs)
         self.leader_speed = min(
             self.compute_speed(fleet.coordinator_cores), costs.optimizer_max_speedup
         )
@@ -56,7 +64,7 @@ class _StepModel:
         self.mean_speed = 1 - fleet.straggler_fraction * (1 - 1 / fleet.straggler_factor)
         sample_count = spec.config.training.batch_size / spec.shard_count
         gradient_ns = costs.gradient_ns_per_sample * sample_count + costs.gradient_ns_per_shard
-        self.shard_cpu = self.time_pass(gradient_ns + costs.quantize_ns)
+        self.shard_cpu = costs.shard_base_seconds + self.time_pass(gradient_ns + costs.quantize_ns)
         self.copy_cpu = self.shard_cpu + self.time_pass(costs.fingerprint_ns)
         self.update_bytes = costs.update_bytes * self.parameter_count
         self.sum_bytes = costs.site_sum_bytes * self.parameter_count * work.sum_count
@@ -81,7 +89,8 @@ class _StepModel:
         return ns_per_parameter * 1e-9 * self.parameter_count
 
     def time_bytes(self, byte_count: float) -> float:
-        return byte_count * self.costs.transfer_ns_per_byte * 1e-9
+        ns_per_byte = self.costs.transfer_ns_per_byte + self.costs.network_ns_per_byte
+        return byte_count * ns_per_byte * 1e-9
 
     def time_link(self, byte_count: float) -> float:
         return byte_count * 8e-9 / self.fleet.link_gbit_per_second
@@ -89,9 +98,11 @@ class _StepModel:
     def time_fan(self, role: str, byte_count: float, cpu: float) -> dict[str, float]:
         """Return the times of a node that exchanges byte_count with many workers."""
         work, speed = self.work, self.leader_speed if role == "leader" else self.relay_speed
-        stages = {f"{role} link": self.time_link(byte_count), f"{role} CPU": cpu / speed}
+        slowdown = 1 if role == "leader" else self.relay_slowdown
+        stages = {f"{role} link": self.time_link(byte_count), f"{role} CPU": slowdown * cpu / speed}
         if work.message_bytes / work.slice_count <= MAX_INLINE_SIZE:  # No thread takes the TLS.
-            stages[f"{role} event loop"] = self.time_bytes(byte_count)
+            loop_seconds = byte_count * self.costs.transfer_ns_per_byte * 1e-9
+            stages[f"{role} event loop"] = slowdown * loop_seconds
         return stages
 
     def time_upload(self) -> dict[str, float]:
@@ -170,7 +181,8 @@ class _StepModel:
             busy[resource] = max(busy[resource], seconds) if is_duplex else busy[resource] + seconds
         busy["worker CPU"] += work.copies_per_worker * self.copy_cpu / self.worker_speed
         if work.relay_count and not fleet.relay_count:  # Other workers take over their audits.
-            busy["worker CPU"] += busy.pop("relay CPU") * work.relay_count / fleet.worker_count
+            relay_seconds = busy.pop("relay CPU") / self.relay_slowdown
+            busy["worker CPU"] += relay_seconds * work.relay_count / fleet.worker_count
         busy["worker CPU"] /= self.mean_speed
 
         payload_bytes = estimate_payload_bytes(spec)

@@ -5,6 +5,7 @@ from math import ceil
 from msgspec import Struct
 
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
+from gradcode.protocol.group.shard_rounds import can_code_per_shard
 from gradcode.protocol.leader.dispatchers import count_dispatchers
 from gradcode.protocol.leader.planner import MAX_SLICE_LENGTH, count_hosted_relays
 from gradcode.schema.job import JobSpec
@@ -51,13 +52,19 @@ def _count_relays(spec: JobSpec, fleet: Fleet) -> tuple[int, int]:
 def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Workload:
     """The leader recomputes trusted_count shards, or all if the fleet lacks the signers."""
     coding, code, worker_count = spec.config.coding, spec.code, fleet.worker_count
-    copy_count = code.holder_count if coding.schedule == "static" else spec.contributor_count
-    copy_count = min(copy_count, worker_count // spec.group_count)
+    group_size = worker_count // spec.group_count
+    if can_code_per_shard(spec, group_size):
+        # Every worker computes one shard, and the first copy_count workers of each shard send it.
+        copy_count, critical_count = code.stripe_count, worker_count
+    else:
+        copy_count = code.holder_count if coding.schedule == "static" else spec.contributor_count
+        copy_count = min(copy_count, group_size)
+        critical_count = spec.shard_count * copy_count
     audit_count = max(0, coding.signer_count - copy_count)
     if coding.signer_count > worker_count:
         audit_count, trusted_count = 0, spec.shard_count
-    critical_count = spec.shard_count * copy_count
-    total_count = critical_count + (spec.shard_count - trusted_count) * audit_count
+    remaining_per_shard = max(0, coding.signer_count - critical_count / spec.shard_count)
+    total_count = critical_count + (spec.shard_count - trusted_count) * remaining_per_shard
     set_count, set_size = _count_relays(spec, fleet)
     wave_count = ceil(spec.inputs.parameter_count / MAX_SLICE_LENGTH / (set_size or 1))
     return Workload(
@@ -66,7 +73,7 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
         trusted_count=trusted_count,
         critical_per_worker=critical_count / worker_count,
         copies_per_worker=total_count / worker_count,
-        sender_count=min(critical_count, worker_count),
+        sender_count=min(spec.shard_count * copy_count, worker_count),
         message_bytes=spec.inputs.parameter_count * code.symbol_bits / code.stripe_count / 8,
         slice_count=wave_count * (set_size or 1),
         relay_count=set_count * set_size,

@@ -7,14 +7,15 @@ from dataclasses import dataclass
 
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.nodes.downloads import SNAPSHOT_CHUNK_SIZE
+from gradcode.protocol.leader.weight_retention import (
+    RETAINED_UPDATE_COUNT,
+    count_retained_snapshots,
+    count_retained_updates,
+)
 from gradcode.protocol.messages import SyncReply, SyncRequest, UpdateManifest
 from gradcode.schema.task import FloatArray
 from gradcode.training.chain import Checkpoint
 
-# A large model keeps as many updates as fit in RETAINED_UPDATE_BYTES.
-MIN_RETAINED_UPDATE_COUNT, RETAINED_UPDATE_COUNT = 8, 32
-RETAINED_UPDATE_BYTES = 768 << 20
-MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_BYTES = 3, 1600 << 20  # The newest is kept whatever its size.
 SNAPSHOT_IDLE_SECONDS = 30.0
 # Eight 4-bit updates are as large as a snapshot, so a longer path starts from a new snapshot.
 # Workers that join together share one, which relays then fetch once.
@@ -46,8 +47,7 @@ class WeightServer:
 
     def add_update(self, weights_id: str, update: UpdateManifest, chunks: list[Buffer]) -> None:
         self._updates[weights_id] = (update, dict(zip(update.chunks, chunks, strict=True)))
-        count = min(RETAINED_UPDATE_BYTES // sum(map(len, chunks)), RETAINED_UPDATE_COUNT)
-        self._retained_count = max(count, MIN_RETAINED_UPDATE_COUNT)
+        self._retained_count = count_retained_updates(sum(map(len, chunks)))
         if len(self._updates) > self._retained_count:
             del self._updates[next(iter(self._updates))]
         expiry = time.monotonic() - SNAPSHOT_IDLE_SECONDS
@@ -75,8 +75,8 @@ class WeightServer:
                 snapshot = await asyncio.to_thread(
                     create_snapshot, saved.weights_id, saved.state.weights
                 )
-                count = min(MAX_SNAPSHOT_BYTES // saved.state.weights.nbytes, MAX_SNAPSHOT_COUNT)
-                self._snapshots = [*self._snapshots, snapshot][-max(count, 1) :]
+                count = count_retained_snapshots(saved.state.weights.nbytes)
+                self._snapshots = [*self._snapshots, snapshot][-count:]
             return self._find_snapshot_path(target) or SyncReply(target, "")
 
     def _find_snapshot_path(self, target: str) -> SyncReply | None:

@@ -16,6 +16,7 @@ from gradcode.protocol.group.scheduler import TaskScheduler
 from gradcode.protocol.messages import LEADER, Round
 from gradcode.protocol.rounds import CodedRound, create_shard_rounds
 from gradcode.protocol.timing import compute_timeout
+from gradcode.schema.job import JobSpec
 
 MIN_SPARE_COUNT = 2
 # In median shard durations. Instead of such a worker, another one should compute two shards.
@@ -29,14 +30,18 @@ LATE_VERSION_COUNT = 64
 WITHHELD_MESSAGE_PENALTY = 0.5  # Most of it is still missing when the step is verified.
 
 
-def has_spare_senders(attempt: GroupAttempt, scheduler: TaskScheduler) -> bool:
+def can_code_per_shard(spec: JobSpec, member_count: int, slow_count: int = 0) -> bool:
     """Slow workers may only be spare ones."""
-    spec, coding = attempt.spec, attempt.spec.config.coding
-    spare_count = len(attempt.members) - spec.shards_per_group * spec.code.stripe_count
-    slow_count = len(_list_slow_names(attempt, scheduler))
+    coding = spec.config.coding
+    spare_count = member_count - spec.shards_per_group * spec.code.stripe_count
     return coding.schedule == "adaptive" and spare_count >= max(
         coding.max_stragglers, MIN_SPARE_COUNT, slow_count
     )
+
+
+def has_spare_senders(attempt: GroupAttempt, scheduler: TaskScheduler) -> bool:
+    slow_count = len(_list_slow_names(attempt, scheduler))
+    return can_code_per_shard(attempt.spec, len(attempt.members), slow_count)
 
 
 def _list_slow_names(attempt: GroupAttempt, scheduler: TaskScheduler) -> list[str]:
