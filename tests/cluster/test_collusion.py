@@ -90,10 +90,10 @@ def test_only_the_audit_stops_a_group_of_ten_colluders(start_job, audit_count):
 
 @long
 def test_ten_colluders_that_supply_every_signer_get_through_a_count_of_eight(start_job):
+    """Claims of uncomputed shards would make the colluders late, and the leader would recompute."""
+    attack = {"placement": "one_group", "strategy": "assigned"}
     settings = {"coding.max_colluders": 7, "training.batch_size": 8192}
-    job, colluders = start_attack(
-        start_job, {"placement": "one_group"}, workers=10, settings=settings
-    )
+    job, colluders = start_attack(start_job, attack, workers=10, settings=settings)
     assert is_forgery_saved(job, colluders)
 
 
