@@ -43,10 +43,30 @@ one `prepare`, so a bound of 5 on every day is a bound on every blob, however th
 | 64 | 13; 3.4 | 411 | 0.52 ms |
 | 16 | 4.2; 1.9 | 1,197 | 1.35 ms |
 
-A peak is under 2 MB and rare, while every worker reads the blobs every night. So 256 stays the
-default, and `--block-steps` selects the others.
+An option selected the span at first, which left the default outside the bound. A span chosen from
+the dataset's size would rewrite all of it on the day that it crosses a threshold, and one fixed by the
+first `prepare` would make the digest depend on the appends. So a block's span follows the number of
+groups that had begun by its end, which is a function of the content and stays fixed for old blocks.
 
-The cost is in small datasets: 205 windows take 0.26 ms of CPU in place of 0.18 ms. From 100,000
+The thresholds come from a simulation of group sizes and phases. With a span of 64, 12% of datasets
+exceed 5 at 24 groups and 0.4% at 48; with 256, 18% at 128 groups and 2% at 192. I took 48 and 160,
+which leaves the 100,000-series table its 1,913 blobs and its CPU time (9.4 to 10.3 s against 8.7 to
+11.1 s). A dataset that grew from 16,000 series to 63 groups wrote at most 3.1 times a day.
+
+| Synthetic table, span 256; 16 | Blobs | `prepare` | CPU for 205 windows |
+| --- | --- | --- | --- |
+| 1,000 series, kept unpacked | 21; 102 | 0.17; 0.34 s | 0.31; 0.29 ms |
+| 10,000 series | 118; 602 | 1.1; 1.7 s | 0.95; 1.7 ms |
+
+Nothing appends to a job's own copy of a table, so that keeps the span of 256.
+
+Under 1,000 series a shorter span does not help, because the header lists every block. Over 32 days
+at 300 series, spans of 16, 8 and 4 wrote at most 4.4, 4.7 and 5.7 times a day. With ten years of
+history the span of 16 writes 5.9 on average and at most 8.8, where 256 writes 2.3 and 52. A header in
+pages would remove that; I did not build it. Nor is the split of a group bounded: that needs groups
+that share their old blocks.
+
+Format 2's cost is in small datasets: 205 windows take 0.26 ms of CPU in place of 0.18 ms. From 100,000
 series they take 0.6 to 1.0 ms in place of 6 ms, because a shard's blocks now fit in the cache.
 Skipping the NaN mask of full blocks gained nothing. Keeping a dataset of up to 2M values unpacked
 did: with three versions sharing a core, three times, `load_batch` took 0.69 to 0.78 ms against 1.09

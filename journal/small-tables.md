@@ -118,8 +118,38 @@ Jobs of revision 3 use the 10%. The last horizons were scored once, after that c
 | New: M1 yearly; M3 yearly; M3 other | 0.72; 0.96; 0.70 | 0.73; 0.98; 0.75 |
 | New: tourism yearly; visitor nights; prisoners | 0.91; 1.24; 0.87 | 0.91; **1.23**; 0.75 |
 
-So the gain on new sets is under 1%, and monthly M1 remains a miss. Visitor nights is another, on
+So the gain on new sets is under 1%, and monthly M1 remained a miss. Visitor nights was another, on
 which LightGBM scores 1.27. No variant beat seasonal naive on all 39 horizons.
+
+## A blend fitted on the holdout
+
+The forecast is the network's plus a weight times the distance to seasonal naive. Each weight below
+comes from the validation windows alone. The ratios are from 50 earlier horizons of the 17 sets (200k
+parameters, 200 steps of 1,024). My script printed the last two columns with them, so those are no
+independent test.
+
+| Weight | Geometric mean | Above 1 | Last horizon of monthly M1 | Of visitor nights |
+| --- | --- | --- | --- | --- |
+| 0 | 0.806 | 10 | 1.13 | 1.24 |
+| One for the table, of least error | 0.807 | 7 | 0.99 | 1.24 |
+| **The same, at most 0.5** | 0.804 | 8 | 0.99 | 1.24 |
+| One for the table, by inverse squared error | 0.823 | 8 | 0.98 | 1.08 |
+| Per series, of least error | 0.810 | 6 | 1.09 | 1.16 |
+| The mean of the series' and the table's | 0.802 | 5 | 1.03 | 1.18 |
+| Per series, by inverse squared error | 0.814 | 7 | 0.96 | 1.09 |
+| 1 for a series that loses by 50% | 0.800 | 8 | 1.14 | 1.24 |
+
+The chosen row changes the mean by -0.2%, at a standard error of 0.9%. It trades wins for smaller
+losses: 1.28, 1.26 and 1.14 became 1.08, 1.02 and 0.99, while 0.56 became 0.66. It needs one number
+in the export, and with the limit of 0.5 the covariates always count. The export of a small table now
+reads the validation windows, so retention keeps their blocks with the job's last snapshot.
+
+In the default job, monthly M1 went from 1.13 to 0.98, monthly tourism from 0.98 to 0.81, yearly
+tourism from 0.91 to 0.84, and prisoners from 0.75 to 0.85. The others stayed within 0.03.
+
+No row fixes visitor nights, where the network validates at 0.93. Its forecast lies 6% below seasonal
+naive, and the last horizon 6% above. The six earlier horizons score 1.00, 0.92, 0.88, 0.87, 0.87 and
+0.92, and three seeds 1.20 to 1.23 on the last: the loss belongs to that date.
 
 ## Clipping and the cosine schedule
 
