@@ -12,6 +12,7 @@ import ssl
 import struct
 import threading
 from functools import cache
+from types import SimpleNamespace
 from typing import Any, NewType
 
 from cryptography import x509
@@ -28,7 +29,9 @@ SESSION_LAYOUT = struct.Struct("9P2l")  # TlsSession in tls_records.h.
 
 Context = NewType("Context", object)  # An SSL_CTX.
 ffi: Any = _openssl.ffi
-lib: Any = _openssl.lib
+# cffi resolves a function or a type on first use, and aborts if two threads do so at once.
+lib: Any = SimpleNamespace(**{name: getattr(_openssl.lib, name) for name in dir(_openssl.lib)})
+_CHAR_ARRAY, _STRING_POINTER = ffi.typeof("char[]"), ffi.typeof("char **")
 
 
 def _get_address(pointer: object) -> int:
@@ -36,7 +39,7 @@ def _get_address(pointer: object) -> int:
 
 
 _FUNCTION_ADDRESSES = [
-    _get_address(ffi.addressof(lib, name))
+    _get_address(ffi.addressof(_openssl.lib, name))
     for name in (
         "SSL_read",
         "SSL_write",
@@ -165,7 +168,7 @@ class TlsSession:
 
     def advance_handshake(self) -> bool:
         """Return whether the handshake is complete. If not, wait until the socket is readable."""
-        output = ffi.new("char[]", HANDSHAKE_READ_SIZE)
+        output = ffi.new(_CHAR_ARRAY, HANDSHAKE_READ_SIZE)
         while True:
             lib.ERR_clear_error()
             result = lib.SSL_do_handshake(self._ssl)
@@ -193,7 +196,7 @@ class TlsSession:
         certificate = ffi.gc(
             _require_success(lib.SSL_get_peer_certificate(self._ssl)), lib.X509_free
         )
-        bio, data = ffi.gc(lib.BIO_new(lib.BIO_s_mem()), lib.BIO_free), ffi.new("char **")
+        bio, data = ffi.gc(lib.BIO_new(lib.BIO_s_mem()), lib.BIO_free), ffi.new(_STRING_POINTER)
         _require_success(lib.i2d_X509_bio(bio, certificate))
         size = lib.BIO_get_mem_data(bio, data)
         return x509.load_der_x509_certificate(ffi.unpack(data[0], size))
