@@ -209,3 +209,29 @@ paused leader in seed 7203 to four more versions and three current replicas.
 
 These runs have no evidence for network partitions, for the signed statement that is kept with an
 exclusion, or for the halt after a larger coalition. They bound P4 only by a timeout of 90 s.
+
+## The check after per-shard coding, checksums and the new TLS code
+
+No way was found to save a wrong step. The TLS code keeps every check of certificates, names, pinned
+keys and lengths.
+
+| Found by | Bug | Fix |
+| --- | --- | --- |
+| Reading | P8: resent statements named no job. Jobs with equal initial weights share version 1's parent, so a delayed message excluded honest signers. | They carry the job's id. |
+| Reading | Only plaintext counted toward a connection's turn, so tiny or padded TLS records could hold the event loop. | Wire bytes count. |
+| A storage test | A leader aborted in cffi when two stream threads first used an OpenSSL function at once. A stress program aborted in 7 of 160 runs, and in 0 of 240 afterwards. | Functions are resolved at import. |
+| Seed 800200 | P4: a small, silent fleet waited over 300 s, since the timeout allowed for every queued shard. | No such allowance if every awaited group is blocked. |
+| A handover test | uvloop logged a traceback for its own write to a reset connection. | That one record is dropped. |
+| The negative control | Colluders' early claims had no checksum and their later reports had one, so they exposed themselves. | Both have none. |
+
+| Test | Verdict | Change |
+| --- | --- | --- |
+| Late messages at 4.5 bits | Weaker: it had moved to the per-shard code, with more ticks. | The original runs again on the joint code. |
+| A stalled subscriber | Weaker: nothing bounded small updates. | A test of the byte window |
+| The negative control of ten colluders | Wrong: early claims made the colluders late, and the leader recomputed. It failed 2 of 6 runs, also at d3c3e3a. | They report only computed shards: 12 of 12 pass, with the same assertions. |
+| A known vacancy attracts no worker | Removed with the secret draw. The count holds for any placement. | None |
+| The evidence checker; groups that take turns | Stricter | None |
+| The halt after a late conflict; `replay` after an upgrade; the overdue copy; audit processes | As strict | None |
+
+Read but not fixed: after a failover, a relay can cite parts of every retained attempt, and the new
+leader recomputes each cited group. No step waits for that, but the job's end does.
