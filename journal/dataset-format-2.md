@@ -58,6 +58,7 @@ which leaves the 100,000-series table its 1,913 blobs and its CPU time (9.4 to 1
 | 1,000 series, kept unpacked | 21; 102 | 0.17; 0.34 s | 0.31; 0.29 ms |
 | 10,000 series | 118; 602 | 1.1; 1.7 s | 0.95; 1.7 ms |
 
+From S3, a batch at 10,000 series now makes up to 79 requests with an empty cache, against at most 32.
 Nothing appends to a job's own copy of a table, so that keeps the span of 256.
 
 Under 1,000 series a shorter span does not help, because the header lists every block. Over 32 days

@@ -127,7 +127,8 @@ def test_training_reads_blocks_lazily_and_matches_local_data(proxy, tmp_path):
     local_spec = create_spec(tmp_path / "local", table, **options)
     proxy.get_count = 0
     spec = create_spec(tmp_path / "remote", "s3://freight/dataset", **options)
-    assert spec.inputs.manifest == local_spec.inputs.manifest
+    run_command("prepare", table, dataset := tmp_path / "dataset")
+    assert spec.inputs.manifest == create_spec(tmp_path / "job", dataset, **options).inputs.manifest
     assert proxy.get_count <= 50  # A sample of the panels gives the size of the table.
     proxy.get_count = 0
     task, local_task = open_task(spec), open_task(local_spec)
@@ -137,7 +138,7 @@ def test_training_reads_blocks_lazily_and_matches_local_data(proxy, tmp_path):
         proxy.get_count, start = 0, time.perf_counter()
         batch = task.load_batch(version, 0)
         durations.append(time.perf_counter() - start)
-        assert proxy.get_count <= 32  # Four draws with an empty cache, of about 120 blobs.
+        assert proxy.get_count <= 4 * 28  # Four draws with an empty cache, of about 600 blobs.
         np.testing.assert_array_equal(batch.features, local_task.load_batch(version, 0).features)
     print(f"load_batch: median {np.median(durations):.3f} s, max {max(durations):.3f} s")
 
