@@ -75,8 +75,9 @@ span 2^9.
 
 Wrong guess: that 1,023 was low enough. With it, a synthetic table (seed 977) at 10M parameters and
 4093 had one of 88 versions at 1.03. The limit is now 511, which doubles the quantization error at
-4093 from 0.4% to 0.8%. That table was replaced by a new one, not run again. The limit is empirical;
-`float32` does not need it.
+4093 from 0.4% to 0.8%. With 511, that run's worst segment is at 0.86 over 90 versions. Since that
+table prompted the limit, the results below use another seed. The limit is empirical; `float32` does
+not need it.
 
 ## Result
 
@@ -88,12 +89,13 @@ are from `benchmarks/public_data`, and one is `gradcode generate --series 5000 -
 | Parameters, prime | M3 monthly | Employment | Synthetic |
 | --- | --- | --- | --- |
 | 2M, 251 | 0.78 (73) | 0.78 (58) | 0.78 (75) |
-| 10M, 251 | 0.78 (77) | 0.78 (79) * | 0.78 (70) * |
+| 10M, 251 | 0.78 (77) | 0.78 (58) | 0.78 (73) |
 | 2M, 4093 | 0.78 (68) | 0.78 (75) | 0.78 (73) |
 | 10M, 4093 | 0.78 (69) | 0.78 (66) | 0.81 (82) |
 
-\* With the limit of 1,023, and seed 977 for the synthetic table. Six runs at 251 that were made
-with both limits gave equal figures.
+All twelve runs have the limit of 511. Employment and synthetic at 10M and 251, and the repeat of seed
+977 above, ran at commit b397714 on an AMD EPYC (Zen 5). Six runs at 251 that were made with both
+limits gave equal figures.
 
 At 262,144 parameters and a batch of 512, three runs of 4,000 steps stayed at 0.78, and no bound
 exceeded 0.44 of the gradient's norm. With 480 workers at 4093 and the limit of 1,023, 10 of 100

@@ -131,6 +131,25 @@ gradcode's mean phases with compute stragglers, first run, in ms: compute 118, u
 | Bits per parameter per worker | mean 4.33, maximum 7.10 (9 relay timeouts, 558 resent messages) |
 | `gradcode replay` of all versions | passed |
 
+## Zen 3: 1,000 workers at commit b397714
+
+The same command, three runs, after the limit on each worker's share of audits. PSS is the largest of
+three or four samples a run.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Seconds to version 1 | 53.0 | 34.2 | 35.4 |
+| Later intervals, s | 3.4, 2.9, 9.5, 2.6, 1.2 | 3.7, 11.7, 3.6, 2.2, 0.7 | 3.2, 8.4, 2.3, 2.2, 0.7 |
+| Worker PSS, mean / maximum, MB | 55.3 / 61.6 | 56.5 / 63.7 | 55.4 / 62.9 |
+| Relay PSS, mean / maximum, MB | 233 / 241 | 231 / 238 | 232 / 238 |
+| Coordinator PSS without etcd, mean / maximum, MB | 805 / 1,928 | 693 / 1,611 | 787 / 1,892 |
+| Coordinator bytes per parameter per step, received / sent | 54.0 / 4.52 | 54.1 / 4.56 | 54.5 / 4.54 |
+| Bits per parameter per worker, mean / maximum | 4.02 / 8.37 | 3.95 / 7.98 | 3.93 / 6.82 |
+| `gradcode replay` of all versions | passed | passed | passed |
+
+Every worker is now within the goal of 80 MB. Against the Zen 5 run above, the coordinators receive
+11 times as many bytes, and the largest has about three times the memory. The cause was not determined.
+
 ## Zen 3: against the baseline
 
 `python benchmarks/main_job.py --workers 32 --parameters 4000000 --batch-size 32768 --replay-steps 1 --steps N`,

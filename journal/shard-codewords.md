@@ -73,6 +73,7 @@ parameters on four cores the largest had 94 MB (mean 65). With the limit on the 
 changes lie between them. Without trusted audits, the largest of 80 workers had 71 MB.
 
 With 256 workers on those cores, beside a simulation, steps took 15 s, seven attempts were refused,
-mostly for starved dispatchers, and the largest worker reached 80.7 MB. 1,000 workers have not run.
+mostly for starved dispatchers, and the largest worker reached 80.7 MB. With 1,000 workers on 32
+cores, the largest had 64 MB ([one-machine-results.md](one-machine-results.md)).
 
 The limit costs 2% where computation limits the rate (0.585 s against 0.573 s in the model).
