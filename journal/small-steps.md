@@ -141,3 +141,7 @@ first 30 steps of real training, a refinement of the scales and two wraparounds 
 step each.
 
 With 1,000 workers the mean PSS fell from 77 to 61 MB, but the maximum is 90 MB against a goal of 80.
+
+On an otherwise idle Zen 5, 18b86b3 reaches 1.33 times autocast DDP against a goal of 1.5. A gradient
+takes 21 ms there, yet the step is no shorter than on the Zen 3, at 1.74 times the roofline. That gap
+has not been profiled.
