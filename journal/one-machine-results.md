@@ -147,8 +147,17 @@ three or four samples a run.
 | Bits per parameter per worker, mean / maximum | 4.02 / 8.37 | 3.95 / 7.98 | 3.93 / 6.82 |
 | `gradcode replay` of all versions | passed | passed | passed |
 
-Every worker is now within the goal of 80 MB. Against the Zen 5 run above, the coordinators receive
-11 times as many bytes, and the largest has about three times the memory. The cause was not determined.
+In these runs every worker is within the goal of 80 MB. Against the Zen 5 run above, the coordinators
+receive 11 times as many bytes, and the largest has about three times the memory.
+
+One run with `--steps 30` at commit 14c3ca3 also replayed, with a median step of 1.74 s and no refusal.
+
+- The largest worker stayed at 63 MB through version 18, then reached 81 MB after a step of 5.1 s, so
+  the maximum still misses the goal. The last sample had a mean of 60.8 MB and a maximum of 80.0 MB.
+- The largest coordinator levelled off at 2.3 to 2.4 GB, and fell to 1.5 GB at that same step.
+- The coordinators received 9 MB in the median step, 4.5 bytes per parameter. Versions 1, 4 and 10
+  took 207, 522 and 171 MB. The run had four patches and four abandoned relays, and coordinators
+  recomputed 70% of the shards. Which event caused which peak was not determined.
 
 ## Zen 3: against the baseline
 

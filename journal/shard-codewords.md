@@ -74,6 +74,6 @@ changes lie between them. Without trusted audits, the largest of 80 workers had 
 
 With 256 workers on those cores, beside a simulation, steps took 15 s, seven attempts were refused,
 mostly for starved dispatchers, and the largest worker reached 80.7 MB. With 1,000 workers on 32
-cores, the largest had 64 MB ([one-machine-results.md](one-machine-results.md)).
+cores, the largest had 64 MB in 6 steps and 81 MB in 30 ([one-machine-results.md](one-machine-results.md)).
 
 The limit costs 2% where computation limits the rate (0.585 s against 0.573 s in the model).
