@@ -48,6 +48,8 @@ def test_slurm_task_enrolls_a_worker_that_leaves_on_sigterm(tmp_path):
         token_options = [f"--server={LOOPBACK}:{ports[0]}", "--site=site-0", "--count=1"]
         (tmp_path / "token").write_text(run_command("token", option, *token_options).stdout)
         command = [DEPLOY_DIRECTORY / "slurm_workers.sh", tmp_path / "token", "--threads=1"]
+        command.append("--relay-port=0")
+        expected_names = {"worker-127-0-0-1", "worker-127-0-0-1/relay"}
         with (
             start_command(
                 "enroll-server", option, f"--listen-host={LOOPBACK}", f"--port={ports[0]}"
@@ -55,7 +57,7 @@ def test_slurm_task_enrolls_a_worker_that_leaves_on_sigterm(tmp_path):
             subprocess.Popen(command, env=environment) as task,
         ):
             try:
-                wait_until(lambda: list_connected_names() == {"worker-127-0-0-1"})
+                wait_until(lambda: list_connected_names() == expected_names)
             finally:
                 task.terminate()
         assert task.returncode == 0
