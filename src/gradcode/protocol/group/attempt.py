@@ -52,7 +52,6 @@ class GroupAttempt:
         self._control_allowance = CONTROL_BITS * self.spec.budgeted_parameter_count / 16
         self._ready_timeout = compute_timeout(self.latencies.ready, FLEET_READY_FACTOR)
         self._ready_deadline = self.started_at + self._ready_timeout + MAX_SHARED_DELAY_SECONDS
-        self._has_quorum = False
 
     def record_ready(self, name: str, now: float) -> None:
         self.ready_at[name] = now
@@ -65,12 +64,12 @@ class GroupAttempt:
             if unready_count > coding.max_stragglers + coding.max_liars:
                 return
             timeout = max(timeout, self._ready_timeout)
-        self._has_quorum = True
         self._ready_deadline = min(self._ready_deadline, self.started_at + timeout)
 
     def awaits_update(self, now: float) -> bool:
-        """Return whether so many members lack the parent that the cause is probably shared."""
-        return not self._has_quorum and now < self._ready_deadline
+        """Return whether members lack the parent for a cause that is probably shared."""
+        unready_names = self.members.keys() - self.ready_at.keys() - self.dropped
+        return now < self._ready_deadline and bool(unready_names)
 
     def get_start_time(self, name: str) -> float:
         """Return when the worker could start to compute, as far as it cannot delay that itself."""

@@ -17,6 +17,7 @@ MAX_CONFIRMATION_SECONDS = 4.0
 # Workers without the update are at fault after this multiple of the median group's duration.
 UNREADY_FACTOR = 3
 MAX_OUTAGE_RETRY_SECONDS = 4.0  # No multiple of a latency, which a slow store inflates.
+OUTAGE_PREFIX = "the dataset's store is unavailable"
 
 
 @dataclass(frozen=True)
@@ -93,8 +94,10 @@ def measure_stuck_seconds(step: Step, backoff_factor: int, now: float) -> float:
     """Return for how long no phase has finished, or 0 if honest workers may need that long."""
     attempt, timings = step.attempt, step.attempt.fleet.timings
     spec, latencies = attempt.spec, timings.latencies
-    idle_seconds = now - max([attempt.started_at, *step.milestones.values()])
-    if idle_seconds < latencies.stall_timeout or _list_update_blockages(step, now):
+    # A group cannot start before it has the update.
+    unready_times = [at for blockage, at in step.blockages.values() if blockage.awaits_update]
+    idle_seconds = now - max([attempt.started_at, *step.milestones.values(), *unready_times])
+    if idle_seconds < latencies.stall_timeout:
         return 0.0
     copy_count = spec.code.holder_count + spec.config.coding.signer_count
     awaited_count = sum(map(step.awaits_workers, range(len(attempt.groups))))
@@ -144,5 +147,4 @@ def _list_update_blockages(step: Step, now: float) -> list[Blockage]:
 
 
 def describe_outage(detail: str) -> str:
-    prefix = "the dataset's store is unavailable"
-    return detail if detail.startswith(prefix) else f"{prefix}: {detail}"
+    return detail if detail.startswith(OUTAGE_PREFIX) else f"{OUTAGE_PREFIX}: {detail}"
