@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from gradcode.common.formatting import format_bytes, format_duration
 from gradcode.history.timeline import Timeline, TimelineEntry
+from gradcode.protocol.leader.stalls import OUTAGE_PREFIX
 from gradcode.schema.status import ClusterStatus, CoordinatorStatus, Event, NodeStatus
 
 ABSENT_STATES = ("gone", "excluded", "incompatible")
@@ -92,8 +93,13 @@ class JobObserver:
             self._events.append(("stall", status.activity))
 
     def _has_new_reason(self, status: ClusterStatus) -> bool:
-        """Return whether status explains a stall that was reported without a reason."""
-        return self._stall is not None and status.waiting and not self._stall[0]
+        """Return whether status explains a stall that was reported without its cause."""
+        if self._stall is None or not status.waiting:
+            return False
+        has_reason, activity = self._stall
+        return not has_reason or (
+            OUTAGE_PREFIX in status.activity and OUTAGE_PREFIX not in activity
+        )
 
     def _observe_nodes(
         self, status: ClusterStatus, events: list[Event], now: float

@@ -8,6 +8,7 @@ from msgspec import Struct
 from gradcode.common.formatting import format_duration
 from gradcode.monitoring.history import History
 from gradcode.monitoring.observer import describe_coordinator_fault
+from gradcode.protocol.leader.stalls import OUTAGE_PREFIX
 from gradcode.schema.status import ClusterStatus
 
 Decision = Literal["ship", "unchecked", "hold"]
@@ -60,6 +61,8 @@ def _list_stalls(status: ClusterStatus) -> Iterator[str]:
     for event in status.events:
         if event.kind == "stall":
             stalls[event.version] = event.message
+        elif OUTAGE_PREFIX in event.message and event.version - 1 in stalls:
+            stalls[event.version - 1] = event.message  # The leader has confirmed the cause.
         elif event.kind == "stall_end" and stalls:
             stalls[next(reversed(stalls))] += f"; {event.message}"
     for version, message in list(stalls.items())[-MAX_LISTED_STALLS:]:
