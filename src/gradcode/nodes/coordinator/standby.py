@@ -86,6 +86,7 @@ class Standby:
         self._get_control = get_control
         self._job: LoadedJob | None = None
         self._lock = asyncio.Lock()
+        self._next_validation_at = -math.inf
         self._has_led = False  # At the last poll.
         self.is_following = True  # The leader stores its checkpoints in LoadedJob itself.
         self.validation: tuple[str, int, dict[str, float]] | None = None
@@ -192,7 +193,10 @@ class Standby:
         if job is None or record.state == "failed" or record.quality_gate or not is_validator():
             return
         version, started_at = job.checkpoint.state.version, time.monotonic()
-        if version > 0:
+        # The verdict of an ended job must be stored before the next job is submitted.
+        is_validated = self.validation and self.validation[:2] == (record.spec.job_id, version)
+        is_final = record.state != "running" and not is_validated
+        if version > 0 and (is_final or started_at >= self._next_validation_at):
             # No variable refers to the state, which would keep it from being recycled.
             metrics = await asyncio.to_thread(
                 compute_validation_metrics,
@@ -202,4 +206,5 @@ class Standby:
             )
             self.validation = (record.spec.job_id, version, metrics)
             seconds = (time.monotonic() - started_at) / VALIDATION_DUTY_CYCLE
-            await asyncio.sleep(max(seconds, MIN_VALIDATION_INTERVAL_SECONDS))
+            seconds = max(seconds, MIN_VALIDATION_INTERVAL_SECONDS)
+            self._next_validation_at = time.monotonic() + seconds
