@@ -309,6 +309,8 @@ def test_job_resumes_on_either_a_table_or_its_prepared_dataset(tmp_path, names):
     inputs = resume_inputs(spec, tmp_path / names[1], tmp_path / "work")
     assert inputs.manifest == spec.inputs.manifest
     assert np.array_equal(train_weights(replace(spec, inputs=inputs), 1), train_weights(spec, 1))
+    other_spec = create_spec(tmp_path / "other_run", tmp_path / names[1])
+    assert np.array_equal(train_weights(other_spec, 1), train_weights(spec, 1))
     with suppress(InputError):
         inputs = resume_inputs(spec, tmp_path / "other" / names[1], tmp_path / "work")
         assert inputs.manifest != spec.inputs.manifest
