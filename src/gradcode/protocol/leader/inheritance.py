@@ -82,9 +82,7 @@ class InheritedDisputes:
         """Start a dispute whose parent may be a saved version."""
         for case in [] if self._running else list(self._waiting):
             if self._is_resolved(case.dispute):
-                self._waiting.remove(case)
-                self._forget_case(case)
-                self._adjudicator.dismiss_case(case)
+                self._dismiss_case(case)
             elif case.dispute.version <= saved_version + 1 and not self._running:
                 self._waiting.remove(case)
                 self._running = case
@@ -144,8 +142,24 @@ class InheritedDisputes:
 
     def _finish_case(self, verdict: Verdict) -> None:
         assert self._running is not None
+        claim = _get_error_claim(self._running.dispute)
         self._forget_case(self._running)
         self._running = None
+        # Every worker that computed the shard repeats a true report.
+        for case in list(self._waiting) if claim and not verdict.proofs else ():
+            if _get_error_claim(case.dispute) == claim:
+                self._dismiss_case(case)
+
+    def _dismiss_case(self, case: Case) -> None:
+        self._waiting.remove(case)
+        self._forget_case(case)
+        self._adjudicator.dismiss_case(case)
 
     def _forget_case(self, case: Case) -> None:
         self._cases = {cell: other for cell, other in self._cases.items() if other is not case}
+
+
+def _get_error_claim(dispute: Dispute) -> tuple[object, ...] | None:
+    if dispute.error_report is None:
+        return None
+    return dispute.parent_id, dispute.scales, dispute.shards, dispute.error_report[1].kind

@@ -38,6 +38,7 @@ from gradcode.protocol.leader.stalls import (
     find_unreachable_group,
     judge_blockage,
     judge_partition,
+    lacks_signers,
     list_isolated_names,
     list_unready_names,
     measure_stuck_seconds,
@@ -352,6 +353,8 @@ class Pipeline:
             self._wait_reason = stall.reason
         if stall and stall.is_refusal:
             self._refuse_step(step, stall.reason, stall.needs_backoff)
+        elif step.check and lacks_signers(step, now):
+            step.verifier.trust_shards(sorted(step.check.unverified))
         elif step.verifier.is_settled and (
             seconds := measure_stuck_seconds(step, history.backoff_factor, now)
         ):

@@ -90,6 +90,16 @@ def judge_blockage(
     return Stall(reason, is_refusal=is_due, needs_backoff=is_due)
 
 
+def lacks_signers(step: Step, now: float) -> bool:
+    """Return whether audits are overdue, and too few workers are left to finish them."""
+    fleet, coding = step.attempt.fleet, step.attempt.spec.config.coding
+    return (
+        step.phase == "auditing"
+        and len(fleet.workers) < coding.signer_count
+        and now - step.milestones["fingerprints"] > fleet.timings.latencies.step
+    )
+
+
 def measure_stuck_seconds(step: Step, backoff_factor: int, now: float) -> float:
     """Return for how long no phase has finished, or 0 if honest workers may need that long."""
     attempt, timings = step.attempt, step.attempt.fleet.timings
