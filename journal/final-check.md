@@ -240,7 +240,7 @@ leader recomputes each cited group. No step waits for that, but the job's end do
 
 | Failure | Cause | Fix |
 | --- | --- | --- |
-| Two of 20,000 adversarial schedules stayed in the audit | Exclusions left fewer than eleven workers, and the timeout was a multiple of a shard time of 13 to 18 s. | The leader recomputes at once if too few workers are left. |
+| Two of 20,000 adversarial schedules stayed in the audit | Exclusions left fewer than eleven workers, and the timeout was a multiple of a shard time of 13 to 18 s. | The leader recomputes at once if exclusions leave too few workers. |
 | Two others did not end after their last version | A new leader judged every resent report of a true overflow, one at a time. | One verdict settles equal reports. |
 | A slow update caused a refusal | The wait for the update counted as a stall. | It no longer does. |
 | A report blamed late workers for an outage of the store | The stall was recorded before the leader had confirmed the cause. | The confirmed cause replaces it. |

@@ -353,7 +353,7 @@ class Pipeline:
             self._wait_reason = stall.reason
         if stall and stall.is_refusal:
             self._refuse_step(step, stall.reason, stall.needs_backoff)
-        elif step.check and lacks_signers(step, now):
+        elif step.check and self._adjudicator.excluded_names and lacks_signers(step, now):
             step.verifier.trust_shards(sorted(step.check.unverified))
         elif step.verifier.is_settled and (
             seconds := measure_stuck_seconds(step, history.backoff_factor, now)
