@@ -8,6 +8,7 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -132,10 +133,11 @@ def compute_reference_losses(workloads, step_count, precision):
 @pytest.mark.long
 @pytest.mark.parametrize("system", ["ddp", "ddp-fp16", "ddp-kernel", "ddp-kernel-fp16", "torchft"])
 def test_peer_follows_the_reference_and_survives_a_preemption(
-    import_benchmark, spec_path, workloads, tmp_path, system
+    import_benchmark, spec_path, workloads, tmp_path, monkeypatch, system
 ):
     pytest.importorskip("torchft", reason="needs the peers extra")
     launch = import_benchmark("peers.launch")
+    monkeypatch.setattr(launch, "_kill_rank", kill_rank := Mock(wraps=launch._kill_rank))
     run = launch.Run(tmp_path, WORKER_COUNT, "slow_compute", 20, 20, expected_step_seconds=1)
     statistics = launch.run_peer(run, system, spec_path, bucket_mb=0.1)
     steps = import_benchmark("peers.step_log").StepLog(tmp_path / "steps.jsonl").steps
@@ -144,7 +146,10 @@ def test_peer_follows_the_reference_and_survives_a_preemption(
     assert [step["loss"] for step in steps[:6]] == pytest.approx(expected, rel=tolerance)
     assert [step["version"] for step in steps] == list(range(1, statistics["saved_version"] + 1))
     output = (tmp_path / "output.log").read_text()
-    assert ("healing is required" if system == "torchft" else "exitcode: -9") in output
+    if system == "torchft":
+        assert "healing is required" in output
+    else:  # torchrun names one failed rank, which can be one that aborted because of the kill.
+        assert kill_rank.call_count == output.count("failed (exitcode: ") == 1
 
 
 def run_ranks(arguments, sites):

@@ -91,6 +91,9 @@ def test_earlier_jobs_keep_only_their_final_model_until_they_are_deleted(tmp_pat
         # A blob that a replica has copied since the last submission stays until the next one.
         old_blobs = list_all_blobs()
         submit_job(4)
+        call_main("prepare", tmp_path / "4.csv", tmp_path / "dataset")
+        # The tables of seeds 1 and 4 have blobs in common, which the new job needs.
+        old_blobs -= {path.name for path in (tmp_path / "dataset" / "blobs").iterdir()}
         wait_until(lambda: not old_blobs & list_all_blobs())
 
         huge_job = ["--steps=1000000000000", "--set=storage.keep_versions=1000000000000"]
