@@ -48,6 +48,7 @@ from gradcode.common.deadline import parse_future_time
 from gradcode.data.dataset import find_dataset
 from gradcode.data.sources import merge_dataset_config
 from gradcode.errors import GradcodeError, InputError
+from gradcode.history.validation import decide_early_stop
 from gradcode.job_file import load_job_config, load_job_settings
 from gradcode.monitoring.report import write_failure_report
 from gradcode.schema.config import TrainingConfig
@@ -274,16 +275,18 @@ class Night:
             is_late = status == ExitStatus.MISSED
             cause = "the deadline had passed" if is_late else "the cluster did not answer"
             write_failure_report(report, f"No job was submitted: {cause}.")
-        return status or self._publish_model()
+        return status or self._retry_on_failure("publish", self._publish_model)
 
     def _publish_model(self) -> int:
         summary = json.loads((self._directory / "summary.json").read_text())
         # Another operator may have resumed the job with a wider training.quality_margin.
         metrics = {key: value for key, value in summary.items() if isinstance(value, float)}
         is_deficient = judge_quality(self._training, 0, metrics).is_deficient
-        # Or with early stopping, which the night's own resume cannot unset.
-        min_version = 0 if self._training.early_stopping_rounds else self._training.steps
-        is_shortened = summary["saved_version"] < min_version
+        try:
+            is_shortened = self._is_shortened(summary)
+        except GradcodeError as error:
+            log_message(str(error))
+            return ExitStatus.FAILED
         if (decision := "hold" if is_deficient or is_shortened else summary["decision"]) != "ship":
             log_message(f"current is unchanged, because the decision is {decision!r}, not 'ship'")
             return ExitStatus.MISSED
@@ -293,6 +296,13 @@ class Night:
         else:
             self._update_link(self._current_model, self._directory / "model")
         return ExitStatus.DONE
+
+    def _is_shortened(self, summary: dict[str, Any]) -> bool:
+        """Return whether the job has ended at a version where the night's settings continue."""
+        training = self._training
+        if summary["saved_version"] >= training.steps:
+            return False
+        return not decide_early_stop(training, self._client.list_validations(summary["job_id"]))
 
     def _update_link(self, link: Path, target: Path) -> None:
         replace_symlink(link, target.relative_to(self._state_directory))

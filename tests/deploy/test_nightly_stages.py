@@ -207,10 +207,15 @@ def test_model_that_passed_only_another_operators_margin_is_not_published(nights
 
 def test_model_that_another_operators_early_stopping_has_shortened_is_not_published(nights):
     nights.run_night(1)
-    nights.metrics = {"saved_version": 10}
+    nights.metrics = {"saved_version": 10, "job_id": "own"}
     assert (nights.run_night(2), nights.read_published_models()) == (3, ["1", "1"])
     settings = "--set=training.validation_interval=5", "--set=training.early_stopping_rounds=1"
-    assert nights.run_night(2, *settings) == 0
+    for last_loss, expected in ((1.0, (3, ["1", "1"])), (3.0, (0, ["4", "4"]))):
+        nights.client.list_validations.return_value = [
+            SimpleNamespace(version=version, metrics={"validation_loss": loss})
+            for version, loss in ((5, 2.0), (10, last_loss))
+        ]
+        assert (nights.run_night(2, *settings), nights.read_published_models()) == expected
     assert "--set=training.early_stopping_min_delta=0.0" in nights.submissions[-1]
 
 
