@@ -255,6 +255,19 @@ def test_flipped_bit_in_the_last_wal_transaction_is_an_error(replicas, has_commi
         Client(replicas[0]).get_ledger()
 
 
+@pytest.mark.parametrize("kept_fraction", [0, 0.5, 0.999])
+def test_truncated_wal_is_an_error_unless_two_replicas_are_intact(
+    replicas, tmp_path, kept_fraction
+):
+    data = (path := move_records_to_wal(replicas[0])).read_bytes()
+    path.write_bytes(data[: int(kept_fraction * len(data))])
+    with pytest.raises(GradcodeError, match="WAL is truncated"):
+        Client(replicas[0]).get_ledger()
+    assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
+    (replicas[0] / "log.sqlite-commits").unlink()
+    assert Client(replicas[0]).get_ledger().saved_version < STEP_COUNT
+
+
 def test_validation_that_blocks_ends_within_a_day_without_a_deadline(
     stored_run, tmp_path, monkeypatch
 ):

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from gradcode.errors import GradcodeError, InputError
-from gradcode.storage.commit_count import read_commit_count
+from gradcode.storage.commit_count import COMMIT_COUNT_SUFFIX, read_commit_count
 from gradcode.storage.database import DATABASE_FILE, DatabaseReader, ReplicaState, decode_row
 from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.entry import DivergedLog, Entry, get_digest
@@ -71,7 +71,8 @@ def _read_database(directory: Path, function: Callable[[_StateReader], T]) -> T 
 def _create_wal_error(path: Path, frame: InvalidFrame) -> UnreadableLog:
     return UnreadableLog(
         f"{path}-wal is corrupt, or was copied while its coordinator ran; to read the older "
-        f"records, truncate it to {frame.offset} bytes in a copy of the directory"
+        f"records, truncate it to {frame.offset} bytes in a copy of the directory, and delete "
+        f"{path.name}{COMMIT_COUNT_SUFFIX} there"
     )
 
 
@@ -81,6 +82,12 @@ def _read_stream(directory: Path, stream: str, frame: InvalidFrame | None) -> _S
         state = reader.read_state()
         if frame and state.write_count < commit_count:
             raise _create_wal_error(path, frame)
+        if 0 < state.write_count < commit_count:
+            raise UnreadableLog(
+                f"{path} has {state.write_count} of {commit_count} commits: its WAL is truncated "
+                "or missing, or was copied while its coordinator ran; to read the older records, "
+                f"delete {path.name}{COMMIT_COUNT_SUFFIX} in a copy of the directory"
+            )
         last, pruned_before = reader.read_streams().get(stream, (0, 0))
         entries = reader.read_entries(stream, 1, MAX_INDEX)
         return _StreamCopy(path, entries, last, pruned_before, state.is_complete and not frame)
