@@ -1,4 +1,4 @@
-# ops2-1: a restored authority forgot the votes of tokens (open in part)
+# ops2-1: a restored authority forgot the votes of tokens
 
 **Found by.** Independent test of the operator's tools.
 
@@ -13,15 +13,15 @@ new name only with the next merge.
 count the names that only the cluster knows. Their token and their order are lost, so each counts as
 enrolled without `--network`, and gets the highest of the lost ranks that is left.
 
-**Open.** A token of the backup that has not expired has the backup's `--count` again, also if it was
-withdrawn. The cluster stores no tokens. Charging every token with all lost names would refuse a whole
-autoscaled fleet after an old backup. The docs say to delete the restored `tokens/`.
+A token of the backup also had the backup's `--count` again, even if it was withdrawn. Its use count is now
+the generation of the name `gradcode-token-DIGEST`, so it is stored and merged like a key generation, and only
+grows. The directory that created a token reports it with a count of 2^62 once its grant is deleted. Another
+copy of the authority does not, since it may never have had the grant. A withdrawal is lost if no merge follows
+it, or if an earlier release created the token.
 
 **Test.** `tests/transport/test_restored_authority.py`, and
 `tests/cli/test_revocation.py::test_restored_authority_counts_the_last_enrolled_worker`.
 
 **Cost.** One write to the cluster's log for each new name. Concurrent enrollments share writes:
 under the server's lock, 480 of them took 60 s, the client's timeout.
-
-**Expected failure.**
-`transport/test_restored_authority.py::test_restore_keeps_the_count_of_an_unexpired_token`.
+A second write for each use of a token, and one name in the log for each used or withdrawn token.

@@ -1,11 +1,13 @@
 """A restored authority/ and what has happened since its backup."""
 
 import shutil
+from argparse import Namespace
 
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
+from gradcode.cli import cluster_commands
 from gradcode.enrollment.issuer import Grant, create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
 from gradcode.errors import InputError
@@ -71,13 +73,31 @@ def test_restore_keeps_the_limit_of_tokens_without_a_network(create_backup):
         enroll_worker(11)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the cluster stores no tokens")
 def test_restore_keeps_the_count_of_an_unexpired_token(create_backup):
     enroll_worker, restore_backup = create_backup(count=1)
     enroll_worker(1)
     restore_backup()
     with pytest.raises(InputError, match="already admitted"):
         enroll_worker(2)
+    assert enroll_worker(1) == 1
+
+
+def test_restore_keeps_the_remaining_uses_of_a_token(create_backup):
+    enroll_worker, restore_backup = create_backup(count=3)
+    enroll_worker(1)
+    enroll_worker(2)
+    restore_backup()
+    assert [enroll_worker(index) for index in (1, 3, 2)] == [1, 1, 1]
+    with pytest.raises(InputError, match="already admitted"):
+        enroll_worker(4)
+
+
+def test_restore_keeps_a_withdrawn_token_invalid(create_backup, tmp_path):
+    enroll_worker, restore_backup = create_backup()
+    shutil.rmtree(tmp_path / "cluster/authority/tokens")
+    restore_backup()
+    with pytest.raises(InputError, match="withdrawn"):
+        enroll_worker(1)
 
 
 def test_backup_alone_replaces_a_coordinator_unless_it_lacks_the_current_certificate(
@@ -119,3 +139,12 @@ def test_replacement_without_a_reachable_coordinator_keeps_later_ones(credential
         replace_coordinator(authority, authority.cluster.coordinators[0])
         serials[name] = list_revoked_serials(authority.read_revocations().ca_file)
     assert serials["restored"] >= serials["cluster"]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the authority's copy may be outdated")
+def test_replacement_without_a_leader_needs_no_certificate_file(credentials, tmp_path, monkeypatch):
+    monkeypatch.setattr(cluster_commands, "_try_merge_revocations", lambda _: None)
+    (certificate_file := credentials["coordinator"].directory / "certificate.pem").unlink()
+    arguments = Namespace(cluster=tmp_path / "cluster", name="coordinator", address=None)
+    cluster_commands.run_replace_coordinator(arguments)
+    assert certificate_file.exists()

@@ -23,7 +23,14 @@ from gradcode.enrollment.messages import (
     Token,
 )
 from gradcode.errors import InputError
-from gradcode.pki.authority import Authority, check_label, get_issued_host
+from gradcode.pki.authority import (
+    CREATED_TOKEN_DIRECTORY,
+    WITHDRAWN_TOKEN_USE_COUNT,
+    Authority,
+    check_label,
+    format_token_name,
+    get_issued_host,
+)
 from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
 from gradcode.schema.config import CodingConfig
@@ -70,8 +77,15 @@ def create_token(authority: Authority, server: tuple[str, int], grant: Grant) ->
             "--trusted-network if no machine that can read the token is malicious"
         )
     token = Token(*server, (authority.directory / CA_FILE).read_text(), secrets.token_hex(32))
-    write_json(_get_grant_path(authority, token.secret), grant)
+    write_json(path := _get_grant_path(authority, token.secret), grant)
+    write_atomically(authority.directory / CREATED_TOKEN_DIRECTORY / path.name, b"")
     return token
+
+
+def read_token_usage(authority: Authority, secret: str) -> tuple[str, int]:
+    """Return the name under which the cluster stores the token's use count, and that count."""
+    name = format_token_name(_get_grant_path(authority, secret))
+    return name, authority.get_key_generation(name)
 
 
 def read_grant(authority: Authority, secret: str) -> Grant:
@@ -84,6 +98,8 @@ def read_grant(authority: Authority, secret: str) -> Grant:
         raise InputError(f"the token's grant has format {grant.format}; expected {TOKEN_FORMAT}")
     if time.time() > grant.expires_at:
         raise InputError("the token has expired")
+    if read_token_usage(authority, secret)[1] == WITHDRAWN_TOKEN_USE_COUNT:
+        raise InputError("the token was withdrawn")
     return grant
 
 
@@ -119,7 +135,10 @@ def redeem_token(
         name, node = f"{name}-{suffix}", f"{address}/{suffix}"
         host = _derive_host(name)
     nodes = grant.nodes | {node}
-    if len(nodes) > grant.count:
+    token_name, use_count = read_token_usage(authority, request.secret)
+    # After a restore, grant.nodes lacks the later nodes. An enrolled name may be one of those.
+    is_enrolled = authority.is_enrolled_node(name)
+    if (use_count := max(len(nodes), use_count + (not is_enrolled))) > grant.count:
         raise InputError(f"the token has already admitted its {grant.count} machines")
     used_votes = {item for item in nodes if item.partition("/")[0] == address}
     if grant.nodes_per_address > 1 and not grant.is_network_trusted:
@@ -143,18 +162,19 @@ def redeem_token(
             f"{name} is connected already; for machines behind NAT or several nodes on a machine, "
             "create the token with --per-address"
         )
-    is_enrolled = authority.is_enrolled_node(name)
     _reserve_lost_votes(authority, address_label, name)
     if grant.has_unrestricted_votes:
         _count_unrestricted_worker(authority, name)
     authority.register_name(name, grant.role, grant.site, host)
     if is_enrolled:
-        replace_key(name, authority.advance_key_generation(name))
+        replace_key(name, authority.get_key_generation(name) + 1)
+        authority.advance_key_generation(name)  # Not after a refusal: a merge would store it.
     is_ranked = grant.role == "worker" and not grant.is_network_trusted
     rank = _assign_address_rank(authority, address_label, name) if is_ranked else 0
     certificate = authority.certify_key(public_key, name, grant.role, grant.site, host, rank)
     grant.nodes = nodes
     write_json(_get_grant_path(authority, request.secret), grant)
+    authority.write_key_generation(token_name, use_count)
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(), read_public_files(authority)
     )

@@ -40,9 +40,14 @@ logger = logging.getLogger(__name__)
 TIMEOUT_SECONDS = 60.0
 
 
+class KeyReplaced(GradcodeError):
+    """The name of the credentials has a key of a later generation."""
+
+
 def request_credentials(token_file: Path, directory: Path, machine: str | None = None) -> Identity:
     """Write credentials to directory. If it has some of the token's cluster, update them.
 
+    If their key was replaced, as when another machine got their address, the token is redeemed.
     machine is the same for all nodes of one machine; the default is the host name.
     """
     try:
@@ -50,8 +55,13 @@ def request_credentials(token_file: Path, directory: Path, machine: str | None =
         context = ssl.create_default_context(cadata=token.ca_certificate)
     except (OSError, ValueError) as error:
         raise InputError(f"--token {token_file} is not a readable token: {error}") from error
+    previous_ca_file = b""
     if (directory / CLUSTER_FILE).exists():
-        return _update_credentials(token, Credentials.load(directory))
+        try:
+            return _update_credentials(token, Credentials.load(directory))
+        except KeyReplaced as error:
+            logger.warning("requesting new credentials: %s", error)
+            previous_ca_file = (directory / CA_FILE).read_bytes()
     create_private_directory(directory)
     key, host_name = Ed25519PrivateKey.generate(), socket.gethostname()
     request = EnrollmentRequest(
@@ -62,6 +72,8 @@ def request_credentials(token_file: Path, directory: Path, machine: str | None =
     )
     data = _send_request(token, context, ENROLL_PATH, msgspec.json.encode(request))
     response = msgspec.json.decode(data, type=EnrollmentResponse)
+    _check_public_files(response.public_files, previous_ca_file)
+    (directory / CLUSTER_FILE).unlink(missing_ok=True)  # After a crash, the next call starts anew.
     write_key(directory / KEY_FILE, key)
     write_atomically(directory / CERTIFICATE_FILE, response.certificate.encode())
     _write_public_files(directory, response.public_files)
@@ -70,6 +82,11 @@ def request_credentials(token_file: Path, directory: Path, machine: str | None =
 
 def _compute_short_digest(text: str) -> str:
     return compute_digest(text.encode(errors="replace"))[:SHORT_DIGEST_LENGTH]
+
+
+def _check_public_files(files: PublicFiles, own_ca_file: bytes) -> None:
+    if list_revoked_serials(own_ca_file) - list_revoked_serials(files.ca_certificate.encode()):
+        raise GradcodeError("the server's files are from before the replacement of a coordinator")
 
 
 def _write_public_files(directory: Path, files: PublicFiles) -> None:
@@ -89,9 +106,10 @@ def _update_credentials(token: Token, credentials: Credentials) -> Identity:
         create_private_directory(directory)
         data = _send_request(token, credentials.client_context, PUBLIC_FILES_PATH)
         files = msgspec.json.decode(data, type=PublicFiles)
-        if list_revoked_serials(ca_file) - list_revoked_serials(files.ca_certificate.encode()):
-            raise GradcodeError("the server's are from before the replacement of a coordinator")
+        _check_public_files(files, ca_file)
         _write_public_files(directory, files)
+    except KeyReplaced:
+        raise
     except (GradcodeError, OSError) as error:
         logger.warning("%s and %s were not updated: %s", CA_FILE, CLUSTER_FILE, error)
     return credentials.identity
@@ -107,6 +125,8 @@ def _send_request(
         response, data = endpoint.send_request(method, path, body, TIMEOUT_SECONDS)
     except (OSError, HTTPException) as error:
         raise GradcodeError(f"cannot reach {server}: {error}") from error
+    if response.status == HTTPStatus.GONE:
+        raise KeyReplaced(data.decode(errors="replace"))
     if response.status != HTTPStatus.OK:
         error_type = InputError if response.status == HTTPStatus.FORBIDDEN else GradcodeError
         raise error_type(f"{server} refused: {data.decode(errors='replace')}")

@@ -14,7 +14,7 @@ from cryptography import x509
 
 from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.submission import READY_STATES
-from gradcode.enrollment.issuer import read_grant, read_public_files, redeem_token
+from gradcode.enrollment.issuer import read_grant, read_public_files, read_token_usage, redeem_token
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
     PUBLIC_FILES_PATH,
@@ -24,7 +24,7 @@ from gradcode.enrollment.messages import (
 )
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.authority import Authority
-from gradcode.pki.credentials import Credentials, parse_identity
+from gradcode.pki.credentials import Credentials, get_peer_identity, parse_identity
 from gradcode.transport.http import serve_http
 from gradcode.transport.quotas import RateLimit
 
@@ -78,6 +78,9 @@ class EnrollmentServer:
     async def _get_public_files(self, request: web.Request) -> web.Response:
         if not request.get_extra_info("peercert"):
             raise web.HTTPForbidden(text="a certificate of the cluster is required")
+        peer = get_peer_identity(request.get_extra_info("ssl_object"))
+        if peer.key_generation < self._authority.get_key_generation(peer.name):
+            raise web.HTTPGone(text=f"{peer.name} was enrolled again with another key")
         return web.json_response(msgspec.to_builtins(read_public_files(self._authority)))
 
     def _redeem_token(
@@ -118,6 +121,8 @@ class EnrollmentServer:
                 )
             # Outside the lock, so that concurrent enrollments share a write to the cluster's log.
             await asyncio.to_thread(self._store_new_name, response)
+            usage = read_token_usage(self._authority, message.secret)
+            await asyncio.to_thread(self._client.replace_key, *usage)
         except (InputError, ValueError) as error:
             logger.warning("refused an enrollment: %s", error, extra={"address": address})
             raise web.HTTPForbidden(text=str(error)) from error

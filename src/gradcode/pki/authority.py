@@ -37,6 +37,8 @@ from gradcode.schema.ledger import Revocations
 
 AUTHORITY_DIRECTORY = "authority"
 KEY_DIRECTORY = "keys"  # An empty file NAME.GENERATION.PUBLIC_KEY for each certificate.
+CREATED_TOKEN_DIRECTORY = "created-tokens"  # An empty file for each one that tokens/ has had.
+WITHDRAWN_TOKEN_USE_COUNT = 2**62
 OPERATOR_NAME = "operator"
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _SERVER_ROLES = ("coordinator", "relay")
@@ -48,6 +50,11 @@ def check_label(key: str, value: str) -> None:
             f"{key} {value!r} is not a DNS label: use 1 to 63 lowercase letters, digits "
             "and inner hyphens"
         )
+
+
+def format_token_name(grant_path: Path) -> str:
+    """Return the name whose generation is the token's use count, which no merge decreases."""
+    return f"gradcode-token-{grant_path.stem[:32]}"
 
 
 def check_revocable(cluster: ClusterConfig, name: str) -> None:
@@ -229,9 +236,11 @@ class Authority:
     def advance_key_generation(self, name: str) -> int:
         """Return the generation of name's next certificate, which outranks all earlier ones."""
         check_label("name", name)
-        generation = self.get_key_generation(name) + 1
-        write_atomically(self.directory / "generations" / name, str(generation).encode())
+        self.write_key_generation(name, generation := self.get_key_generation(name) + 1)
         return generation
+
+    def write_key_generation(self, name: str, generation: int) -> None:
+        write_atomically(self.directory / "generations" / name, str(generation).encode())
 
     def record_revocation(self, name: str) -> None:
         """Keep a copy of the cluster's revocation, for when it is unreachable or restored."""
@@ -253,6 +262,9 @@ class Authority:
         generations = dict.fromkeys(self.list_issued_names("[!.]"), 0)
         for path in self.directory.glob("generations/[!.]*"):
             generations[path.name] = self.get_key_generation(path.name)
+        for path in self.directory.glob(f"{CREATED_TOKEN_DIRECTORY}/[!.]*"):
+            if not (self.directory / "tokens" / path.name).exists():
+                generations[format_token_name(path)] = WITHDRAWN_TOKEN_USE_COUNT
         ca_file = (self.directory / CA_FILE).read_bytes()
         return Revocations(tuple(self.list_revoked_names()), generations, ca_file)
 
@@ -264,7 +276,7 @@ class Authority:
                 self.record_revocation(name)
         for name, generation in revocations.key_generations.items():
             if generation > own.key_generations.get(name, -1) and re.fullmatch(_LABEL, name):
-                write_atomically(self.directory / "generations" / name, str(generation).encode())
+                self.write_key_generation(name, generation)
         is_behind = list_revoked_serials(revocations.ca_file) > list_revoked_serials(own.ca_file)
         if is_behind and revocations.cluster:
             self._adopt_addresses(revocations.cluster)

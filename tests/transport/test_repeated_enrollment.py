@@ -1,0 +1,60 @@
+"""The enrollment server and a name that enrolls again. The cluster is a mock."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from unittest.mock import MagicMock
+
+import pytest
+from transport.endpoints import HOST, run_on_uvloop
+
+from gradcode.enrollment import server as server_module
+from gradcode.enrollment.issuer import Grant, create_token
+from gradcode.enrollment.request import request_credentials
+from gradcode.errors import InputError
+from gradcode.nodes.ports import reserve_ports
+from gradcode.pki.authority import Authority
+from gradcode.pki.credentials import Credentials
+from gradcode.transport.http import serve_http
+
+
+@asynccontextmanager
+async def serve_enrollment(directory, monkeypatch):
+    """Yield a function that enrolls into a subdirectory, and the server's client of the cluster."""
+    monkeypatch.setattr(server_module, "AuthorityClient", create_client := MagicMock())
+    monkeypatch.setattr(server_module, "MIN_READ_INTERVAL_SECONDS", 0)
+    authority, token_file = Authority.load(directory / "cluster"), directory / "token"
+
+    def enroll_machine(name):
+        return asyncio.to_thread(request_credentials, token_file, directory / name)
+
+    with reserve_ports() as ports:
+        server = server_module.EnrollmentServer(authority, address := (HOST, ports[0]))
+        token = create_token(authority, address, Grant("worker", "a", 1, 1e12))
+        token_file.write_text(token.encode())
+        async with serve_http(server._create_application(), address, server._create_ssl_context()):
+            yield enroll_machine, create_client.return_value
+
+
+@run_on_uvloop
+async def test_refused_enrollment_keeps_the_last_key_valid(credentials, tmp_path, monkeypatch):
+    monkeypatch.setattr(server_module, "REPLACEMENT_COST_SECONDS", 1e6)
+    async with serve_enrollment(tmp_path, monkeypatch) as (enroll_machine, _):
+        await enroll_machine("first")
+        identity = await enroll_machine("second")
+        with pytest.raises(InputError, match="enrolls too often"):
+            await enroll_machine("third")
+    generations = Authority.load(tmp_path / "cluster").read_revocations().key_generations
+    assert generations[identity.name] == identity.key_generation == 1
+
+
+@run_on_uvloop
+async def test_replaced_key_is_renewed_unless_its_name_is_revoked(
+    credentials, tmp_path, monkeypatch
+):
+    async with serve_enrollment(tmp_path, monkeypatch) as (enroll_machine, client):
+        identities = [await enroll_machine(name) for name in ("a", "a", "b", "a", "a")]
+        assert [identity.key_generation for identity in identities] == [0, 0, 1, 2, 2]
+        client.get_ledger.return_value.revoked = [identities[0].name]
+        with pytest.raises(InputError, match="excluded or revoked"):
+            await enroll_machine("b")
+    assert Credentials.load(tmp_path / "b").identity == identities[2]
