@@ -21,16 +21,18 @@ address, so the barred machine can send the same request as the next tenant.
 **The installed etcd is past its end of life:** True, and open. 3.4.16 is still conda-forge's newest build, checked again,
 so a coordinator has no later one to install ([etcd-releases.md](etcd-releases.md)). The expected failure is in the same test file.
 
-**A coordinator that is cut off admits a revoked worker:** Seen in partitions of real processes, and open. Its
-API answers 503, but its sessions use the local log. It has only inputs that the worker could read before. A
-linearizable read for each blob would put etcd on the path of every batch, and was not tried.
+**A coordinator that is cut off serves a revoked worker:** Seen in partitions of real processes, and fixed. Its
+sessions used the local log. It now sends a requested blob only after a linearizable read of the revocations and
+key generations that began after the request arrived; without a quorum the reply is "not found". Waiting
+requests share one read. The tests are in `transport/test_node_authorization.py`. The cost: two concurrent etcd
+transactions before a reply, at most 50 such reads a second, and no blob from a coordinator without a quorum.
+Such a coordinator still accepts the connection, and a relay that is cut off from the leader serves its cache.
 
 **Every pod can read the status page:** True, and fixed by a network policy, which was never applied to a
 cluster. The test is
 `deploy/test_deploy_files.py::test_status_page_of_the_manifests_is_open_only_to_labeled_namespaces`.
 
 **Expected failures:**
-`transport/test_open_credentials.py::test_coordinator_without_a_quorum_serves_no_input_to_a_worker`,
 `transport/test_open_credentials.py::test_handshake_with_an_old_ca_file_refuses_a_replaced_coordinator`,
 `transport/test_open_credentials.py::test_new_machine_enrolls_at_the_address_of_a_revoked_one`,
 `transport/test_open_credentials.py::test_etcd_that_a_coordinator_installs_is_not_past_its_end_of_life`.

@@ -1,4 +1,4 @@
-# security2-6: a restore revives a replaced worker key (open)
+# security2-6: a restore revives a replaced worker key
 
 **Found by.** Independent test of the security fixes.
 
@@ -7,10 +7,9 @@ replaced after the backup was admitted.
 
 **Cause.** The coordinators' copy (K3) has the revoked names, but not the key generations.
 
-**Fix.** None was tried, for lack of time. The authority has every generation, and restores them with its next
-merge. With `--accept-data-loss`, no job starts before that.
+**Fix.** Each coordinator also copies the generations above 0, to `replaced-CLUSTER_ID.txt`. Its sessions refuse
+earlier keys, and the leader stores the generations of all three copies again. The limits of K3 apply.
 
-**Test.** The expected failure is
-`cli/test_revoked_identities.py::test_restore_without_accept_data_loss_keeps_a_replaced_key_invalid`.
+**Test.** `cli/test_revoked_identities.py::test_restore_without_accept_data_loss_keeps_a_replaced_key_invalid`.
 
-**Cost.** None.
+**Cost.** Each replaced key rewrites one small file on each coordinator.

@@ -163,11 +163,11 @@ def test_restore_lifts_no_revocation_that_the_authority_lacks(run, accept_data_l
         wait_until(lambda name=name: run.is_worker_dismissed("worker", name))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only revoked names are copied")
 def test_restore_without_accept_data_loss_keeps_a_replaced_key_invalid(run):
     run.enroll_name("worker", "worker")
     run.back_up_disks()
     run.client.replace_key("worker", 1)
+    wait_until(lambda: len(list(run.cluster.run.credentials.glob("*/replaced-*.txt"))) == 3)
     run.stop_coordinators()
     run.restore_disks()
     run.start_coordinators()

@@ -3,12 +3,10 @@
 import shutil
 import time
 from contextlib import suppress
-from unittest.mock import AsyncMock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from transport.endpoints import Recorder, connect_locally, listen_locally, run_on_uvloop
-from transport.test_sessions import open_session
 
 from gradcode.enrollment.issuer import Grant, create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
@@ -16,9 +14,7 @@ from gradcode.errors import InputError
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials
 from gradcode.pki.replacement import replace_coordinator
-from gradcode.protocol.messages import PROTOCOL_VERSION, BlobRequest, Hello
 from gradcode.schema.config import CodingConfig
-from gradcode.storage.entry import Unavailable
 from gradcode.storage.etcd_binary import PINNED_VERSION
 
 
@@ -71,17 +67,3 @@ def test_one_holder_of_a_network_token_enrolls_at_most_max_colluders_workers(enr
 def test_new_machine_enrolls_at_the_address_of_a_revoked_one(enroll_worker):
     enroll_worker("127.0.0.1", "a" * 8)
     assert enroll_worker("127.0.0.1", "b" * 8, barred_names=["worker-127-0-0-1"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sessions use the local log")
-@run_on_uvloop
-async def test_coordinator_without_a_quorum_serves_no_input_to_a_worker(credentials):
-    peers, recorder = (credentials["coordinator"], credentials["worker"]), Recorder()
-    replica, hello = AsyncMock(), Hello(PROTOCOL_VERSION)
-    replica.read_head.side_effect = Unavailable("no quorum")
-    replica.read_blob.return_value = b"input"
-    async with open_session(*peers, hello, replica, recorder) as (sessions, client):
-        sessions.handler.get_blob.return_value = None
-        sessions.is_uploaded_input = lambda _: True
-        client.send(BlobRequest(("a" * 64,)))
-        assert not (await recorder.frames.get())[0].found

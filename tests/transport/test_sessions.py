@@ -92,7 +92,8 @@ async def test_paused_worker_and_its_relay_are_unreachable(credentials):
 async def test_replica_is_read_only_for_the_inputs_of_the_job(credentials):
     peers, recorder = (credentials["coordinator"], credentials["worker"]), Recorder()
     replica, input_digest, other_digest = AsyncMock(), "a" * 64, "b" * 64
-    replica.read_blob.return_value = b"input"
+    replica.read_blob.return_value, replica.read_head.return_value = b"input", None
+    replica.get_local_head = Mock(return_value=None)
     hello = Hello(PROTOCOL_VERSION)
     async with open_session(*peers, hello, replica, recorder) as (sessions, client):
         sessions.handler.get_blob.return_value = None
@@ -128,7 +129,9 @@ async def test_blob_replies_beyond_the_quota_of_an_identity_wait(credentials, mo
     monkeypatch.setattr(sessions_module, "REPLY_BURST_BYTES", 2500)
     monkeypatch.setattr(sessions_module, "REPLY_BYTES_PER_SECOND", 1)
     peers, recorder = (credentials["coordinator"], credentials["worker"]), Recorder()
-    async with open_session(*peers, Hello(PROTOCOL_VERSION), None, recorder) as (sessions, client):
+    replica = Mock(read_head=AsyncMock(return_value=None), get_local_head=lambda _: None)
+    hello = Hello(PROTOCOL_VERSION)
+    async with open_session(*peers, hello, replica, recorder) as (sessions, client):
         sessions.handler.get_blob.return_value = bytes(1000)
         client.send(BlobRequest(("a" * 64,) * 10))
         for _ in range(3):

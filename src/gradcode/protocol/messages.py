@@ -126,6 +126,7 @@ class FollowerReport(Message, frozen=True):
     validation_version: int | None = None
     validation: dict[str, float] | None = None
     lost_revocations: tuple[str, ...] = ()  # In the follower's RevocationCopy, but not in its log.
+    lost_key_generations: dict[str, int] | None = None  # Likewise.
 
 
 class StatusRequest(Message, frozen=True):

@@ -22,6 +22,7 @@ from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.nodes.probe import check_coordinator, check_probe, check_release
 from gradcode.nodes.runtime import wait_for_tick
 from gradcode.pki.credentials import Credentials
+from gradcode.pki.revocation_copy import select_later_generations
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
 from gradcode.protocol.leader.status import (
@@ -236,10 +237,14 @@ class Leader:
             self._sessions.enforce_denials()
         return self.control.saved
 
-    def restore_revocations(self, names: Iterable[str]) -> None:
-        """Start to store those of names that a restore of the data directories has lifted."""
-        if lost_names := sorted(set(names).difference(self.control.latest.revoked)):
-            self._environment.start_task(self.add_revocations(lost_names, {}), lambda: None)
+    def restore_revocations(self, names: Iterable[str], key_generations: dict[str, int]) -> None:
+        """Start to store the names and key_generations that a restore has removed from the log."""
+        state = self.control.latest
+        lost_names = sorted(set(names).difference(state.revoked))
+        lost_generations = select_later_generations(key_generations, state.key_generations)
+        if lost_names or lost_generations:
+            write = self.add_revocations(lost_names, lost_generations)
+            self._environment.start_task(write, lambda: None)
 
     async def readmit(self, name: str, operator: str, request_id: str = "") -> None:
         """Lift the exclusion of name. A repeated request_id does not lift a later one."""
@@ -323,7 +328,7 @@ class Leader:
         if isinstance(message, FollowerReport):
             self._meter.add_bytes(message.received_bytes, message.sent_bytes)
             self._validation = message if message.validation else self._validation
-            self.restore_revocations(message.lost_revocations)
+            self.restore_revocations(message.lost_revocations, message.lost_key_generations or {})
         elif isinstance(message, StatusRequest):
             session.connection.send(StatusReply(), msgspec.msgpack.encode(self.get_status()))
         elif self._core and session.connection.peer.role == "coordinator":

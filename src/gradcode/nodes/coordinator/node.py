@@ -29,7 +29,7 @@ from gradcode.nodes.coordinator.standby import Standby
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.pki.authority import check_revocable
 from gradcode.pki.credentials import CA_FILE, Credentials, read_cluster_config
-from gradcode.pki.revocation_copy import RevocationCopy
+from gradcode.pki.revocation_copy import RevocationCopy, select_later_generations
 from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
@@ -111,6 +111,7 @@ class Coordinator:
         self._local_control: tuple[int, ControlState | None] = (0, None)
         self._keys = KeyGenerations(self.replica)
         self.revocation_copy = RevocationCopy(credentials)
+        self._sessions.get_copied_generation = self.revocation_copy.get_key_generation
         self._status_replies: list[asyncio.Future[Buffer]] = []
 
     @property
@@ -197,12 +198,14 @@ class Coordinator:
 
     async def replace_key(self, name: str, generation: int) -> None:
         await self._get_leader().add_revocations([], {name: generation})
+        self.revocation_copy.add_key_generations({name: generation})
 
     async def merge_revocations(self, revocations: Revocations) -> Revocations:
         """Store the authority's revocations, and return those of the cluster."""
         state = await self._get_leader().add_revocations(
             revocations.names, revocations.key_generations, is_complete=True
         )
+        self.revocation_copy.add_key_generations(state.key_generations)
         replacements = self.read_replacements()
         return replace(replacements, names=state.revoked, key_generations=state.key_generations)
 
@@ -305,6 +308,7 @@ class Coordinator:
         while True:
             try:
                 await self._keys.read_changes()
+                self.revocation_copy.add_key_generations(self._keys.by_name)
             except (GradcodeError, OSError) as error:
                 logger.warning("cannot read the key generations: %s", error)
             await asyncio.sleep(REPORT_SECONDS)
@@ -330,6 +334,10 @@ class Coordinator:
                 validation, self._standby.validation = self._standby.validation, None
                 report = FollowerReport(*self._meter.take_bytes(), *(validation or ()))
                 lost_names = self.revocation_copy.names.difference(self._list_revoked_names())
+                lost_generations = select_later_generations(
+                    self.revocation_copy.key_generations, self._keys.by_name
+                )
+                report = replace(report, lost_key_generations=lost_generations or None)
                 link.send(replace(report, lost_revocations=tuple(lost_names)))
 
     async def _campaign(self) -> None:
@@ -360,7 +368,9 @@ class Coordinator:
             self._standby,
             self._meter,
         )
-        self._leader.restore_revocations(self.revocation_copy.names)
+        self._leader.restore_revocations(
+            self.revocation_copy.names, self.revocation_copy.key_generations
+        )
         self._jobs = JobManager(
             self._leader, leadership, self.replica, self._standby, self.retention, self.job_index
         )

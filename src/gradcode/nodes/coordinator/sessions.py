@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
 from gradcode.nodes.allowances import Allowances
+from gradcode.nodes.coordinator.node_authorization import NodeAuthorizer
 from gradcode.nodes.coordinator.span_collector import SpanCollector
 from gradcode.nodes.links import (
     COORDINATOR_LIMITS,
@@ -87,7 +88,8 @@ class Session:
     silent_seconds: float = 0.0  # Counted, so a pause of this process adds nothing.
     denylist: Denylist | None = None
     key_generations: dict[str, int] = field(default_factory=dict)  # Those that a relay was sent.
-    requested_digests: deque[str] = field(default_factory=deque)
+    # Each with NodeAuthorizer.started_read_count at its arrival.
+    requested_digests: deque[tuple[str, int]] = field(default_factory=deque)
     blob_task: asyncio.Task[None] | None = None
 
     @property
@@ -117,6 +119,7 @@ class Sessions(Network):
     ) -> None:
         self._credentials = credentials
         self._replica = replica
+        self._authorizer = NodeAuthorizer(replica)
         self._get_control = get_control
         self._failure_timeout = failure_timeout
         self._input_cache = BlobCache(INPUT_CACHE_BYTES)
@@ -130,6 +133,7 @@ class Sessions(Network):
         self._silent_names: frozenset[str] = frozenset()  # At the last check.
         self._lost_names: frozenset[str] = frozenset()  # Their heartbeats have stopped.
         self.is_uploaded_input: Callable[[str], bool] = lambda _: False
+        self.get_copied_generation: Callable[[str], int] = lambda _: 0  # See RevocationCopy.
         self.handler: SessionHandler | None = None
         self.leader_term = 0  # Nonzero while this coordinator leads.
         self.access = AccessControl(self._find_dismissal)
@@ -261,7 +265,8 @@ class Sessions(Network):
 
     def _find_dismissal(self, peer: Identity) -> Dismissal | None:
         control, reason = self._get_control(), self._find_denial(peer.name)
-        if control and peer.key_generation < control.key_generations.get(peer.name, 0):
+        stored_generation = control.key_generations.get(peer.name, 0) if control else 0
+        if peer.key_generation < max(stored_generation, self.get_copied_generation(peer.name)):
             reason = reason or "replaced: its name was enrolled again with another key"
         return self._create_dismissal(peer.name, reason) if reason else None
 
@@ -356,7 +361,10 @@ class Sessions(Network):
 
     def _serve_blobs(self, session: Session, digests: Collection[str]) -> None:
         if len(session.requested_digests) < MAX_QUEUED_REQUESTS:
-            session.requested_digests.extend(digest for digest in digests if len(digest) <= 64)
+            read_count = self._authorizer.started_read_count
+            session.requested_digests.extend(
+                (digest, read_count) for digest in digests if len(digest) <= 64
+            )
         if session.blob_task is None or session.blob_task.done():
             session.blob_task = asyncio.create_task(self._send_blobs(session))
 
@@ -365,7 +373,12 @@ class Sessions(Network):
         while session.requested_digests and not connection.is_closed:
             if delay := self._reply_quota.get_delay(name, time.monotonic()):
                 await asyncio.sleep(delay)
-            data = await self._read_blob(digest := session.requested_digests.popleft())
+            digest, read_count = session.requested_digests.popleft()
+            data = await self._read_blob(digest)
+            if data is not None and not await self._authorizer.is_authorized(
+                list_aliases(name), connection.peer.key_generation, read_count
+            ):
+                data = None
             self._reply_quota.charge_bytes(name, len(data or b""), time.monotonic())
             reply, role = Blob(digest, found=data is not None), connection.peer.role
             self._allowances.record_sent_frame(session.name, role, reply, time.monotonic())
