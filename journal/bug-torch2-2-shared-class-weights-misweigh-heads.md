@@ -3,12 +3,16 @@
 - **Found by:** independent test of the PyTorch fixes.
 - **How it showed:** a probability of 0.75 for 0.42, with one `CrossEntropyLoss` on two sets of labels.
 - **Cause:** the fix of Y11 estimated one mean target weight for each tensor of class weights, so both
-  calls divided by the average of their divisors.
-- **Fix:** the estimate is also keyed by the call's index within its pass. That alone made a term 11 times
-  too large when shards skipped the preceding call.
-- **Still open:** such a skipped call. If the trial sees the skip, the calls share a divisor; otherwise a
-  later call gets the skipped one's.
-- **Test:** `test_each_call_of_a_weighted_loss_has_its_own_divisor` and
-  `test_skipped_call_of_a_weighted_loss_does_not_change_the_next_divisor`, an expected failure, in
+  calls divided by the average of their divisors. A first fix keyed the estimate by the call's index in
+  its pass, which made a term 11 times too large when shards skipped the preceding call.
+- **Fix:** the index is used only if all trial passes, 32 of two samples among them, make the same calls.
+  Otherwise a call is identified by the batch column of its targets, the parameters and views nearest to
+  its logits, and the lines of the job's files on the stack. A batch that skips a call with sparse targets
+  counts as one of ignored targets, unless the same samples make the call under another seed.
+- **Still open:** a call that fewer than four estimation batches make, such as one that starts at a later
+  step, gets the mean of the most similar calls. The exact divisor needs every shard's targets (Y11).
+- **Test:** `test_each_call_of_a_weighted_loss_has_its_own_divisor`,
+  `test_skipped_call_of_a_weighted_loss_does_not_change_the_next_divisor` and
+  `test_weighted_call_that_shards_skip_has_its_own_divisor`, whose case `unseen` is an expected failure, in
   `tests/pytorch/test_batch_gradient.py`.
-- **Cost:** the trial runs until the estimate of each call is accurate, still at most 256 passes.
+- **Cost:** with class weights, the trial has 32 to 512 forward passes of 48 samples, and 32 of two.

@@ -15,4 +15,4 @@
 - **Test:** `test_class_weights_are_not_normalized_for_each_shard` and
   `test_shards_add_up_to_the_exact_gradient_of_the_loss`, with four expected failures, in
   `tests/pytorch/test_batch_gradient.py`.
-- **Cost:** Up to 256 more trial passes, only for class weights.
+- **Cost:** Up to 544 more trial passes, only for class weights.

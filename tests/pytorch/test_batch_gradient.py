@@ -70,6 +70,38 @@ def create_classifier_with_skipped_call(returns_loss):
 
     return create_two_head_classifier(compute_loss, labels, returns_loss)
 
+class SeparateHeads(nn.ModuleList):
+    def forward(self, inputs):
+        return [head(inputs) for head in self]
+
+def create_classifier_with_rare_labels(style, period):
+    index, weight = torch.arange(4000), torch.tensor([1.0, 5.0])
+    criterion = nn.CrossEntropyLoss(weight, label_smoothing=0.1 * (style == "smoothed"))
+    labels = torch.stack([torch.where(index % period == 0, 0, -100), torch.ones_like(index)], 1)
+
+    def compute_term(logits, targets):
+        return criterion(logits, targets) if (targets >= 0).any() else 0 * logits.sum()
+
+    def compute_loss(x, y):
+        copies = [column.clone() for column in y.unbind(1)]
+        if style == "lines":
+            first = compute_term(x[0], copies[0])
+            return first + 0.1 * compute_term(x[0], copies[1])
+        if style == "columns":
+            return sum(0.1**head * compute_term(x[0], y[:, head]) for head in range(2))
+        if style == "unseen" and len(y) not in (4, 1024):  # No trial batch has these sizes.
+            return compute_term(x[1], copies[1])
+        if style == "slices":
+            x = [torch.cat(x, 1)[:, start : start + 2] for start in (0, 2)]
+        if style == "random" and len(y) < 4096:  # The whole batch gets the expected value.
+            first = 2 * compute_term(x[0], y[:, 0]) if random.random() < 0.5 else 0
+            return first + compute_term(x[1], y[:, 1])
+        return sum(map(compute_term, x, copies))
+
+    head_count = 1 if style in ("lines", "columns", "single") else 2
+    model = SeparateHeads(nn.Linear(1, 2) for _ in range(head_count))
+    return model, compute_loss, TensorDataset(torch.zeros(4000, 1), labels)
+
 class MixupModel(nn.Linear):
     def forward(self, inputs):
         return super().forward(0.6 * inputs + 0.4 * inputs.flip(0))
@@ -234,12 +266,30 @@ def test_each_call_of_a_weighted_loss_has_its_own_divisor(tmp_path, returns_loss
     assert total == pytest.approx(expected, rel=0.15)
 
 
-@PER_SHARD_LOSS
 def test_skipped_call_of_a_weighted_loss_does_not_change_the_next_divisor(tmp_path):
     arguments = {"returns_loss": False}
     spec = prepare_model(tmp_path, "create_classifier_with_skipped_call", arguments, **SMALL_SHARDS)
     total, expected = compute_first_gradients(spec)
     assert total == pytest.approx(expected, rel=0.15)
+
+
+@pytest.mark.parametrize(
+    ("style", "period"),
+    [
+        *((style, 5) for style in ["heads", "slices", "columns", "lines", "smoothed"]),
+        ("heads", 80),
+        ("single", 80),
+        ("random", 16),
+        pytest.param("unseen", 5, marks=pytest.mark.xfail(strict=True, reason="no estimate")),
+    ],
+)
+def test_weighted_call_that_shards_skip_has_its_own_divisor(tmp_path, style, period):
+    arguments = {"style": style, "period": period}
+    training = {"batch_size": 1024 if period == 5 else 16384}
+    sections = {"training": training, "coding": {"shards_per_group": 256}}
+    spec = prepare_model(tmp_path, "create_classifier_with_rare_labels", arguments, **sections)
+    total, expected = compute_first_gradients(spec)
+    assert total == pytest.approx(expected, rel=0.2)
 
 
 def test_mixup_loss_has_a_zero_gradient_at_its_optimum(tmp_path):

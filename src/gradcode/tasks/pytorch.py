@@ -267,7 +267,6 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
                 dataset_digest = None  # It has, for example, an uninitialized cache.
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
             class_weights = estimate_class_weights(estimator, runner, batch_source, weights, policy)
-            class_weights = estimator.remove_irregular_calls(class_weights)
             sample_digest = compute_sample_digest(batch_source, OperatorPolicy(revision))
     has_loaded_extra_state = bool(extra_state) and export is not None and revision > 1
     manifest = TorchManifest(

@@ -6,36 +6,66 @@ a small shard. A job divides by the expected sum (journal/bug-y11-class-weights-
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from math import fsum
 from typing import Any, NamedTuple
 
-from gradcode.tasks.pytorch_numerics import MEAN_REDUCTION, SUM_REDUCTION, compute_tensor_digest
+from gradcode.common.hashing import compute_object_digest
+from gradcode.tasks.pytorch_call_identity import list_caller_lines, locate_logits, locate_targets
+from gradcode.tasks.pytorch_numerics import (
+    MEAN_REDUCTION,
+    SUM_REDUCTION,
+    PassContext,
+    compute_tensor_digest,
+)
 
 # Targets whose weights add up to this many largest weights give a standard error of at most 7%.
 MIN_WEIGHT_SUM_RATIO = 200
+BATCH_SIZE, MIN_BATCH_COUNT, MAX_BATCH_COUNT = 48, 32, 256
+SMALL_BATCH_SIZE = 2  # Such a batch often lacks the targets that a shard rarely lacks.
+MIN_CALLING_BATCH_COUNT = 4  # A key that fewer batches have gets no estimate.
+# With a larger fraction of targets that are not ignore_index, 99% of the batches have one.
+MAX_SPARSE_FRACTION = 0.1
+
+RunPass = Callable[[int, int, int], object]  # Takes sample_count, sample_seed and pass_seed.
 
 
 class _LossCall(NamedTuple):
     weight_sum: float
     target_count: int
-    max_weight: float
+    unignored_count: int
+    weight: Any
+    target_location: tuple[int, ...]
 
 
-def _register_call(call_counts: Counter[str], weight: Any, reduction: int) -> list[str]:
-    """Count a weighted mean, and return the key of this call and that of all calls with weight."""
+_CallsByBatch = dict[int, list[_LossCall]]
+
+
+def _register_call(context: PassContext, *arguments: Any) -> list[str]:
+    """Count a weighted mean, and return its keys in the order in which their estimates apply.
+
+    The last key is that of all calls with these class weights. "KEY#N" is the Nth call with KEY.
+    """
+    inputs, targets, weight, reduction, _ = arguments
     if weight is None or reduction != MEAN_REDUCTION:
         return []
-    digest = compute_tensor_digest(weight)
-    call_counts[digest] += 1
-    return [f"{digest} {call_counts[digest]}", digest]
+    digest, tensors = compute_tensor_digest(weight), context.tensors
+    identity = [
+        locate_targets(targets, tensors),
+        locate_logits(inputs, tensors),
+        list_caller_lines(),
+    ]
+    keys = [f"{digest} {compute_object_digest(identity[:length])[:16]}" for length in (3, 2, 1)]
+    context.loss_call_counts.update(counted_keys := [digest, keys[0]])
+    return [*(f"{key}#{context.loss_call_counts[key]}" for key in counted_keys), *keys, digest]
 
 
 def run_weighted_loss(
-    mean_weights: Mapping[str, float], call_counts: Counter[str], operator: Any, *arguments: Any
+    mean_weights: Mapping[str, float], context: PassContext, operator: Any, *arguments: Any
 ) -> Any:
-    """Run nll_loss_forward. A call that few trial passes made gets the mean of all calls."""
-    inputs, targets, weight, reduction, ignore_index = arguments
-    keys = _register_call(call_counts, weight, reduction)
+    """Run nll_loss_forward with the divisor of the call's first key that is in mean_weights."""
+    inputs, targets, weight, _, ignore_index = arguments
+    keys = _register_call(context, *arguments)
     if not (mean_weight := next(filter(None, map(mean_weights.get, keys)), None)):
         return operator(*arguments)
     total, weight_sum = operator(inputs, targets, weight, SUM_REDUCTION, ignore_index)
@@ -43,40 +73,120 @@ def run_weighted_loss(
     return total / weight_sum, weight_sum
 
 
+def _merge_calls(batches: _CallsByBatch) -> _LossCall:
+    calls = [call for batch in batches.values() for call in batch]
+    return calls[0]._replace(
+        weight_sum=fsum(call.weight_sum for call in calls),
+        target_count=sum(call.target_count for call in calls),
+        unignored_count=sum(call.unignored_count for call in calls),
+    )
+
+
+def _has_sparse_targets(batches: _CallsByBatch) -> bool:
+    total = _merge_calls(batches)
+    return total.unignored_count < MAX_SPARSE_FRACTION * total.target_count
+
+
 class ClassWeightEstimator:
     def __init__(self) -> None:
-        self._calls: defaultdict[str, list[_LossCall]] = defaultdict(list)
+        self._call_counts: Counter[str] = Counter()  # Of all trial passes, by key.
+        self._pass_calls: defaultdict[str, list[_LossCall]] = defaultdict(list)
+        self._batches: defaultdict[str, _CallsByBatch] = defaultdict(dict)
+        self._digests: dict[str, str] = {}  # Of the class weights, by key.
+        self._batch_count = 0
 
-    def record_loss(self, call_counts: Counter[str], operator: Any, *arguments: Any) -> Any:
-        result, (targets, weight, reduction) = operator(*arguments), arguments[1:4]
-        for key in _register_call(call_counts, weight, reduction):
-            call = _LossCall(result[1].item(), targets.numel(), weight.max().item())
-            self._calls[key].append(call)
+    def record_loss(self, context: PassContext, operator: Any, *arguments: Any) -> Any:
+        result, (_, targets, weight, _, ignore_index) = operator(*arguments), arguments
+        if keys := _register_call(context, *arguments):
+            call = _LossCall(
+                result[1].item(),
+                targets.numel(),
+                int((targets != ignore_index).sum()),
+                weight,
+                tuple(locate_targets(targets, context.tensors)),
+            )
+            self._call_counts.update(keys)
+            for key in keys:
+                self._pass_calls[key].append(call)
+                self._digests[key] = keys[-1]
         return result
 
-    def estimate_means(
-        self, run_pass: Callable[[int], object], max_pass_count: int
-    ) -> dict[str, float]:
-        """Return the mean weight of a target, for each key that most passes use."""
-        means: dict[str, float] = {}
-        has_weights, self._calls = bool(self._calls), defaultdict(list)
-        for pass_count in range(1, 1 + max_pass_count * has_weights):
-            run_pass(pass_count)
-            means, is_accurate = {}, pass_count >= 4
-            for key, calls in self._calls.items():
-                if 2 * len(calls) > pass_count:
-                    weight_sum = fsum(call.weight_sum for call in calls)
-                    means[key] = weight_sum / max(sum(call.target_count for call in calls), 1)
-                    is_accurate &= weight_sum >= MIN_WEIGHT_SUM_RATIO * calls[0].max_weight
-            if is_accurate:
+    def estimate_means(self, run_pass: RunPass) -> dict[str, float]:
+        """Return the mean weight of a target, by key. run_pass must call record_loss."""
+        if not self._call_counts:
+            return {}
+        for seed in range(1, 1 + MIN_BATCH_COUNT):
+            with suppress(Exception, SystemExit):  # A model may need more samples.
+                run_pass(SMALL_BATCH_SIZE, seed, seed)
+        for seed in range(1, 1 + MAX_BATCH_COUNT):
+            self._batch_count = seed
+            for key, calls in self._record_pass(run_pass, seed, seed).items():
+                self._batches[key][seed] = calls
+            if seed % MIN_BATCH_COUNT == 0 and all(map(self._is_settled, self._batches)):
                 break
-        return means
+        totals = {
+            key: _merge_calls(batches)
+            for key, batches in self._batches.items()
+            if len(batches) >= MIN_CALLING_BATCH_COUNT
+            and self._has_fixed_weights(key)
+            and not self._is_ambiguous(key)
+        }
+        fractions = self._estimate_labeled_fractions(run_pass, list(totals))
+        return {
+            key: fractions.get(key, 1) * total.weight_sum / max(total.target_count, 1)
+            for key, total in totals.items()
+        }
 
-    def remove_irregular_calls(self, means: Mapping[str, float]) -> dict[str, float]:
-        """Keep only the mean of all calls for a tensor whose call count differs between passes."""
-        irregular_prefixes = tuple(
-            f"{key.split()[0]} "
-            for key, calls in self._calls.items()
-            if len(calls) < len(self._calls[f"{key.split()[0]} 1"])
+    def _record_pass(
+        self, run_pass: RunPass, sample_seed: int, pass_seed: int
+    ) -> Mapping[str, list[_LossCall]]:
+        self._pass_calls = defaultdict(list)
+        run_pass(BATCH_SIZE, sample_seed, pass_seed)
+        return self._pass_calls
+
+    def _has_fixed_weights(self, key: str) -> bool:
+        """Return False for class weights that may have been computed from a batch."""
+        batches = self._batches[self._digests[key]]
+        addresses = {calls[0].weight.data_ptr() for calls in batches.values()}
+        is_reused = len(addresses) < len(batches) or len(batches) == 1
+        return 2 * len(batches) > self._batch_count or (is_reused and _has_sparse_targets(batches))
+
+    def _is_settled(self, key: str) -> bool:
+        total = _merge_calls(self._batches[key])
+        is_accurate = total.weight_sum >= MIN_WEIGHT_SUM_RATIO * total.weight.max().item()
+        return is_accurate or not self._has_fixed_weights(key)
+
+    def _is_ambiguous(self, key: str) -> bool:
+        """Return whether the N of "KEY#N" belongs to different calls in different passes."""
+        counted_key, _, index = key.partition("#")
+        if not index:
+            return False
+        pass_count = self._call_counts[f"{counted_key}#1"]
+        calls_per_pass = self._call_counts[counted_key] // pass_count
+        batches = self._batches[key]
+        return (
+            f"{counted_key}#{calls_per_pass + 1}" in self._call_counts
+            or (counted_key == self._digests[key] and len(batches) < self._batch_count)
+            or len({calls[0].target_location for calls in batches.values()}) > 1
         )
-        return {key: mean for key, mean in means.items() if not key.startswith(irregular_prefixes)}
+
+    def _estimate_labeled_fractions(self, run_pass: RunPass, keys: list[str]) -> dict[str, float]:
+        """Return the fraction of the batches that have a target, for calls that others skip.
+
+        A call that is skipped at random keeps its divisor, so each batch gets a second pass_seed.
+        """
+        repeat_counts = {
+            key: 0
+            for key in keys
+            if len(self._batches[key]) < self._batch_count
+            and _has_sparse_targets(self._batches[key])
+        }
+        for seed in sorted({seed for key in repeat_counts for seed in self._batches[key]}):
+            repeated_calls = self._record_pass(run_pass, seed, MAX_BATCH_COUNT + seed)
+            for key in repeat_counts:
+                repeat_counts[key] += key in repeated_calls and seed in self._batches[key]
+        return {
+            key: min(len(self._batches[key]) ** 2 / (repeat_count * self._batch_count), 1)
+            for key, repeat_count in repeat_counts.items()
+            if repeat_count
+        }

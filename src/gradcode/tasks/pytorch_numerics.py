@@ -165,6 +165,12 @@ def select_implementation(
 
 
 @dataclass
+class PassContext:
+    tensors: list[torch.Tensor] = field(default_factory=list)  # The parameters and the batch.
+    loss_call_counts: Counter[str] = field(default_factory=Counter)
+
+
+@dataclass
 class OperatorPolicy:
     """How a job treats the operators that are not portable, and a record of their use."""
 
@@ -174,9 +180,9 @@ class OperatorPolicy:
     allows_c_library: bool = True
     has_used_c_library: bool = False
     result_digests: list[str] = field(default_factory=list)
-    # Takes loss_call_counts, one of LOSS_OPERATORS and its arguments.
+    # Takes pass_context, one of LOSS_OPERATORS and its arguments.
     run_loss: Callable[..., Any] | None = None
-    loss_call_counts: Counter[str] = field(default_factory=Counter)  # Of the current pass.
+    pass_context: PassContext = field(default_factory=PassContext)
 
     def is_decomposed(self, operator: Any) -> bool:
         """Autograd normally decomposes a composite operator, but not in torch.inference_mode."""
@@ -189,7 +195,7 @@ class OperatorPolicy:
             operator, arguments, options, self.revision
         )
         if self.run_loss and operator in LOSS_OPERATORS:
-            implementation = partial(self.run_loss, self.loss_call_counts, implementation)
+            implementation = partial(self.run_loss, self.pass_context, implementation)
         if portability == "portable" or self.action == "allow":
             return implementation(*arguments, **options)
         if any(getattr(item, "is_meta", False) for item in arguments):  # Computes only a shape.
@@ -251,9 +257,11 @@ def _run_cross_entropy(
     if weight is None or has_probabilities or reduction != MEAN_REDUCTION or not label_smoothing:
         return run_operator(reduction, ignore_index, label_smoothing)
     total = run_operator(SUM_REDUCTION, ignore_index, label_smoothing)
-    inputs = logits.detach().reshape(-1, len(weight))  # The divisor depends only on its shape.
+    inputs = logits.reshape(-1, len(weight))  # The divisor depends only on its shape and graph.
     arguments = inputs, targets.reshape(-1), weight, MEAN_REDUCTION, ignore_index
-    return total / aten.nll_loss_forward(*arguments)[1]
+    with torch.no_grad():
+        divisor = aten.nll_loss_forward(*arguments)[1]
+    return total / divisor
 
 
 # Autograd decomposes these before a policy sees them. Without a policy they are unchanged.
@@ -291,5 +299,5 @@ def compute_reproducibly(seed: int, policy: OperatorPolicy) -> Iterator[None]:
     ):
         if policy.revision > 1:  # No other thread of this process may draw from this generator.
             random.seed(seed)
-        policy.loss_call_counts.clear()
+        policy.pass_context = PassContext()
         yield

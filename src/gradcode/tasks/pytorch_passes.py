@@ -18,7 +18,7 @@ from gradcode.common.hashing import compute_parallel_digest
 from gradcode.errors import InputError
 from gradcode.schema.job import Region
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.pytorch_batches import compute_loss
+from gradcode.tasks.pytorch_batches import compute_loss, list_tensors
 from gradcode.tasks.pytorch_manifest import Counter, ModelLayout
 from gradcode.tasks.pytorch_model import FlatModel, Tensors, list_matrix_shapes, split_vector
 from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly, seed_generators
@@ -96,6 +96,12 @@ class PassRunner:
     ) -> None:
         pass
 
+    def compute_training_loss(self, values: Any, policy: OperatorPolicy) -> torch.Tensor:
+        """Call this inside load_state and compute_reproducibly."""
+        if policy.run_loss:
+            policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
+        return compute_loss(self.model.training, values)[1]
+
     def compute_gradient(
         self,
         weights: FloatArray,
@@ -109,7 +115,7 @@ class PassRunner:
         with self.load_state(weights, batch.step_count):
             values = deepcopy(batch.values)  # A model may modify its inputs in place.
             with compute_reproducibly(batch.seed, policy), torch.enable_grad():
-                loss = compute_loss(self.model.training, values)[1]
+                loss = self.compute_training_loss(values, policy)
                 loss = loss * (batch.sample_count / batch_size)
                 loss.backward()
             self.model.move_gradient(gradient)

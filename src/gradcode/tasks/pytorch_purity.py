@@ -12,7 +12,6 @@ from gradcode.errors import InputError
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch_batches import (
     BatchSource,
-    compute_loss,
     list_tensors,
     run_model,
 )
@@ -27,7 +26,6 @@ from gradcode.tasks.pytorch_passes import (
 from gradcode.tasks.pytorch_trial import OTHER_BATCH_SIZE, TRIAL_BATCH_SIZE
 
 DATASET_TRIAL_SIZE = 256
-ESTIMATION_BATCH_SIZE, MAX_ESTIMATION_BATCH_COUNT = 48, 256
 PURITY_ADVICE = (
     "take random numbers only from the global generators of torch, numpy and random, read no "
     "clock, and keep state only in persistent buffers (register_buffer)"
@@ -63,12 +61,14 @@ def estimate_class_weights(
 ) -> dict[str, float]:
     """policy must have passed the losses of the earlier trial batches to estimator."""
 
-    def run_pass(seed: int) -> None:
-        values = deepcopy(source.draw_batch(ESTIMATION_BATCH_SIZE, seed, policy))
+    def run_pass(sample_count: int, sample_seed: int, seed: int) -> None:
+        values = deepcopy(
+            source.draw_batch(sample_count, sample_seed, policy, augmentation_seed=seed)
+        )
         with runner.load_state(weights, 0), compute_reproducibly(seed, policy), torch.enable_grad():
-            compute_loss(runner.model.training, values)
+            runner.compute_training_loss(values, policy)
 
-    return estimator.estimate_means(run_pass, MAX_ESTIMATION_BATCH_COUNT)
+    return estimator.estimate_means(run_pass)
 
 
 def _compute_tree_digests(tree: Any) -> list[Any]:
