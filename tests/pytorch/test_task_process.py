@@ -1,5 +1,6 @@
 """A job's code shares no module, generator, thread or exit with a node or with another job."""
 
+import asyncio
 import gc
 import os
 import random
@@ -8,6 +9,7 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -20,6 +22,7 @@ from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError
 from gradcode.job_file import load_job_config
 from gradcode.nodes.coordinator import audit_pool
+from gradcode.nodes.coordinator.environment import LeadershipEnvironment
 from gradcode.nodes.coordinator.standby import load_job
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.tasks.registry import create_task
@@ -191,13 +194,27 @@ def test_paused_process_is_replaced(job, monkeypatch):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a recomputation has no timeout")
-def test_recomputation_whose_read_blocks_returns(tmp_path):
+def test_recomputation_whose_read_blocks_returns(tmp_path, monkeypatch):
     job = CommandJob(tmp_path)
     os.mkfifo(path := tmp_path / "fifo")
-    with ThreadPoolExecutor(1) as executor, closing(job.loaded.resources.task):
-        result = executor.submit(job.compute_shard, f"Path({str(path)!r}).read_text()")
-        assert result.result(timeout=15).kind == "unavailable"
+    resources = job.loaded.resources
+    default_timeout, resources.timeout_seconds = resources.timeout_seconds, 0.5
+
+    async def run_term():
+        environment = LeadershipEnvironment(*[Mock()] * 5)
+        with closing(environment):
+            environment.set_job(job.loaded)
+            result = await asyncio.to_thread(job.compute_shard, f"Path({str(path)!r}).read_text()")
+            assert result.kind == "unavailable"
+            await environment.failure
+
+    monkeypatch.setattr(audit_pool, "MIN_AUDIT_THREAD_COUNT", sys.maxsize)
+    with closing(resources.task):
+        with pytest.raises(GradcodeError, match="has not recomputed shard 0 of version 1"):
+            asyncio.run(run_term())
+        assert resources.timeout_seconds == 1
+        resources.timeout_seconds = 100 * default_timeout
+        assert job.compute_shard().loss == job.expected_loss
 
 
 @pytest.mark.long

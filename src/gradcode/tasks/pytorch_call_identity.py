@@ -22,7 +22,7 @@ def locate_targets(targets: torch.Tensor, pass_tensors: Sequence[torch.Tensor]) 
     address = targets.untyped_storage().data_ptr()
     for index, tensor in enumerate(pass_tensors):
         if tensor.layout is torch.strided and tensor.untyped_storage().data_ptr() == address:
-            return [index, targets.storage_offset() % max((1, *targets.stride()[:1]))]
+            return [index, int(targets.storage_offset()) % max((1, *targets.stride()[:1]))]
     return []
 
 

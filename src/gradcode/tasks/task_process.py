@@ -126,8 +126,12 @@ class ProcessTask:
 
     def close(self) -> None:
         """Kill the process, so that pending and later calls raise. This does not wait."""
+        self._is_closed = True
+        self.kill_process()
+
+    def kill_process(self) -> None:
+        """Calls that are not cancelled continue in a new process. This does not wait."""
         with self._process_lock:
-            self._is_closed = True
             if self._process:
                 self._process.kill_group()
 

@@ -9,6 +9,7 @@ import logging
 import mmap
 import os
 import threading
+import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
@@ -20,9 +21,10 @@ import psutil
 
 from gradcode.common.limits import get_available_memory
 from gradcode.common.model_process import map_memory
-from gradcode.common.parallel import ComputationCancelled, cancel_on
+from gradcode.common.parallel import ComputationCancelled, cancel_on, get_cancellation
 from gradcode.common.spans import measure_span
 from gradcode.data.blobs import has_remote_dataset
+from gradcode.errors import GradcodeError
 from gradcode.nodes.audit_process import AuditProcess, JoinRequest
 from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.schema.job import JobSpec
@@ -39,6 +41,8 @@ MAX_SHARDS_PER_THREAD = 4  # In one step that latency limits.
 # Ten colluders cost a fleet of this many groups about this many shards at once.
 MIN_DISPUTE_GROUP_COUNT, DISPUTED_SHARD_COUNT = 3, 8
 MEMORY_FRACTION = 0.25  # Of the available memory, if each child is as large as its parent.
+# For a recomputation that runs a job's code. The factor is of the slowest one or of the load.
+MIN_TIMEOUT_SECONDS, TIMEOUT_FACTOR = 30.0, 5
 
 
 def count_audit_processes(spec: JobSpec, audit_thread_count: int) -> int:
@@ -171,6 +175,12 @@ class OffloadingJobResources(JobResources):
         self._read_blob = read_blob
         self.pool: AuditPool | None = None
         self._cancellation = threading.Event()
+        self.timeout_seconds = MIN_TIMEOUT_SECONDS
+        # Called on another thread. All recomputations are then cancelled until stop_pool.
+        self.report_timeout: Callable[[GradcodeError], None] = lambda error: None
+
+    def extend_timeout(self, elapsed_seconds: float) -> None:
+        self.timeout_seconds = max(self.timeout_seconds, TIMEOUT_FACTOR * elapsed_seconds)
 
     def start_pool(
         self, process_count: int, scales: FloatArray, digest: str, checks: Mapping[str, str]
@@ -188,6 +198,9 @@ class OffloadingJobResources(JobResources):
         """Also cancel the running shards, since a blocked one would block the job's validation."""
         cancellation, self._cancellation = self._cancellation, threading.Event()
         cancellation.set()
+        self.report_timeout = lambda error: (
+            None
+        )  # The callback would keep the ended term in memory.
         if self.pool:
             self.pool.close()
         self.pool = None
@@ -200,6 +213,32 @@ class OffloadingJobResources(JobResources):
             if isinstance(result, ShardResult):
                 return result
             try:
-                return super().compute_shard(weights, version, shard, scales)
+                with self._enforce_timeout(f"shard {shard} of version {version}"):
+                    return super().compute_shard(weights, version, shard, scales)
             except ComputationCancelled:
                 return ShardFailure("unavailable", "the recomputation was cancelled")
+
+    @contextmanager
+    def _enforce_timeout(self, shard_name: str) -> Iterator[None]:
+        """Each expiry doubles timeout_seconds, so a shard that is only slow finishes in a retry."""
+        task, timeout, cancellation = self.task, self.timeout_seconds, get_cancellation()
+        if not isinstance(task, ProcessTask):
+            yield
+            return
+
+        def abort_recomputations() -> None:
+            if not cancellation.is_set():
+                self.timeout_seconds = max(self.timeout_seconds, 2 * timeout)
+                cancellation.set()
+                task.kill_process()
+                message = f"the leader has not recomputed {shard_name} within {timeout:.0f} s"
+                self.report_timeout(GradcodeError(message))
+
+        timer, started_at = threading.Timer(timeout, abort_recomputations), time.monotonic()
+        timer.daemon = True
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+        self.extend_timeout(time.monotonic() - started_at)

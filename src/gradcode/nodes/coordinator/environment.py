@@ -87,6 +87,8 @@ class LeadershipEnvironment(NodeEnvironment):
         if job and not self.failure.done() and has_concurrent_audits(job.resources):
             count = count_audit_processes(job.resources.spec, self.audit_thread_count)
             job.resources.start_pool(count, job.probe_scales, job.probe_digest, job.probe_checks)
+        if job:  # Another coordinator can take over if the job's code blocks on this machine.
+            job.resources.report_timeout = lambda error: self.post_event(lambda: self.fail(error))
 
     def get_unix_time(self) -> float:
         return time.time()

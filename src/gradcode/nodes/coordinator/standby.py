@@ -75,6 +75,7 @@ class LoadedJob:
 
 
 def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
+    started_at = time.monotonic()
     probe_blobs: dict[str, Buffer] = {}
     is_recording = redact_dataset_location(spec) != spec
     uploaded_digests = frozenset[str]().union(*list_blobs(spec.inputs, read_blob))
@@ -95,6 +96,7 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
     scales = resources.numerics.get_scales(checkpoint.state, None)
     probe = compute_probe(resources, checkpoint.state.weights, scales)
     is_recording = False
+    resources.extend_timeout(time.monotonic() - started_at)
     return LoadedJob(
         resources, scales, probe.digest, probe.checks, checkpoint, uploaded_digests, probe_blobs
     )
