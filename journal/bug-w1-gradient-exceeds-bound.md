@@ -26,6 +26,10 @@ the rounding took at most 6% of a bound. Two bounds by construction were tried:
 | A worst-case rounding bound of each float32 product, propagated through both passes in NumPy | At 4M parameters, the default rate and batch 256, it is 14 to 155 times the whole error bound, while the real rounding is below 10^-5 of it. Scales that covered it would drown the gradient. |
 | Float64 products | For 512 x 992 x 992 on one core, the kernel with a fixed order takes 122 ms against 11 ms, and OpenBLAS, whose bits depend on the CPU, 27 ms. The constructed gradient would still be rounding error, in the reference too. |
 
+No precision fixes that batch, because the scales follow the rounding error. With the float64 reference itself as
+each shard's gradient, on the samples in reverse order, the error is 13.5 times the bound, against 14.0 in float32.
+It is 1e-15 and 2e-6 of one sample's gradient. A floor from the samples' own gradients was not tried.
+
 **Test:** `numerics/test_bound_sweep.py`, of which two cases fail on 17e14fc, and
 `data/test_branches.py::test_bound_holds_for_barely_active_units_beside_large_inactive_ones`.
 
