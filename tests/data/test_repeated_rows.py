@@ -357,3 +357,20 @@ def test_history_without_a_record_is_not_added_again(dataset, copy_count, messag
     with pytest.raises(InputError, match=message):
         dataset.append_table("tables")
     dataset.assert_appended_rows(rows + next_rows)
+
+
+@pytest.mark.parametrize("first_day", [30, 32], ids=["whole_files", "stored_sums"])
+@pytest.mark.parametrize(
+    ("name", "options"), [("history.csv", []), ("merged.csv", ["--identical-files=skip"])]
+)
+def test_file_that_grew_by_the_rows_of_other_files_is_refused(dataset, name, options, first_day):
+    rows = build_rows(days=range(30, 40))
+    for series in "ab":
+        dataset.append_file(f"{series}.csv", [row for row in rows if row[0] == series])
+    copied_rows = build_rows(days=range(first_day, 70 - first_day))
+    with pytest.raises(InputError, match="repeats"):
+        dataset.append_file(f"tables/{name}", HISTORY + copied_rows, *options)
+    dataset.assert_appended_rows(rows)
+    dataset.append_table(f"tables/{name}", "--replace")
+    dataset.append_table(f"tables/{name}")
+    dataset.assert_appended_rows(rows)

@@ -274,3 +274,32 @@ def test_tables_beside_the_files_of_their_dataset_are_read(tmp_path):
         write_table(tmp_path / name / "table.csv", build_rows([name]))
     for _ in range(2):
         assert prepare_table(tmp_path, tmp_path).list_series_ids() == ["blobs", "parts", "tools"]
+
+
+@pytest.mark.parametrize(
+    "log_path",
+    [
+        f"_delta_log/{1:020}.json",
+        "table/.hoodie/hoodie.properties",
+        "table/metadata/1.metadata.json",
+    ],
+)
+def test_http_subdirectory_of_a_table_with_a_log_is_refused(tmp_path, server, log_path):
+    (tmp_path / log_path).parent.mkdir()
+    (tmp_path / log_path).write_text("{}")
+    with pytest.raises(InputError, match="transaction log"):
+        read_table(tmp_path, f"{server.url}/table/unique_id=a/")
+
+
+def test_file_with_two_links_in_an_http_listing_is_read_once(tmp_path, server):
+    (tmp_path / "table/day.csv").write_text("".join(TEXTS))
+    (tmp_path / "table/index.html").write_text('<a href="day.csv"><a href="day.csv?download=1">')
+    assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES
+
+
+def test_http_server_may_deny_the_paths_outside_the_table(tmp_path, server, monkeypatch):
+    def send_error(handler, *_, send_error=ResettingHandler.send_error):
+        send_error(handler, 403)
+
+    monkeypatch.setattr(ResettingHandler, "send_error", send_error)
+    assert read_table(tmp_path, f"{server.url}/table/") == EXPECTED_SERIES

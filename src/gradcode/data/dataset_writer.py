@@ -22,7 +22,7 @@ from gradcode.data.blobs import (
     write_chunks,
 )
 from gradcode.data.block_schedule import GroupStarts, compute_span_starts
-from gradcode.data.chunks import compute_chunk_digest, select_rows
+from gradcode.data.chunks import compute_chunk_digest
 from gradcode.data.covariates import fit_numeric_covariate, fit_static_covariate
 from gradcode.data.dataset import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.data.frequency import Frequency
@@ -44,7 +44,7 @@ from gradcode.data.similar_ids import has_invisible_characters
 from gradcode.data.sorted_chunks import SortedChunk, collect_rows, sort_chunk
 from gradcode.data.table_scan import Part, TableSummary
 from gradcode.data.tiles import Tile, plan_tiles, select_tile_rows
-from gradcode.data.timestamps import compute_time_indices, convert_to_instants
+from gradcode.data.timestamps import compute_time_indices
 from gradcode.data.worker_pool import WorkerPool, choose_worker_count
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
@@ -199,10 +199,8 @@ class PartWriter:
                 start, row_count = row_count, row_count + len(chunk.series_codes)
                 if split.chunk_digests:
                     digests.append(compute_chunk_digest(chunk))
-                if skipped := split.skipped_rows:
-                    is_skipped = skipped.match_instants(convert_to_instants(chunk.timestamps))
-                    is_kept = np.arange(start, row_count) >= skipped.prefix_length
-                    chunk = select_rows(chunk, is_kept & ~is_skipped.take(chunk.time_codes))
+                if split.skipped_rows:
+                    chunk = split.skipped_rows.filter_chunk(chunk, start)
                 rows = select_tile_rows(chunk, tile, self._keys, frequency)
                 if rows and len(rows.series_codes):
                     chunks.append(sort_chunk(rows))

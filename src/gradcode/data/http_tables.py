@@ -1,17 +1,24 @@
 """Lists and downloads the files of a table at an HTTP URL."""
 
+import re
 from collections.abc import Callable, Iterator
 from html.parser import HTMLParser
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import urldefrag, urljoin
+from urllib.parse import urldefrag, urljoin, urlsplit
 
 import fsspec
-from aiohttp import ClientPayloadError, ClientResponse, ClientTimeout
+from aiohttp import ClientPayloadError, ClientResponse, ClientResponseError, ClientTimeout
 from fsspec.asyn import sync
 
+from gradcode.data.table_logs import iterate_log_directories
+
 Result = TypeVar("Result")
+# A server may answer every path with a page, so only links to these names count as a log's files.
+_LOG_FILE_NAME = re.compile(
+    r"\d{20}\..*|hoodie\.properties|.*\.metadata\.json(\.gz)?|(snapshot-)?\d+(\.compact)?"
+)
 
 
 class _CheckedResponse(ClientResponse):
@@ -105,6 +112,23 @@ def list_urls(directory_url: str, idle_seconds: float) -> list[str]:
     filesystem = _open_filesystem(idle_seconds)
     urls = _confirm_result(lambda: set(_iterate_file_urls(filesystem, directory_url)))
     return sorted(urls) or [directory_url]
+
+
+def list_log_paths(directory_url: str, idle_seconds: float) -> list[str]:
+    """Return the paths of the log files of a table that contains directory_url."""
+    filesystem, parts, paths = _open_filesystem(idle_seconds), urlsplit(directory_url), []
+    for directory in iterate_log_directories(parts.netloc + parts.path.rstrip("/")):
+        log_url = f"{parts.scheme}://{directory}/"
+        try:
+            links = sync(filesystem.loop, _read_links, filesystem, log_url)
+        except FileNotFoundError:
+            continue
+        except ClientResponseError as error:
+            if error.status >= 500 or error.status == HTTPStatus.TOO_MANY_REQUESTS:
+                raise
+            continue  # A policy may cover only directory_url.
+        paths += [urlsplit(urljoin(log_url, link.strip())).path for link in links]
+    return [path for path in paths if _LOG_FILE_NAME.fullmatch(path.rpartition("/")[2])]
 
 
 def download_file(url: str, path: Path, idle_seconds: float) -> None:

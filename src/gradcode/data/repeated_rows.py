@@ -2,7 +2,7 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 from typing import Literal
 
@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.data.added_files import UNKNOWN_FILES, AddedFile, is_same_file
-from gradcode.data.chunks import hash_ids
+from gradcode.data.chunks import Chunk, hash_ids
 from gradcode.data.dataset import Dataset
 from gradcode.data.fingerprints import (
     InstantRows,
@@ -78,14 +78,14 @@ def _read_fingerprints(
     def read_split(key: SplitKey, parse: SplitParser) -> list[_Fingerprints]:
         results, (start, fingerprint) = [], preceding_rows[key]
         for chunk in filter(None, (batch.chunk for batch in parse(conventions[key]))):
-            hashes, has_target = hash_rows(chunk, hash_ids(chunk.ids)), ~np.isnan(chunk.values[0])
+            hashes = hash_rows(chunk, hash_ids(chunk.ids))
             instants = convert_to_instants(chunk.timestamps).take(chunk.time_codes)
             sums = hashes.cumsum() + np.uint64(fingerprint % 2**64)
             # In NumPy 2.0.0, the default kind can overflow for values of 2**63 or more.
             last_rows = np.flatnonzero(np.isin(sums, known_fingerprints, kind="sort")).tolist()
             prefixes = {(start + row + 1, int(sums[row])) for row in last_rows}
             rows = compute_instant_totals(instants, hashes)
-            targets = compute_instant_totals(instants[has_target], hashes[has_target])
+            targets = _sum_targets(chunk, hashes)
             results.append(_Fingerprints(key[0], rows, targets, prefixes))
             start, fingerprint = start + len(sums), int(sums[-1])
         return results
@@ -98,6 +98,37 @@ def _read_fingerprints(
     results = map_splits(source, file_indices, conventions.__contains__, read_split)
     groups = groupby((part for parts in results for part in parts), lambda part: part.file_index)
     return [merge_parts(index, list(parts)) for index, parts in groups]
+
+
+def _iterate_kept_chunks(split: SplitSummary, parse: SplitParser) -> Iterator[Chunk]:
+    start = 0
+    for chunk in filter(None, (batch.chunk for batch in parse(split.conventions))):
+        kept = split.skipped_rows.filter_chunk(chunk, start) if split.skipped_rows else chunk
+        start += len(chunk.series_codes)
+        if len(kept.series_codes):
+            yield kept
+
+
+def _sum_targets(chunk: Chunk, hashes: np.ndarray) -> InstantTotals:
+    has_target = ~np.isnan(chunk.values[0])
+    instants = convert_to_instants(chunk.timestamps).take(chunk.time_codes[has_target])
+    return compute_instant_totals(instants, hashes[has_target])
+
+
+def _read_kept_targets(
+    source: RowSource, splits: Sequence[SplitSummary], paths: dict[int, str]
+) -> dict[str, InstantTotals]:
+    """Return, by path, the totals of the targets that are not skipped. paths is by file index."""
+    selected = {split.key: split for split in splits if split.key[0] in paths}
+
+    def read_split(key: SplitKey, parse: SplitParser) -> tuple[str, list[InstantTotals]]:
+        chunks = _iterate_kept_chunks(selected[key], parse)
+        return paths[key[0]], [_sum_targets(c, hash_rows(c, hash_ids(c.ids))) for c in chunks]
+
+    groups = defaultdict[str, list[InstantTotals]](list)
+    for path, parts in map_splits(source, list(paths), selected.__contains__, read_split):
+        groups[path] += parts
+    return {path: merge_instant_totals(parts) for path, parts in groups.items() if parts}
 
 
 def _create_overlap_error(name: str, earlier: AddedFile) -> InputError:
@@ -139,7 +170,7 @@ def _check_stored_sums(
     stored = StoredSums(base, (split.id_range[0] for split in selected.values()))
 
     def read_split(key: SplitKey, parse: SplitParser) -> tuple[str, list[PeriodSums]]:
-        chunks = filter(None, (batch.chunk for batch in parse(selected[key].conventions)))
+        chunks = _iterate_kept_chunks(selected[key], parse)
         return paths[key[0]], list(map(stored.sum_chunk, chunks))
 
     groups = defaultdict[str, list[PeriodSums]](list)
@@ -149,7 +180,7 @@ def _check_stored_sums(
         name = f"{min(groups)}, together with {len(groups) - 1:,} more of the table's files,"
         groups[name] = [part for parts in groups.values() for part in parts]
     for name, parts in groups.items():
-        if stored.is_restated(merge_period_sums(parts)):
+        if parts and stored.is_restated(merge_period_sums(parts)):
             raise InputError(f"{name} repeats sums that the dataset already has. {_OVERLAP_ADVICE}")
 
 
@@ -339,19 +370,17 @@ def skip_repeated_rows(
             skipped_rows[item.file_index] = rows
         elif identical_files != "add":
             new_targets[file.path] = item.targets
-    groups, repeated_contents = _group_targets(new_targets), {files[i].content for i in repeated}
-    for name, targets in groups.items():
-        matcher.check_file_group(name, targets)
-    _check_file_runs(groups, [f for f in earlier_files if f.content not in repeated_contents])
+    repeated_contents = {files[index].content for index in repeated}
+
+    def check_groups(groups: dict[str, InstantTotals]) -> None:
+        for name, targets in groups.items():
+            matcher.check_file_group(name, targets)
+        _check_file_runs(groups, [f for f in earlier_files if f.content not in repeated_contents])
+
+    check_groups(_group_targets(new_targets))
     matcher.check_undecided_files()
     new_paths = {index: file.path for index, file in files.items() if file.path in new_targets}
     _check_stored_sums(source, splits, new_paths, base)
-    for indices, message in (
-        (repeated, "Skipped the files that the dataset already sums: %d, such as %s."),
-        (set(skipped_rows), "Added only the new rows of the files that grew: %d, such as %s."),
-    ):
-        if indices:
-            logger.info(message, len(indices), files[min(indices)].path)
     preceding_rows, kept_splits = _sum_preceding_rows(splits), []
     for split in splits:
         if rows := skipped_rows.get(split.key[0]):
@@ -359,6 +388,18 @@ def skip_repeated_rows(
             kept_splits.append(replace(split, skipped_rows=replace(rows, prefix_length=length)))
         elif split.key[0] not in repeated:
             kept_splits.append(split)
+    # A file may have grown by the rows of other earlier files.
+    grown_paths = {index: files[index].path for index in skipped_rows if identical_files != "add"}
+    kept_targets = _read_kept_targets(source, kept_splits, grown_paths)
+    if kept_targets:
+        check_groups(kept_targets | _group_targets(new_targets | kept_targets))
+        _check_stored_sums(source, kept_splits, grown_paths, base)
+    for indices, message in (
+        (repeated, "Skipped the files that the dataset already sums: %d, such as %s."),
+        (set(skipped_rows), "Added only the new rows of the files that grew: %d, such as %s."),
+    ):
+        if indices:
+            logger.info(message, len(indices), files[min(indices)].path)
     if len(files) == 1 and repeated:  # Without a record, --identical-files add can revise a skip.
         return kept_splits, []
     return kept_splits, [

@@ -1,6 +1,7 @@
 """Lists and opens the CSV and Parquet files of a file, an archive, a directory or a URL."""
 
 import csv
+import filecmp
 import io
 import logging
 import os
@@ -269,10 +270,11 @@ def list_table_files(
             is_directory = location.endswith("/") if is_http else is_listable_directory(location)
             paths = all_paths = [root]
             if is_directory and is_http:
-                from gradcode.data.http_tables import list_urls
+                from gradcode.data.http_tables import list_log_paths, list_urls
 
                 all_paths = list_urls(location, HTTP_IDLE_TIMEOUT_SECONDS)
                 paths = [url for url in all_paths if _is_table_name(url.removeprefix(root))]
+                all_paths += list_log_paths(location, HTTP_IDLE_TIMEOUT_SECONDS)
             elif is_directory:
                 all_paths = _list_all_files(filesystem, root)
             elif not is_http:
@@ -290,6 +292,7 @@ def list_table_files(
             paths = _drop_linked_paths(paths, config) if is_local else paths
     files, known_paths = [], set(all_paths)
     table_name = redact_text(root) if is_http else root
+    downloads: dict[str, list[Path]] = {}  # By the URL without its query.
     for index, path in enumerate(paths):
         name = redact_text(path) if is_http else path
         has_checksum_file = get_checksum_path(path) in known_paths and not is_http
@@ -297,6 +300,11 @@ def list_table_files(
         with _convert_read_errors(file.name, config):
             if is_http:
                 _download_file(path, copy_path := download_directory / str(index))
+                # A query may select another file, or only a way to download the same one.
+                copies = downloads.setdefault(path.partition("?")[0], [])
+                if any(filecmp.cmp(copy_path, other, shallow=False) for other in copies):
+                    continue
+                copies.append(copy_path)
                 file = replace(file, location=str(copy_path), path=str(copy_path))
             files += _list_members(file) if file.plain_name.lower().endswith(".zip") else [file]
     if not files:

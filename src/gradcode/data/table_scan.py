@@ -18,6 +18,7 @@ from gradcode.data.chunks import (
     compute_chunk_digest,
     hash_ids,
     list_conventions,
+    select_rows,
 )
 from gradcode.data.conventions import EarlierColumn, Evidence, choose_conventions, is_file_ambiguous
 from gradcode.data.fingerprints import (
@@ -67,6 +68,12 @@ class SkippedRows(Struct, frozen=True, array_like=True):
         for first, last in self.instant_ranges:
             is_skipped |= (first <= instants) & (instants <= last)
         return is_skipped
+
+    def filter_chunk(self, chunk: Chunk, start: int) -> Chunk:
+        """Return the other rows of chunk, whose first row has the index start."""
+        is_skipped = self.match_instants(convert_to_instants(chunk.timestamps))
+        is_kept = start + np.arange(len(chunk.series_codes)) >= self.prefix_length
+        return select_rows(chunk, is_kept & ~is_skipped.take(chunk.time_codes))
 
 
 class SplitSummary(Struct, frozen=True, array_like=True):
