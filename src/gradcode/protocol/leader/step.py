@@ -11,7 +11,6 @@ from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.hedger import Hedger
 from gradcode.protocol.leader.routes import Routes
 from gradcode.protocol.leader.senders import Senders, Upload
-from gradcode.protocol.leader.supplier import Supplier
 from gradcode.protocol.leader.verifier import Comparison, Verifier
 from gradcode.protocol.messages import (
     Accusation,
@@ -42,11 +41,9 @@ class Step:
         self.routes = Routes(attempt)
         self.senders = Senders(attempt, self.routes)
         self.verifier = Verifier(attempt, trusted)
-        self._supplier = Supplier(attempt, self.routes)
         self._hedger = Hedger(attempt, self.routes, self.senders)
-        self.accusations = Accusations(attempt, self.senders)
+        self._accusations = Accusations(attempt, self.senders)
         self._correction: Correction | None = None
-        self.last_correction: Correction | None = None  # It may have ended.
         self.candidate: Candidate | None = None
         self.model_digest: str | None = None  # Of the candidate.
         self.is_final = False  # It is verified, and its scales need no refinement.
@@ -95,11 +92,9 @@ class Step:
         if isinstance(report, Backlog):
             self._hedger.handle_backlog(name, report)
         elif report.traced_lane is None:
-            self.accusations.handle_parity_error(name, report)
+            self._accusations.handle_parity_error(name, report)
         elif self._correction:
             self._correction.handle_accusation(name, report)
-        else:
-            self.accusations.accept_reply(name, report)
 
     def handle_owner_reply(self, name: str, reply: OwnerReport | WrongTerms) -> None:
         if isinstance(reply, OwnerReport):
@@ -147,17 +142,16 @@ class Step:
         if is_expected and owned and owned.candidate and owned.revision == self.routes.revision:
             self._accept_candidate(owned.candidate, now)
         if weights is not None:
-            self.verifier.failure = self.verifier.failure or self._supplier.advance(weights)
+            self.routes.send_supplied_terms(weights)
             self.verifier.advance(weights, self.candidate, is_parent_final)
         comparison = self.verifier.comparison
         if is_parent_final and comparison and comparison.wrong_segments and not self._correction:
             attempt.event_counts["corrections"] += 1
             liars = self.verifier.list_liars() | set(filter(is_excluded, attempt.members))
-            parts = (self.routes, self.senders, self.accusations)
+            parts = (self.routes, self.senders, self._accusations)
             arguments = (comparison.claims, comparison.wrong_segments, liars)
-            self._correction = self.last_correction = Correction(attempt, *parts, *arguments)
+            self._correction = Correction(attempt, *parts, *arguments)
         if self._correction and self._correction.is_finished:
-            self._supplier.discard_sums()  # Hidden state of a model may have changed a shard.
             self._reopen_slices(self._correction.slices)
         if self.match and "verification" not in self.milestones:
             self.milestones["verification"] = now
