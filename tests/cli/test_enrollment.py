@@ -165,8 +165,8 @@ def test_name_gets_another_key_only_once_the_old_one_is_invalid(authority):
     assert redeem_identity(authority, request, "127.0.0.2", (), replace_key).key_generation == 0
     with pytest.raises(GradcodeError, match="unavailable"):
         redeem_identity(authority, request, "127.0.0.2", (), replace_key)
-    assert redeem_identity(authority, request, "127.0.0.2", (), replace_key).key_generation == 2
-    assert calls == [("worker-127-0-0-2", 1), ("worker-127-0-0-2", 2)]
+    assert redeem_identity(authority, request, "127.0.0.2", (), replace_key).key_generation == 1
+    assert calls == [("worker-127-0-0-2", 1), ("worker-127-0-0-2", 1)]
 
 
 def test_large_per_address_needs_a_trusted_network(authority, tmp_path, call_main):

@@ -4,6 +4,8 @@ import pytest
 from history.process_faults import ProcessFaults
 from history.recorded_run import RecordedRun
 
+from gradcode.storage.run_directory import COORDINATOR_NAMES
+
 SHORT_RUN_KINDS = [
     "pause_leader",
     "kill_leader",
@@ -42,6 +44,12 @@ LONG_RUN_FAULTS = [
 ]
 
 
+def has_traced_wrong_sum(run):
+    """Only a correction logs this. No record counts it if its leader fails before the save."""
+    paths = [run.cluster.run.get_log_file(name) for name in COORDINATOR_NAMES]
+    return any("it sent a wrong sum" in path.read_text() for path in paths)
+
+
 def run_faults(run, seed, kinds, faults_type=ProcessFaults):
     faults = faults_type(run, seed)
     with run.record_job():
@@ -52,7 +60,7 @@ def run_faults(run, seed, kinds, faults_type=ProcessFaults):
     assert {promise: report.violations[promise][:5] for promise in report.list_violated()} == {}
     assert report.list_unchecked() == []
     assert {name.split("-")[0] for name in report.figures["excluded"]} == {"worker"}
-    assert report.figures["corrections of job"] > 0
+    assert report.figures["corrections of job"] > 0 or has_traced_wrong_sum(run)
     return report
 
 
