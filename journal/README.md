@@ -187,17 +187,15 @@ Some of these are fixed in part.
 - [K3: a restored data directory lifted a revocation (open in part)](bug-k3-data-restore-lifts-revocation.md)
 - [K6: one token's holder got a forged version saved (open in part)](bug-k6-token-holder-forges-version.md)
 - [night-1: a night's retry could undo a stop (open in part)](bug-night-1-retry-undoes-a-stop.md)
-- [ops2-1: a restored authority forgot the votes of tokens (open in part)](bug-ops2-1-authority-restore-resets-vote-limits.md)
+- [protocol-1: a dispute is dropped if its parent version was pruned (open)](bug-protocol-1-dispute-with-pruned-parent.md)
 - [R7: plan said that the 200M job fits into six hours (open in part)](bug-r7-plan-promises-six-hours.md)
 - [recheck-core-4: a flipped bit in the WAL shortened an offline history (open in part)](bug-recheck-core-4-wal-bit-flip-exports-older-version.md)
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bug-recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [review2-1: a shard's first copies can share a host (open)](bug-review2-1-team-shares-a-host.md)
 - [review2-2: a liar is not excluded if its attempt is refused during the trace (open)](bug-review2-2-refusal-ends-trace.md)
 - [security2-1: a restored authority did not reach a leader that had moved (open in part)](bug-security2-1-restored-authority-misses-moved-leader.md)
-- [security2-6: a restore revives a replaced worker key (open)](bug-security2-6-data-restore-revives-replaced-key.md)
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bug-torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one (open)](bug-torch2-3-trial-misses-pooled-loss.md)
-- [torch2-5: a dataset read that blocks on the leader stalls the job (open)](bug-torch2-5-blocked-read-on-leader-stalls-job.md)
 - [V7: a stopped run showed a version that was on one disk (open in part)](bug-v7-offline-read-shows-unsaved-version.md)
 - [V8: a saved model could not be exported without its dataset (open in part)](bug-v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bug-v18-kept-versions-not-exportable.md)
@@ -275,6 +273,9 @@ Some of these are fixed in part.
 - [ci-5: tests depended on a race or on an unreserved port](bug-ci-5-tests-that-hoped-for-a-race.md)
 - [ci-7: a worker was called slow before it could report the store](bug-ci-7-worker-called-slow-before-its-store-report.md)
 - [ci-8: the leader corrected an attempt whose parent was wrong](bug-ci-8-correction-on-a-wrong-parent.md)
+- [ci-9: the retention test waited for the deletion of a running job's input](bug-ci-9-retention-test-shared-input.md)
+- [ci-10: the peers' test expected torchrun to name the killed rank](bug-ci-10-torchrun-names-another-rank.md)
+- [ci-11: a fault test expected a saved version to count a correction](bug-ci-11-correction-count-lost-with-the-leader.md)
 - [CI: an append to a sum dataset raised `OverflowError` with NumPy 2.0.0](bug-ci-append-overflows-in-oldest-numpy.md)
 - [clients2-1: predict used the untrained parameters of the loss module](bug-clients2-1-predict-ignores-trained-loss-module.md)
 - [clients2-2: a prune that stalled for 60 s deleted the blobs of a later append](bug-clients2-2-stalled-prune-deletes-later-blobs.md)
@@ -287,6 +288,8 @@ Some of these are fixed in part.
 - [clients2-9: a job trained on a cache file that an earlier job had left on the nodes](bug-clients2-9-job-reads-file-of-earlier-job.md)
 - [clients2-10: `train` and `prepare` overwrote another program's dataset.json](bug-clients2-10-train-overwrites-dataset-json.md)
 - [clients2-11: with loss=None, the gate scored a forecast that had seen its targets](bug-clients2-11-gate-gives-targets-to-model.md)
+- [clients3-1: a file that grew by the rows of other appended files was summed twice](bug-clients3-1-grown-file-adds-merged-rows-twice.md)
+- [clients3-4: over HTTP, removed rows were read, and a file with two links was read twice](bug-clients3-4-http-table-is-read-twice.md)
 - [clients-1: a validation loader got the training loader's collate function](bug-clients-1-validation-gets-training-collate.md)
 - [clients-2: a process did not see new files on S3](bug-clients-2-s3-listing-cache-hides-new-files.md)
 - [clients-3: replaced best weights blocked an election](bug-clients-3-pruned-best-weights-block-election.md)
@@ -393,6 +396,7 @@ Some of these are fixed in part.
 - [M7: a stall removed the deadline warning](bug-m7-deadline-warning-disappears.md)
 - [M8: a hung worker was active, and downtime was a step](bug-m8-hung-worker-shown-as-active.md)
 - [M9: no alert fired while all coordinators were down](bug-m9-alerts-are-silent.md)
+- [ops2-1: a restored authority forgot the votes of tokens](bug-ops2-1-authority-restore-resets-vote-limits.md)
 - [ops2-2: a night trained again after an operator had stopped and deleted its job](bug-ops2-2-night-resubmits-deleted-job.md)
 - [ops2-3: after a recovery with `--accept-data-loss`, every run of the interrupted night exited 2](bug-ops2-3-night-cannot-train-after-restore.md)
 - [ops2-4: a job that had lost versions was finished, and shipped](bug-ops2-4-restored-job-ships-truncated.md)
@@ -400,6 +404,9 @@ Some of these are fixed in part.
 - [ops2-6: a restored authority gave workers a coordinator's old address](bug-ops2-6-restored-authority-reverts-address.md)
 - [ops2-7: a deposed leader ended a readmitted worker](bug-ops2-7-deposed-leader-ends-readmitted-worker.md)
 - [ops2-old: a coordinator of 0.2.0 could lead two upgraded ones](bug-ops2-old-coordinator-leads.md)
+- [ops3-2: a night with early stopping published a job that another operator had shortened](bug-ops3-2-night-publishes-shortened-job.md)
+- [ops3-3: a refused enrollment invalidated the valid key](bug-ops3-3-refused-enrollment-invalidates-key.md)
+- [ops3-4: a preempted machine never rejoined after its address was reused](bug-ops3-4-preempted-machine-keeps-replaced-key.md)
 - [ops-1: a queued job kept all coordinators in a crash loop](bug-ops-1-queued-job-crash-loop.md)
 - [ops-3: a resumed earlier job lost the versions that it saved afterwards](bug-ops-3-resumed-job-loses-new-payloads.md)
 - [ops-4: a revoked operator's queued job ran](bug-ops-4-revoked-operator-queued-job-runs.md)
@@ -463,6 +470,7 @@ Some of these are fixed in part.
 - [security2-3: a resume built on a result that the leader could not repeat](bug-security2-3-irreproducible-version-stays-valid.md)
 - [security2-4: a restored authority lacked the names of the last `enroll`](bug-security2-4-restored-authority-lacks-last-fixed-name.md)
 - [security2-5: after a restore, all workers of an address stayed idle](bug-security2-5-restored-ranks-idle-honest-workers.md)
+- [security2-6: a restore revives a replaced worker key](bug-security2-6-data-restore-revives-replaced-key.md)
 - [security2-7: stragglers put a site's only relay on probation](bug-security2-7-stragglers-put-only-relay-on-probation.md)
 - [storage2-1: an export of the latest version raced with pruning](bug-storage2-1-export-races-with-pruning.md)
 - [storage2-2: a wait shipped a job that another operator's early stopping had shortened](bug-storage2-2-resume-adds-early-stopping.md)
@@ -475,6 +483,7 @@ Some of these are fixed in part.
 - [T: tests that were weaker than they looked](bug-t-weak-tests.md)
 - [torch2-1: a pooled mixup loss got the targets of other shards](bug-torch2-1-pooled-loss-mispairs-mixup-targets.md)
 - [torch2-4: one kill of the leader's model process failed the job](bug-torch2-4-replaced-model-process-fails-job.md)
+- [torch2-5: a dataset read that blocked on the leader stalled the job](bug-torch2-5-blocked-read-on-leader-stalls-job.md)
 - [torch2-6: mixup that starts after a warm-up was still pooled](bug-torch2-6-late-mixup-is-still-pooled.md)
 - [torch-1: a paused task process on the leader stalled the job](bug-torch-1-paused-task-process-stalls-job.md)
 - [U1: an upgrade kept the old code](bug-u1-pip-keeps-old-code.md)
@@ -505,6 +514,7 @@ Some of these are fixed in part.
 - [W3: two hung workers stalled a small group](bug-w3-stall-beside-probation.md)
 - [W5: two slow workers of twelve delayed every step](bug-w5-slow-signers.md)
 - [W6: the join test failed a valid job](bug-w6-join-test-overflow.md)
+- [wal-1: a truncated WAL shortened an offline history](bug-wal-1-truncated-wal-shortens-history.md)
 - [X1: a secret in a file that the factory opened was shipped to every worker](bug-x1-opened-files-leak-secrets.md)
 - [X2: deleted blobs were reported as lost, or stayed on disk](bug-x2-retention-test-fails.md)
 - [X3: an attack made simulated steps 1.67 times as long](bug-x3-groups-take-turns.md)
