@@ -76,6 +76,52 @@ def test_incomplete_quarter_of_series_that_report_on_consecutive_days_is_left_ou
     assert list(series["a"])[-1] == "2025-10-01"
 
 
+def get_quarter_range(tmp_path, dates):
+    rows = [("a", date, 1) for date in dates]
+    series = read_series(prepare_rows(tmp_path, rows, frequency="quarter", duplicates="sum"))
+    return min(series["a"]), max(series["a"])
+
+
+THREE_YEARS = [get_date(day) for day in range(1096)]
+
+
+@pytest.mark.parametrize("weekday_count", [5, 7])
+@pytest.mark.parametrize(("first_day", "last_day"), [(15, 19), (1, 20), (1, 28), (5, 25)])
+@pytest.mark.parametrize(
+    ("first_date", "last_date", "expected_range"),
+    [
+        ("2024-01-01", "2026-12-31", ("2024-01-01", "2026-10-01")),
+        ("2024-02-01", "2026-11-30", ("2024-04-01", "2026-07-01")),
+        ("2024-01-18", "2026-12-15", ("2024-04-01", "2026-07-01")),
+    ],
+)
+def test_only_whole_quarters_of_rows_on_some_days_of_the_month_count(
+    tmp_path, weekday_count, first_day, last_day, first_date, last_date, expected_range
+):
+    dates = [
+        date
+        for date in THREE_YEARS
+        if first_day <= date.day <= last_day
+        and date.weekday() < weekday_count
+        and first_date <= str(date) <= last_date
+        and (date.year, date.month) != (2025, 9)
+    ]
+    assert get_quarter_range(tmp_path, dates) == expected_range
+
+
+def test_absent_fortnight_hides_no_incomplete_quarter(tmp_path):
+    days = [day for day in range(1080) if day % 14 < 3 and day // 14 != 60]
+    assert get_quarter_range(tmp_path, map(get_date, days))[1] == "2026-07-01"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cycle gives the next date")
+def test_quarter_that_lacks_one_irregular_date_is_left_out(tmp_path):
+    """The rows are on the 1st and 3rd Monday of each month."""
+    dates = [date for date in THREE_YEARS if date.weekday() == 0 and (date.day - 1) // 7 in (0, 2)]
+    dates = [date for date in dates if (date.year, date.month) != (2025, 9)]
+    assert get_quarter_range(tmp_path, dates[:-1])[1] == "2026-07-01"
+
+
 @pytest.mark.parametrize("missing", ["mask", "zero"])
 def test_series_that_opens_in_the_incomplete_week_is_extrapolated(tmp_path, capsys, missing):
     rows = [("old", get_date(day), 10) for day in range(283)]

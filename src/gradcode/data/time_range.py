@@ -4,6 +4,7 @@ import numpy as np
 
 from gradcode.data.calendar_inference import TimestampError
 from gradcode.data.frequency import DAY, WEEK, Frequency, IntegerArray, convert_to_months
+from gradcode.data.monthly_rows import lacks_monthly_rows
 from gradcode.data.timestamps import TimeSummary, convert_to_times, get_clock_times
 from gradcode.schema.config import DataConfig
 
@@ -12,6 +13,7 @@ MIN_OUTLIER_STEPS = 12
 MIN_DATE_COUNT = 8  # Fewer dates show no typical spacing.
 REFERENCE_CYCLE_COUNT = 8
 MIN_REGULAR_FRACTION = 0.9
+MIN_RECURRING_FRACTION = 0.75
 
 
 def check_outliers(summary: TimeSummary, config: DataConfig) -> None:
@@ -60,6 +62,13 @@ def _ends_before_next_row(times: IntegerArray, indices: IntegerArray, stop: int)
     return bool(stop - times[-1] > (gaps.min() if is_regular and gaps.min() > WEEK else gaps.max()))
 
 
+def _has_cycle(times: IntegerArray, cycle: int) -> bool:
+    """Return whether most recent times are one cycle after another time."""
+    recent_times = times[times >= max(times[0] + cycle, times[-1] - REFERENCE_CYCLE_COUNT * cycle)]
+    recurring_count = np.isin(recent_times - cycle, times).sum()
+    return bool(recurring_count > MIN_RECURRING_FRACTION * len(recent_times))
+
+
 def _choose_cycle(times: IntegerArray, frequency: Frequency) -> int:
     is_weekly = frequency.unit == "month" or frequency.step >= WEEK or np.ptp(times) >= 3 * WEEK
     return WEEK if is_weekly else frequency.step
@@ -71,9 +80,36 @@ def _are_new_rows_cut_short(times: IntegerArray, stop: int, frequency: Frequency
         return bool(stop - times[0] > DAY)
     if len(np.unique(frequency.compute_indices(times))) == len(times):
         return False
+    if (is_short := lacks_monthly_rows(times, stop, frequency, 1)) is not None:
+        return is_short
     if np.ptp(times) >= 2 * (cycle := _choose_cycle(times, frequency)):
         return _is_cut_short(times, stop, cycle)
     return bool(stop - times[-1] > np.diff(times).max())
+
+
+def _is_period_cut_short(
+    times: IntegerArray, indices: IntegerArray, bound: int, frequency: Frequency, direction: int
+) -> bool:
+    """bound is the last period's end if direction is 1, and the first one's start if it is -1."""
+
+    def orient_array(values: IntegerArray) -> IntegerArray:
+        return direction * values[::direction]
+
+    def orient_bound(value: int) -> int:
+        return value if direction > 0 else 1 - value
+
+    oriented_times, stop = orient_array(times), orient_bound(bound)
+    is_short = lacks_monthly_rows(oriented_times, stop, frequency, direction)
+    if is_short or _ends_before_next_row(oriented_times, orient_array(indices), stop):
+        return True
+    if np.diff(times).min() >= 28 * DAY:  # Monthly or quarterly rows.
+        months = convert_to_months(times)
+        stop_month = orient_bound(int(convert_to_months(np.array(bound))))
+        return _is_cut_short(orient_array(months), stop_month, int(np.diff(months).min()))
+    cycles = [_choose_cycle(times, frequency)]
+    if frequency.unit == "month" and _has_cycle(oriented_times, 4 * WEEK):
+        cycles.append(4 * WEEK)  # Also that of fortnightly rows.
+    return is_short is None and any(_is_cut_short(oriented_times, stop, cycle) for cycle in cycles)
 
 
 def find_incomplete_periods(
@@ -101,14 +137,6 @@ def find_incomplete_periods(
         is_last_short = _are_new_rows_cut_short(new_times, int(bounds[1]), frequency)
     if period_count == len(times):
         return None, last if is_last_short else None
-    is_first_short = _ends_before_next_row(-times[::-1], -indices[::-1], 1 - int(bounds[0]))
-    is_last_short |= _ends_before_next_row(times, indices, int(bounds[1]))
-    if np.diff(times).min() >= 28 * DAY:  # Monthly or quarterly rows.
-        times, bounds = convert_to_months(times), convert_to_months(bounds)
-        cycle = int(np.diff(times).min())
-    else:
-        cycle = _choose_cycle(times, frequency)
-    return (
-        first if is_first_short or _is_cut_short(-times[::-1], 1 - int(bounds[0]), cycle) else None,
-        last if is_last_short or _is_cut_short(times, int(bounds[1]), cycle) else None,
-    )
+    is_first_short = _is_period_cut_short(times, indices, int(bounds[0]), frequency, -1)
+    is_last_short |= _is_period_cut_short(times, indices, int(bounds[1]), frequency, 1)
+    return first if is_first_short else None, last if is_last_short else None
