@@ -8,6 +8,7 @@ import threading
 import zipfile
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import quote
 
 import aiohttp
 import pytest
@@ -303,3 +304,28 @@ def test_http_server_may_deny_the_paths_outside_the_table(tmp_path, server, monk
 
     monkeypatch.setattr(ResettingHandler, "send_error", send_error)
     assert read_table(tmp_path, f"{server.url}/table/") == EXPECTED_SERIES
+
+
+@pytest.mark.parametrize("name", ["R&D", "a+b", "a#b", "a;b", "a%20b"])
+def test_next_page_of_seaweedfs_starts_after_a_name_that_it_does_not_escape(
+    tmp_path, server, monkeypatch, name
+):
+    def translate_path(handler, path, translate_path=ResettingHandler.translate_path):
+        is_next_page = path.endswith(f"?limit=1&lastFileName={quote(name)}")
+        return translate_path(handler, "/next.html" if is_next_page else path)
+
+    monkeypatch.setattr(ResettingHandler, "translate_path", translate_path)
+    (directory := tmp_path / "table" / name).mkdir()
+    (tmp_path / "table/unique_id=a").rename(directory / "unique_id=a")
+    (tmp_path / "table/index.html").write_text(
+        f'<a href="/table/{quote(name)}/"><a href=/table?limit=1&amp;lastFileName={name} >'
+    )
+    (tmp_path / "next.html").write_text('<a href="/table/unique_id=b/">')
+    assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES
+
+
+def test_link_may_encode_its_directory_in_another_way(tmp_path, server):
+    directory = (tmp_path / "table").rename(tmp_path / "süd")
+    links = ["/s%C3%BCd/unique_id=a/", "/s%c3%bcd/unique_id=b/"]
+    (directory / "index.html").write_text("".join(f'<a href="{link}">' for link in links))
+    assert read_table(tmp_path, f"{server.url}/s%C3%BCd/", duplicates="sum") == EXPECTED_SERIES

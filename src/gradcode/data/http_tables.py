@@ -6,7 +6,7 @@ from html.parser import HTMLParser
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import urldefrag, urljoin, urlsplit
+from urllib.parse import quote, unquote, urldefrag, urljoin, urlsplit
 
 import fsspec
 from aiohttp import ClientPayloadError, ClientResponse, ClientResponseError, ClientTimeout
@@ -19,6 +19,7 @@ Result = TypeVar("Result")
 _LOG_FILE_NAME = re.compile(
     r"\d{20}\..*|hoodie\.properties|.*\.metadata\.json(\.gz)?|(snapshot-)?\d+(\.compact)?"
 )
+_SEAWEEDFS_NEXT_PAGE = re.compile(r"\?limit=\d+&lastFileName=")
 
 
 class _CheckedResponse(ClientResponse):
@@ -85,6 +86,32 @@ async def _read_links(filesystem: Any, page_url: str) -> list[str]:
     return parser.links
 
 
+def _resolve_link(parent: str, link: str) -> str | None:
+    """Return link relative to parent, however either is percent-encoded, or None if outside it."""
+    path, separator, query = urldefrag(urljoin(parent, link.strip())).url.partition("?")
+    parts, parent_parts = path.split("/"), parent.split("/")[:-1]
+    if list(map(unquote, parts[: len(parent_parts)])) != list(map(unquote, parent_parts)):
+        return None
+    return "/".join(parts[len(parent_parts) :]) + separator + query
+
+
+def _parse_page(parent: str, links: list[str]) -> tuple[set[str], set[str]]:
+    """Return the URLs of the entries of parent, and those of parent itself with a query."""
+    entries, query_urls = list[str](), set[str]()
+    for link in links:
+        if entries and (match := _SEAWEEDFS_NEXT_PAGE.search(link)):
+            # SeaweedFS does not escape "&", "+", "#" or ";" in this link, and ignores the rest.
+            last_name = unquote(entries[-1].rstrip("/").rpartition("/")[2])
+            query_urls.add(parent + match[0] + quote(last_name))
+        elif relative_url := _resolve_link(parent, link):
+            path, _, query = relative_url.partition("?")
+            if path:
+                entries.append(parent + (path if path.endswith("/") else relative_url))
+            elif query:
+                query_urls.add(urldefrag(urljoin(parent, link.strip())).url)
+    return set(entries), query_urls
+
+
 def _iterate_file_urls(filesystem: Any, directory_url: str) -> Iterator[str]:
     """A link to the directory with a query may sort the listing or name its next page."""
     parent, entries = urljoin(directory_url, "./"), set[str]()
@@ -92,13 +119,7 @@ def _iterate_file_urls(filesystem: Any, directory_url: str) -> Iterator[str]:
     page_urls = {directory_url}
     for page_url, previous_entries in pages:
         links = sync(filesystem.loop, _read_links, filesystem, page_url)
-        page_entries, query_urls = set[str](), set[str]()
-        for url in {urldefrag(urljoin(parent, link.strip())).url for link in links}:
-            path, _, query = url.partition("?")
-            if parent in (path, path + "/"):
-                query_urls.update([url] if query else [])
-            elif path.startswith(parent):
-                page_entries.add(path if path.endswith("/") else url)
+        page_entries, query_urls = _parse_page(parent, links)
         if page_entries and page_entries != previous_entries:
             pages += [(url, page_entries) for url in sorted(query_urls - page_urls)]
             page_urls |= query_urls
