@@ -110,7 +110,7 @@ def test_only_whole_quarters_of_rows_on_some_days_of_the_month_count(
 
 
 def test_absent_fortnight_hides_no_incomplete_quarter(tmp_path):
-    days = [day for day in range(1080) if day % 14 < 3 and day // 14 != 60]
+    days = [day for day in range(1082) if day % 14 < 3 and day // 14 != 60]
     assert get_quarter_range(tmp_path, map(get_date, days))[1] == "2026-07-01"
 
 

@@ -56,7 +56,7 @@ def lacks_monthly_rows(
     due_months, due_days = _split_dates(due_dates)
     lags = np.arange(frequency.step, ages[0] + 1, frequency.step)[:REFERENCE_MONTH_COUNT]
     due_month_counts = np.unique(np.abs(due_months[due_months != months[-1]] - months[-1]))
-    if _is_usual(np.isin(lags[:, None] - due_month_counts, ages).any(axis=1)):
+    if _is_usual(np.isin(lags[:, None] - due_month_counts, ages).sum(axis=1) > 0):
         return True
     # A month with the usual number of dates is complete, even if they lie early in it.
     is_due = np.isin(due_days, days[is_recent]) & np.isin(due_dates % 7, dates[is_recent] % 7)
