@@ -16,10 +16,11 @@ It follows from an estimate of float32 rounding and is no proof.
 **Still open, resumed jobs:** No fix is possible. A resumed job of an earlier revision must save the digests of
 an uninterrupted one, and those are the digests of the totals that exceed the bound.
 
-**Still open, the floor:** A constructed batch reaches 14 times the bound: ten samples with equal inputs, whose
-targets have exactly the outputs as quantiles, so that every shard's whole gradient is rounding error. No table
-is known to give such batches: in 41 runs at the prime 4093, with rates up to 1, SGD, DIANA and fixed batches,
-the rounding took at most 6% of a bound. Two bounds by construction were tried:
+**Samples that cancel:** A constructed batch reached 14 times the bound: ten samples with equal inputs, whose
+targets have exactly the outputs as quantiles, so that every shard's whole gradient is rounding error. We first
+believed that no table gives such batches. One does: eight series of three periods, with equal contexts and
+opposite targets, the median as the only quantile, and a batch of 4. `replay` of a real cluster's run
+reported 5,228 times the bound. Two bounds by construction had been tried:
 
 | Attempt | Result |
 | --- | --- |
@@ -28,14 +29,20 @@ the rounding took at most 6% of a bound. Two bounds by construction were tried:
 
 No precision fixes that batch, because the scales follow the rounding error. With the float64 reference itself as
 each shard's gradient, on the samples in reverse order, the error is 13.5 times the bound, against 14.0 in float32.
-It is 1e-15 and 2e-6 of one sample's gradient. A floor from the samples' own gradients was not tried.
+It is 1e-15 and 2e-6 of one sample's gradient. The fix is a floor from the samples' own gradients. The
+backward pass compares the output matrix's gradient with the norms of its terms. Below 1/16 of what independent
+samples give, it measures every matrix's terms, and the shard reports an overflow for each scale below 2^-16 of
+their RMS times the square root of the shard count. The bound's formula and the protocol are unchanged, and so are
+the digests of a run without such a shard. The same cluster run now replays at 0.77 of the bound, and 48 runs of
+that table, 36 of which exceeded it, stay below 0.8. It has 193 refused attempts in 40 steps, against 119.
 
-**Test:** `numerics/test_bound_sweep.py`, of which two cases fail on 17e14fc, and
+**Test:** `numerics/test_bound_sweep.py`, of which two cases fail on 17e14fc, its
+`test_bound_holds_for_a_table_whose_samples_cancel`,
+`data/test_branches.py::test_bound_holds_if_the_samples_of_every_shard_cancel` and
 `data/test_branches.py::test_bound_holds_for_barely_active_units_beside_large_inactive_ones`.
 
 **Cost:** On an AMD EPYC with AVX2, in three alternating runs, a shard at 4M parameters took 66 ms against 36 ms,
 and the default job made 27,073 steps an hour against 33,337. A worker stores one float32 gradient. `plan`
 projects 3.0 s a step for 200M parameters, up from 1.7 s.
 
-**Expected failure:** `numerics/test_bound_sweep.py::test_bound_holds_for_an_int16_job_of_revision_3` and
-`data/test_branches.py::test_bound_holds_if_the_samples_of_every_shard_cancel`.
+**Expected failure:** `numerics/test_bound_sweep.py::test_bound_holds_for_an_int16_job_of_revision_3`.

@@ -12,6 +12,7 @@ from gradcode.schema.job import choose_code
 from gradcode.tasks.forecast_network import Network
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
+from gradcode.training.shard import JobResources, ShardResult
 
 
 @pytest.fixture(scope="module", params=[("mixed", 3), ("float32", 3), ("float32", 4)], ids=str)
@@ -91,7 +92,6 @@ def test_bound_holds_for_segments_of_barely_active_units(spec, monkeypatch, weig
     assert max(errors / numerics.compute_error_bounds(payload.scales)) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no scale covers the rounding")
 @pytest.mark.parametrize("spec", [("float32", 4)], ids=str, indirect=True)
 def test_bound_holds_if_the_samples_of_every_shard_cancel(spec, monkeypatch):
     """Ten samples have equal inputs, and targets whose quantiles are exactly the outputs."""
@@ -109,6 +109,16 @@ def test_bound_holds_if_the_samples_of_every_shard_cancel(spec, monkeypatch):
     reference = chain.compute_reference_gradient(numerics, task, checkpoint.state)
     errors = numerics.measure_errors(payload.total, 1, payload.scales, reference)
     assert max(errors / numerics.compute_error_bounds(payload.scales)) <= 1
+    job, weights = JobResources(spec, task), checkpoint.state.weights
+    assert isinstance(job.compute_shard(weights, 1, 0, payload.scales), ShardResult)
+    assert job.compute_shard(weights, 1, 0, payload.scales / 16).kind == "overflow"
+
+
+@pytest.mark.parametrize("spec", [("float32", 4)], ids=str, indirect=True)
+def test_scales_have_no_floor_from_samples_that_do_not_cancel(spec):
+    task = open_task(spec)
+    task.compute_gradient_parts(task.create_weights(), task.load_batch(1, 0))
+    assert task.get_cancelled_term_rms() == 0
 
 
 def test_kernels_agree_with_numpy():

@@ -25,6 +25,10 @@ def write_history(directory, kind):
     if kind == "synthetic":
         run_command("generate", directory / "history.parquet", "--series", 600, "--days", 400)
         return directory / "history.parquet"
+    if kind == "opposite":  # Equal contexts, with targets far below and far above them.
+        targets = np.array([[10, 10, 1], [10, 10, 100]] * 4)
+        rows = [(series, day, int(y)) for (series, day), y in np.ndenumerate(targets)]
+        return write_csv(directory / "history.csv", rows)
     generator, shape = np.random.default_rng(0), (20, 400)
     targets = {
         "sparse": generator.random(shape) < 0.02,
@@ -76,6 +80,22 @@ def test_bound_holds_at_a_learning_rate_that_leaves_few_active_units(tmp_path):
     settings = {"model.parameters": 500_000, "training.learning_rate": 0.1}
     settings["training.batch_size"] = 64
     assert measure_max_error_ratio(tmp_path, "synthetic", settings, 200) <= 1
+
+
+@pytest.mark.parametrize("prime", [251, 4093])
+def test_bound_holds_for_a_table_whose_samples_cancel(tmp_path, prime):
+    settings = {
+        "data.time_format": "integer",
+        "data.horizon": 1,
+        "data.season_length": 1,
+        "model.context_length": 1,
+        "model.parameters": 30_000,
+        "model.quantiles": [0.5],
+        "training.batch_size": 4,
+        "coding.shards_per_group": 2,
+        "compression.prime": prime,
+    }
+    assert measure_max_error_ratio(tmp_path, "opposite", settings, 40) <= 1
 
 
 def test_bound_holds_for_a_new_job_that_sets_precision_int16(tmp_path):

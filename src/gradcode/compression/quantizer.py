@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import partial
+from math import sqrt
 from typing import cast
 
 import numpy as np
@@ -22,6 +23,9 @@ from gradcode.schema.task import FloatArray, GradientPart
 
 # The stated bound, in units of the expected L2 error. See docs/compression.md.
 ERROR_BOUND_FACTOR = 1.3
+# The least scale for a shard whose samples cancel, over the RMS of its terms and the square root of
+# shard_count. If all shards err alike by 2^-19 of their terms, that is a third of the bound.
+MIN_SCALE_TO_CANCELLED_RMS = 2.0**-16
 # Below this limit, dither alone would use most of a shard's range.
 MIN_VALUE_LIMIT = 8
 # With model.precision = "mixed", a shard's integers stay within the resolution of the int16
@@ -37,7 +41,10 @@ MAX_IDLE_BYTES = 128 << 20  # A leader releases more: all the shards that it has
 
 
 class QuantizationOverflow(Exception):
-    """A quantized value in each of these segments would exceed Quantizer.value_limit."""
+    """A quantized value in each of these segments would exceed Quantizer.value_limit.
+
+    Or the segment's scale is below the floor of Quantizer.check_rounding_floor.
+    """
 
     def __init__(self, segments: list[int]) -> None:
         super().__init__(segments)
@@ -112,6 +119,12 @@ class Quantizer:
         if not ((scales > 0) & (scales < np.inf)).all():
             raise ValueError("scales must be positive and finite")
         return scales
+
+    def check_rounding_floor(self, scales: FloatArray, cancelled_term_rms: float) -> None:
+        """Raise QuantizationOverflow for scales whose bound may not cover a shard's rounding."""
+        floor = MIN_SCALE_TO_CANCELLED_RMS * sqrt(self.spec.shard_count) * cancelled_term_rms
+        if (is_below := scales[: self.layout.segment_count].astype(np.float64) < floor).any():
+            raise QuantizationOverflow(np.flatnonzero(is_below).tolist())
 
     def apply_factors(
         self, operation: np.ufunc, vector: NDArray, scales: FloatArray, output: NDArray

@@ -66,6 +66,17 @@ class ReferenceTask(Protocol):
 
 
 @runtime_checkable
+class CancellationTask(Protocol):
+    """A task whose error bound includes the rounding of its gradient."""
+
+    def get_cancelled_term_rms(self) -> float:
+        """Return the RMS of the terms of this thread's last gradient, if its samples cancel.
+
+        Otherwise return zero. Every machine must return the same value.
+        """
+
+
+@runtime_checkable
 class WarmStartTask(Protocol):
     """A task whose inputs may differ from those of model.warm_start."""
 

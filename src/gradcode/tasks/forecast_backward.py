@@ -12,6 +12,7 @@ from gradcode._native.sparse import multiply_masked, multiply_sparse, prepare_fa
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray, GradientPart
 from gradcode.tasks.forecast_branches import BranchResolver
+from gradcode.tasks.forecast_cancellation import CancellationMeter
 
 NamedParts = Iterator[tuple[str, GradientPart]]
 
@@ -35,14 +36,26 @@ class BackwardPass:
         get_gradient: Callable[[str], FloatArray],
         workspace: Workspace,
         resolver: BranchResolver | None,
+        meter: CancellationMeter | None,
     ) -> None:
+        self._meter = meter
         self._matrices, self._activations, self._precision = matrices, activations, precision
         self._get_gradient, self._workspace, self._resolver = get_gradient, workspace, resolver
         self._multiply = partial(compute_layer, precision=get_dense_precision(precision))
 
+    def _compute_matrix_gradient(
+        self, name: str, inputs: FloatArray, slopes: FloatArray
+    ) -> FloatArray:
+        if self._meter:
+            self._meter.measure_product(inputs, slopes)
+        return self._multiply(inputs.T, slopes, self._get_gradient(name))
+
     def propagate_output(self, slopes: FloatArray) -> NamedParts:
         state = self._activations.pop()
-        yield "output", self._multiply(state.T, slopes, self._get_gradient("output"))
+        gradient = self._multiply(state.T, slopes, self._get_gradient("output"))
+        if self._meter:
+            self._meter.measure_output(state, slopes, gradient)
+        yield "output", gradient
         # Here and below, a state's gradient overwrites the state after its last use.
         self._state_gradient = self._multiply(slopes, self._matrices["output"].T, state)
 
@@ -71,20 +84,22 @@ class BackwardPass:
             )
             yield up, factors
         else:
-            yield down, self._multiply(hidden.T, state_gradient, self._get_gradient(down))
+            yield down, self._compute_matrix_gradient(down, hidden, state_gradient)
             self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
             resolve_ties()
-            yield up, self._multiply(state.T, hidden_gradient, self._get_gradient(up))
+            yield up, self._compute_matrix_gradient(up, state, hidden_gradient)
             self._state_gradient = self._multiply(*up_operands, state, addend=state_gradient)
 
     def propagate_input(self) -> NamedParts:
         inputs = self._activations.pop()
-        yield "input", self._multiply(inputs.T, self._state_gradient, self._get_gradient("input"))
+        yield "input", self._compute_matrix_gradient("input", inputs, self._state_gradient)
 
     def propagate_embedding(self, series: NDArray, first_row: int, multiplier: float) -> NamedParts:
         """The rows of the input matrix from first_row multiply the embedding."""
         rows = self._multiply(self._state_gradient, self._matrices["input"][first_row:].T)
         rows *= multiplier
+        if self._meter:
+            self._meter.measure_embedding(rows)
         gradient = self._get_gradient("embedding")
         gradient.fill(0)
         cells = series[:, None] * rows.shape[1] + np.arange(rows.shape[1])

@@ -24,6 +24,7 @@ from gradcode.schema.job import Region
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
 from gradcode.tasks.forecast_backward import BackwardPass, get_dense_precision
 from gradcode.tasks.forecast_branches import BranchResolver
+from gradcode.tasks.forecast_cancellation import CancellationMeter
 from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
 
 WIDTH_MULTIPLE = 32
@@ -87,7 +88,8 @@ class Network:
     """Computes on flat weights; its only mutable state is each thread's scratch memory.
 
     jump_limit is that of BranchResolver. With None, gradients take the branches of the products.
-    detects_cancellation selects BranchResolver.apply_product_relu, the rule from job revision 4.
+    detects_cancellation selects BranchResolver.apply_product_relu and cancellation_meter, the rules
+    from job revision 4.
     """
 
     def __init__(
@@ -98,6 +100,7 @@ class Network:
     ) -> None:
         self.architecture, self._jump_limit = architecture, jump_limit
         self._detects_cancellation = detects_cancellation
+        self.cancellation_meter = CancellationMeter()
         self._workspace = Workspace()
         width, hidden_width = architecture.width, architecture.hidden_width
         self._feature_count = architecture.features.feature_count
@@ -273,8 +276,9 @@ class Network:
         # Workers sign the loss. Unlike sum, cumsum has one order in every release of NumPy.
         loss = float((slopes * errors).cumsum(dtype=np.float64)[-1])
         slopes *= self.output_multiplier
+        meter = self.cancellation_meter if self._detects_cancellation else None
         backward = BackwardPass(
-            matrices, activations, precision, get_gradient, self._workspace, resolver
+            matrices, activations, precision, get_gradient, self._workspace, resolver, meter
         )
         return loss, self._run_backward(backward, slopes, batch)
 

@@ -73,6 +73,9 @@ class ForecastTask:
         batch_size, precision = self._spec.batch_size, self._spec.precision
         return self.network.compute_gradient_parts(weights, batch, batch_size, precision)
 
+    def get_cancelled_term_rms(self) -> float:
+        return self.network.cancellation_meter.max_term_rms
+
     def add_reference_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: NDArray[np.float64]
     ) -> None:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gradcode._native.arrays import allocate_array
 from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.compression.quantizer import measure_energies
-from gradcode.schema.task import FloatArray, ReferenceTask, Task
+from gradcode.schema.task import CancellationTask, FloatArray, ReferenceTask, Task
 from gradcode.training.numerics import (
     Numerics,
     PackedPayload,
@@ -84,6 +84,8 @@ def _sum_shards(
     for shard in range(spec.shard_count):
         loss += task.compute_gradient(state.weights, task.load_batch(version, shard), gradient)
         try:
+            if isinstance(task, CancellationTask):
+                numerics.check_rounding_floor(scales, task.get_cancelled_term_rms())
             quantized = numerics.quantize(gradient, version, shard, scales)
         except QuantizationOverflow as overflow:
             overflows.update(overflow.segments)

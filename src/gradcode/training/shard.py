@@ -13,7 +13,13 @@ from gradcode.common.spans import measure_span
 from gradcode.errors import find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import FactoredTask, FloatArray, MachineDependentTask, Task
+from gradcode.schema.task import (
+    CancellationTask,
+    FactoredTask,
+    FloatArray,
+    MachineDependentTask,
+    Task,
+)
 from gradcode.training.numerics import (
     NonFiniteGradient,
     Numerics,
@@ -49,6 +55,7 @@ class JobResources:
         self.machine = task.describe_machine() if isinstance(task, MachineDependentTask) else {}
         self._buffers = threading.local()
         self._factored_task = task if isinstance(task, FactoredTask) else None
+        self._cancellation_task = task if isinstance(task, CancellationTask) else None
         self._prefetched: dict[tuple[int, int], Future[Any]] = {}
         self._prefetch_lock = threading.Lock()
 
@@ -99,6 +106,9 @@ class JobResources:
             else:
                 gradient, loss = self.compute_gradient(weights, version, shard)
                 parts = [gradient]
+            if self._cancellation_task:
+                term_rms = self._cancellation_task.get_cancelled_term_rms()
+                self.numerics.check_rounding_floor(scales, term_rms)
             return ShardResult(self.numerics.quantize_parts(parts, version, shard, scales), loss)
         except QuantizationOverflow as overflow:
             segments = tuple(int(segment) for segment in overflow.segments)
