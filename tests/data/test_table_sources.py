@@ -329,3 +329,60 @@ def test_link_may_encode_its_directory_in_another_way(tmp_path, server):
     links = ["/s%C3%BCd/unique_id=a/", "/s%c3%bcd/unique_id=b/"]
     (directory / "index.html").write_text("".join(f'<a href="{link}">' for link in links))
     assert read_table(tmp_path, f"{server.url}/s%C3%BCd/", duplicates="sum") == EXPECTED_SERIES
+
+
+@pytest.fixture
+def append_export(tmp_path, server):
+    """Return a function that serves rows at table/export.csv?QUERY and appends that URL."""
+    prepare_table(
+        write_table(tmp_path / "old.csv", build_rows()), tmp_path / "out", duplicates="sum"
+    )
+
+    def append_rows(query, rows, *options):
+        write_table(tmp_path / "table/export.csv", rows)
+        url = f"{server.url}/table/export.csv?{query}"
+        run_command("prepare", url, tmp_path / "out", "--append", *options)
+        return read_series(find_dataset(str(tmp_path / "out")))["a"][str(get_date(60))]
+
+    return append_rows
+
+
+def test_urls_with_other_parameters_are_other_files(append_export):
+    rows = [("a", get_date(60), 1)]
+    assert append_export("depot=1", rows) == 1
+    with pytest.raises(InputError, match="--identical-files"):
+        append_export("depot=2", rows)
+    assert append_export("depot=2", rows, "--identical-files=add") == 2
+    with pytest.raises(InputError, match="with another query"):
+        append_export("depot=3", other_rows := [("a", get_date(60), 5)])
+    assert append_export("depot=3", other_rows, "--identical-files=add") == 7
+    assert append_export("depot=2", rows) == 7
+    assert append_export("depot=1", [*rows, ("a", get_date(60), 3)]) == 10
+
+
+@pytest.mark.parametrize(
+    "query", ["X-Amz-Date={0}&X-Amz-Signature={0}", "se={0}&sig={0}", "depot=1&token={0}"]
+)
+def test_url_with_new_credentials_is_the_same_file(append_export, query):
+    rows = [("a", get_date(60), 1)]
+    assert append_export(query.format(1), rows) == 1
+    assert append_export(query.format(2), rows) == 1
+    assert append_export(query.format(3), [*rows, ("a", get_date(60), 2)]) == 3
+    with pytest.raises(InputError, match="earlier file of that name"):
+        append_export(query.format(4), [("a", get_date(60), 9)])
+
+
+@pytest.mark.parametrize(("choice", "copy_count"), [("add", 2), ("skip", 1)])
+def test_equal_files_of_two_parameter_values_need_a_decision(tmp_path, server, choice, copy_count):
+    (tmp_path / "table/export").write_text("".join(TEXTS))
+    (tmp_path / "table/empty").write_text(TEXTS[0])
+    links = [f"{name}?depot={depot}" for name in ("export", "empty") for depot in (1, 2)]
+    (tmp_path / "table/index.html").write_text("".join(f'<a href="{link}">' for link in links))
+    url, location = f"{server.url}/table/", tmp_path / "sums"
+    assert read_table(tmp_path, url) == EXPECTED_SERIES
+    command = "prepare", url, location, "--set=data.duplicates=sum"
+    with pytest.raises(InputError, match="--identical-files"):
+        run_command(*command)
+    for option in (f"--identical-files={choice}", "--append"):
+        run_command(*command, option)
+        assert read_series(find_dataset(str(location)))["a"] == {"2024-01-01": copy_count}

@@ -15,6 +15,7 @@ from gradcode.data.table_files import TableFile
 from gradcode.data.table_scan import SplitSummary
 
 LIST_FILE_COUNT = 1024
+SELECTOR_PREFIX = "#query-"
 
 
 class AddedFile(Struct, frozen=True, array_like=True):
@@ -23,13 +24,17 @@ class AddedFile(Struct, frozen=True, array_like=True):
     name: str  # TableFile.relative_name
     row_count: int
     fingerprint: int
-    path: str = ""  # Absolute, or a URL without secrets.
+    path: str = ""  # Absolute, or a URL without secrets, SELECTOR_PREFIX and a selector digest.
     instant_range: tuple[int, int] | None = None  # Of all rows.
     target_bounds: TargetBounds | None = None
 
     @property
     def base_name(self) -> str:
         return self.name.rpartition("/")[2]
+
+    @property
+    def plain_path(self) -> str:
+        return self.path.partition(SELECTOR_PREFIX)[0]
 
     @property
     def content(self) -> tuple[int, int]:
@@ -44,7 +49,9 @@ def is_same_file(earlier: AddedFile, file: AddedFile) -> bool:
     """Return whether file has the path of earlier, or else its name while that path is gone."""
     if earlier.path == file.path:
         return True
-    has_name = file.path.endswith(f"/{earlier.name}") or earlier.path.endswith(f"/{file.name}")
+    has_name = file.plain_path.endswith(f"/{earlier.name}") or earlier.path.endswith(
+        f"/{file.name}"
+    )
     archive, suffix, _ = earlier.path.partition(".zip/")
     paths = earlier.path, archive + suffix.rstrip("/")
     return has_name and "://" not in earlier.path and not any(map(os.path.exists, paths))
@@ -58,11 +65,12 @@ def list_added_files(
     for index, group in groupby(splits, lambda split: split.key[0]):
         parts = list(group)
         instants = [instant for part in parts for instant in part.instant_range]
+        file = table_files[index]
         files[index] = AddedFile(
-            table_files[index].relative_name,
+            file.relative_name,
             sum(part.row_count for part in parts),
             sum(part.fingerprint for part in parts) % 2**64,
-            table_files[index].absolute_name,
+            file.absolute_name + (file.selector_digest and SELECTOR_PREFIX + file.selector_digest),
             (min(instants), max(instants)),
             merge_target_bounds([part.target_bounds for part in parts]),
         )

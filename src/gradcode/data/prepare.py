@@ -36,7 +36,7 @@ from gradcode.data.frequency import DAY, Frequency
 from gradcode.data.groups import NO_START
 from gradcode.data.manifest import DATASET_FORMAT_VERSION, Pointer
 from gradcode.data.pointer_file import PointerFile, lock_dataset
-from gradcode.data.repeated_rows import IdenticalFiles, skip_repeated_rows
+from gradcode.data.repeated_rows import IdenticalFiles, find_equal_downloads, skip_repeated_rows
 from gradcode.data.row_sources import DatasetSource, RowSource, TableSource
 from gradcode.data.similar_ids import report_similar_ids
 from gradcode.data.sources import is_key_set, merge_dataset_config
@@ -337,8 +337,11 @@ class Preparation:
         if self.config.duplicates != "sum":
             return summary
         files = added_files.list_added_files(summary.splits, self.files)
-        splits, new_files = summary.splits, list(files.values())
+        new_files = list(files.values())
         earlier_files, records = self._list_earlier_files(new_files, summary)
+        decided_files = [] if self.options.replaces_values else earlier_files
+        copies = find_equal_downloads(files, decided_files, self.options.identical_files)
+        splits = [split for split in summary.splits if split.key[0] not in copies]
         if self.base and not self.options.replaces_values:
             splits, new_files = skip_repeated_rows(
                 self.source, splits, files, earlier_files, self.options.identical_files, self.base

@@ -259,7 +259,9 @@ class _FileMatcher:
     ) -> None:
         """Refuse targets within the times of an earlier version whose rows file does not repeat."""
         repeated_ranges: list[tuple[int, int]] = []
-        for version in reversed(self._by_name[file.base_name]):
+        versions = self._by_name[file.base_name]
+        is_undecided = self._identical_files != "add" and all(v.path != file.path for v in versions)
+        for version in reversed(versions):
             if not version.target_bounds:
                 continue
             first, last = (bound.instant for bound in version.target_bounds)
@@ -267,10 +269,15 @@ class _FileMatcher:
                 repeated_ranges.append((first, last))
             # A later version may have replaced this one.
             is_replaced = any(low <= first and last <= high for low, high in repeated_ranges)
-            if is_replaced or not is_same_file(version, file):
+            row_count = 0 if is_replaced else targets.sum_range(first, last)[0]
+            if row_count and is_undecided and version.plain_path == file.plain_path:
+                raise InputError(
+                    f"{file.plain_path} has other rows for the times that the dataset already sums "
+                    f"from that URL with another query. {_OVERLAP_ADVICE}"
+                )
+            if not row_count or not is_same_file(version, file):
                 continue
-            row_count = targets.sum_range(first, last)[0]
-            if row_count and version.path:
+            if version.path:
                 raise InputError(
                     f"{file.path} has other rows for the times of an earlier file of that name, "
                     "which the dataset already sums. If all its rows are new, give it another "
@@ -278,7 +285,7 @@ class _FileMatcher:
                 )
             # Release 0.2.0 recorded no directory. A file in a new one may have some late rows.
             is_likely_version = "/" not in file.name or 2 * row_count >= file.row_count
-            if row_count and is_likely_version and self._identical_files != "add":
+            if is_likely_version and self._identical_files != "add":
                 raise InputError(
                     f"{file.path} has other rows for the times at which release 0.2.0 summed a "
                     f"file of that base name. {_OVERLAP_ADVICE}"
@@ -341,6 +348,27 @@ class _FileMatcher:
         if self._identical_files != "add":
             self._check_overlaps(file, targets, contents)
         return skipped if skipped.prefix_length or skipped.instant_ranges else None
+
+
+def find_equal_downloads(
+    files: dict[int, AddedFile], earlier_files: Sequence[AddedFile], identical_files: IdenticalFiles
+) -> set[int]:
+    """Return the indices of the new files to skip because another query gave the same rows."""
+    if identical_files == "add":
+        return set()
+    recorded = {(file.path, file.content) for file in earlier_files}
+    first_paths, indices = dict[object, str](), set[int]()
+    for index, file in files.items():
+        first_path = first_paths.setdefault((file.plain_path, file.content), file.path)
+        if first_path != file.path and (file.path, file.content) not in recorded:
+            indices.add(index)
+    if indices and identical_files == "error":
+        raise InputError(
+            f"{files[min(indices)].plain_path} is linked with two values of one parameter, which "
+            "give the same rows. Run `gradcode prepare` with --identical-files skip if they are "
+            "one file, or add if they are two"
+        )
+    return indices
 
 
 def skip_repeated_rows(

@@ -40,6 +40,7 @@ from gradcode.data.table_logs import (
     check_transaction_logs,
     iterate_log_directories,
 )
+from gradcode.data.url_queries import compute_selector_digest, have_conflicting_selectors
 from gradcode.data.xz_streams import XzReader
 from gradcode.errors import InputError, StoreUnavailable
 from gradcode.redaction import MASK, redact_text
@@ -67,6 +68,7 @@ class TableFile(Struct, frozen=True):
     table_name: str = ""  # The start of name that is the table's own path.
     other_encoding: str | None = None  # Applies if the file is not UTF-8.
     earlier_time_format: str | None = None  # Of the data that the table continues.
+    selector_digest: str = ""  # Of the query of an HTTP URL.
 
     @property
     def plain_name(self) -> str:
@@ -292,7 +294,7 @@ def list_table_files(
             paths = _drop_linked_paths(paths, config) if is_local else paths
     files, known_paths = [], set(all_paths)
     table_name = redact_text(root) if is_http else root
-    downloads: dict[str, list[Path]] = {}  # By the URL without its query.
+    downloads: dict[str, dict[str, Path]] = {}  # By the URL without its query, and with it.
     for index, path in enumerate(paths):
         name = redact_text(path) if is_http else path
         has_checksum_file = get_checksum_path(path) in known_paths and not is_http
@@ -301,10 +303,15 @@ def list_table_files(
             if is_http:
                 _download_file(path, copy_path := download_directory / str(index))
                 # A query may select another file, or only a way to download the same one.
-                copies = downloads.setdefault(path.partition("?")[0], [])
-                if any(filecmp.cmp(copy_path, other, shallow=False) for other in copies):
+                copies = downloads.setdefault(path.partition("?")[0], {})
+                if any(
+                    filecmp.cmp(copy_path, other, shallow=False)
+                    and not (config.duplicates == "sum" and have_conflicting_selectors(path, url))
+                    for url, other in copies.items()
+                ):
                     continue
-                copies.append(copy_path)
+                copies[path] = copy_path
+                file = replace(file, selector_digest=compute_selector_digest(path))
                 file = replace(file, location=str(copy_path), path=str(copy_path))
             files += _list_members(file) if file.plain_name.lower().endswith(".zip") else [file]
     if not files:

@@ -1,0 +1,14 @@
+# data4-2: URLs that differed only in their query counted as one file
+
+- **Found by:** independent test of the clients, by reading; reproduced over HTTP.
+- **How it showed:** With `data.duplicates = "sum"`, `export?depot=2` was skipped if it had the rows of
+  `export?depot=1`, in an append and in a listing. With other rows for the same times it could not be appended.
+- **Cause:** A file's record had no query, because a query can hold secrets. The fix of clients3-4 took all
+  links of one path with equal bytes for one file.
+- **Fix:** The record has a 32-bit digest of the parameters that are no known credentials. Another query may
+  select another file (`depot=2`) or another version (`v=2`), so equal or overlapping rows exit 2 until
+  `--identical-files` decides.
+- **Test:** `tests/data/test_table_sources.py`: `test_urls_with_other_parameters_are_other_files`,
+  `test_url_with_new_credentials_is_the_same_file`, `test_equal_files_of_two_parameter_values_need_a_decision`.
+- **Cost:** A file whose URL has a changing parameter that is no known credential needs
+  `--identical-files skip` if it is appended again. URLs that differ only in `token` are still one file.
