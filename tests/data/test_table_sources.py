@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 import zipfile
+from contextlib import nullcontext
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import quote
@@ -386,3 +387,22 @@ def test_equal_files_of_two_parameter_values_need_a_decision(tmp_path, server, c
     for option in (f"--identical-files={choice}", "--append"):
         run_command(*command, option)
         assert read_series(find_dataset(str(location)))["a"] == {"2024-01-01": copy_count}
+
+
+@pytest.mark.parametrize("text_count", [2, 3])
+def test_range_request_shows_whether_an_http_body_is_complete(
+    tmp_path, server, monkeypatch, text_count
+):
+    def answer_range(handler, do_get=ResettingHandler.do_GET):
+        if not (byte_range := handler.headers["Range"]):
+            return do_get(handler)
+        start, body = int(byte_range.removeprefix("bytes=").rstrip("-")), "".join(TEXTS).encode()
+        handler.send_response(206 if body[start:] else 416)
+        handler.send_header("Content-Range", f"bytes {start}-{len(body) - 1}/{len(body)}")
+        handler.end_headers()
+        handler.wfile.write(body[start:])
+
+    monkeypatch.setattr(ResettingHandler, "do_GET", answer_range)
+    server.partial_bodies, server.sends_reset = {"/table.csv": "".join(TEXTS[:text_count])}, False
+    with nullcontext() if text_count == len(TEXTS) else pytest.raises(StoreUnavailable):
+        assert read_table(tmp_path, f"{server.url}/table.csv") == EXPECTED_SERIES

@@ -152,11 +152,25 @@ def list_log_paths(directory_url: str, idle_seconds: float) -> list[str]:
     return [path for path in paths if _LOG_FILE_NAME.fullmatch(path.rpartition("/")[2])]
 
 
+async def _check_remaining_bytes(filesystem: Any, url: str, size: int) -> None:
+    """A proxy may end every body at one byte, but a range response names the size of the file."""
+    session = await filesystem.set_session()
+    headers = {"Range": f"bytes={size}-", "Accept-Encoding": "identity"}
+    async with session.get(url, headers=headers) as response:
+        total = response.headers.get("Content-Range", "").rpartition("/")[2]
+        is_encoded = response.headers.get("Content-Encoding", "identity") != "identity"
+        if total.isdecimal() and int(total) > size and not is_encoded:
+            raise ClientPayloadError(f"incomplete response: {size} of {total} bytes")
+
+
 def download_file(url: str, path: Path, idle_seconds: float) -> None:
     """Not every server answers range requests. Only an idle connection times out."""
 
     def write_copy() -> int:
-        _open_filesystem(idle_seconds).get_file(url, str(path))
+        filesystem.get_file(url, str(path))
         return path.stat().st_size
 
-    _confirm_result(write_copy)
+    filesystem, count = _open_filesystem(idle_seconds), _CheckedResponse.undelimited_count
+    size = _confirm_result(write_copy)
+    if _CheckedResponse.undelimited_count != count:
+        sync(filesystem.loop, _check_remaining_bytes, filesystem, url, size)
