@@ -7,6 +7,7 @@
   also those of a table with missing rows, so no fix is possible: days 0 to 3 and 6 to 9 are also a daily table that
   lacks two rows, for which the manual promises day 10. Lower thresholds refused ordinary tables
   ([table-checks.md](table-checks.md)). `test_short_table_with_a_rule_of_absence_is_continued` is the expected
-  failure.
+  failure. A rule passes until its gap has occurred about four times: in one series, up to 16 rows for four
+  days of six, 36 for nine of ten, 40 for every month but August and 48 for 13 days of 14.
 - **Test:** `tests/data/test_calendars.py`: `test_calendar_that_no_forecast_would_continue_is_refused`.
 - **Cost:** None measured.

@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 from data.data_fixtures import (
     build_rows,
@@ -374,3 +375,51 @@ def test_file_that_grew_by_the_rows_of_other_files_is_refused(dataset, name, opt
     dataset.append_table(f"tables/{name}", "--replace")
     dataset.append_table(f"tables/{name}")
     dataset.assert_appended_rows(rows)
+
+
+def build_depot_rows(depot, ids, days, mean=50):
+    """Return rows whose random target is a function of depot, the series and the day."""
+    targets = np.random.default_rng(depot).poisson(mean, (len(ids), 100)).tolist()
+    return [(name, get_date(d), targets[i][d]) for i, name in enumerate(ids) for d in days]
+
+
+@pytest.mark.parametrize("ids", ["a", "abcdefghijklmnopqrstuvwxyz"])
+@pytest.mark.parametrize("part_count", [1, 3])
+def test_window_over_the_sums_of_several_files_is_refused(dataset, monkeypatch, ids, part_count):
+    monkeypatch.setattr(csv_files, "SPLIT_SIZE", 300)
+    rows = []
+    for depot in range(3):
+        rows += (depot_rows := build_depot_rows(depot, ids, range(30, 44)))
+        dataset.append_file(f"depot-{depot}.csv", depot_rows)
+    window = [*build_depot_rows(1, ids, range(31, 45)), ("a", get_date(43), 5)]
+    for part in range(part_count):
+        write_table(dataset.directory / f"next/{part}.csv", window[part::part_count])
+    with pytest.raises(InputError, match=r"repeats some of the rows of .*depot-1\.csv"):
+        dataset.append_table("next")
+    dataset.assert_appended_rows(rows)
+    dataset.append_table("next", "--identical-files=add")
+    dataset.assert_appended_rows(rows + window)
+
+
+def test_small_counts_of_other_depots_are_added(dataset):
+    rows = []
+    for depot in range(8):
+        rows += (depot_rows := build_depot_rows(depot, "abcdefghijklmnop", range(30, 44), 1))
+        dataset.append_file(f"depot-{depot}.csv", depot_rows)
+    dataset.assert_appended_rows(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they can agree by chance")
+def test_few_repeated_rows_among_the_sums_of_several_files_are_refused(dataset):
+    for depot in range(2):
+        dataset.append_file(f"depot-{depot}.csv", build_depot_rows(depot, "a", range(30, 34)))
+    with pytest.raises(InputError):
+        dataset.append_file("next.csv", build_depot_rows(1, "a", range(31, 35)))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no record has its rows")
+def test_history_without_a_record_is_refused_after_other_files_added_to_it(dataset):
+    dataset.append_file("tables/depot.csv", build_depot_rows(0, "ab", range(30)))
+    dataset.downgrade_file_lists(first_index=1)
+    with pytest.raises(InputError):
+        dataset.append_table("tables")

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from gradcode.common.hashing import compute_digest
 from gradcode.data.blobs import open_blob_reader, write_blob
 from gradcode.data.fingerprints import InstantRows, TargetBounds, merge_target_bounds
+from gradcode.data.row_samples import can_identify_copy, merge_samples
 from gradcode.data.table_files import TableFile
 from gradcode.data.table_scan import SplitSummary
 
@@ -27,6 +28,7 @@ class AddedFile(Struct, frozen=True, array_like=True):
     path: str = ""  # Absolute, or a URL without secrets, SELECTOR_PREFIX and a selector digest.
     instant_range: tuple[int, int] | None = None  # Of all rows.
     target_bounds: TargetBounds | None = None
+    row_sample: bytes = b""
 
     @property
     def base_name(self) -> str:
@@ -65,7 +67,7 @@ def list_added_files(
     for index, group in groupby(splits, lambda split: split.key[0]):
         parts = list(group)
         instants = [instant for part in parts for instant in part.instant_range]
-        file = table_files[index]
+        file, sample = table_files[index], merge_samples([part.row_sample for part in parts])
         files[index] = AddedFile(
             file.relative_name,
             sum(part.row_count for part in parts),
@@ -73,6 +75,7 @@ def list_added_files(
             file.absolute_name + (file.selector_digest and SELECTOR_PREFIX + file.selector_digest),
             (min(instants), max(instants)),
             merge_target_bounds([part.target_bounds for part in parts]),
+            sample if can_identify_copy(sample) else b"",
         )
     return files
 

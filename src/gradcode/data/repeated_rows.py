@@ -21,6 +21,7 @@ from gradcode.data.fingerprints import (
     merge_instant_totals,
 )
 from gradcode.data.frequency import DAY
+from gradcode.data.row_samples import Cells, SampleMatcher, merge_cells
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.data.stored_sums import PeriodSums, StoredSums, merge_period_sums
 from gradcode.data.table_scan import SkippedRows, SplitSummary
@@ -34,6 +35,7 @@ MIN_EXTENDED_ROW_COUNT = 16
 MIN_OVERLAP_ROW_COUNT = 2  # One equal row in two files is an ordinary coincidence.
 ROUND_TIME_SECONDS = 300  # At a time that is no multiple of this, one equal row suffices.
 MAX_RUN_FILE_COUNT = 1024
+MAX_SAMPLED_FILE_COUNT = 256  # Each is compared with every new file that has earlier times.
 MAX_EXAMPLE_COUNT = 10
 MAX_DIRECTORY_COUNT = 256  # Each is compared with every earlier file.
 _CORRECTION_ADVICE = (
@@ -182,6 +184,39 @@ def _check_stored_sums(
     for name, parts in groups.items():
         if parts and stored.is_restated(merge_period_sums(parts)):
             raise InputError(f"{name} repeats sums that the dataset already has. {_OVERLAP_ADVICE}")
+
+
+def _check_row_samples(
+    source: RowSource,
+    splits: Sequence[SplitSummary],
+    paths: dict[int, str],
+    earlier_files: Sequence[AddedFile],
+) -> None:
+    """Refuse the files of paths, which is by file index, if one or all copy a part of a file."""
+    selected = {split.key: split for split in splits if split.key[0] in paths}
+    instants = [instant for split in selected.values() for instant in split.instant_range]
+    first, last = min(instants, default=np.inf), max(instants, default=-np.inf)
+    sampled_files = [
+        file
+        for file in earlier_files
+        if file.row_sample and (span := file.instant_range) and span[0] <= last and first <= span[1]
+    ][-MAX_SAMPLED_FILE_COUNT:]
+    if not sampled_files:
+        return
+    matcher = SampleMatcher([file.row_sample for file in sampled_files])
+
+    def read_split(key: SplitKey, parse: SplitParser) -> tuple[str, list[Cells]]:
+        chunks = _iterate_kept_chunks(selected[key], parse)
+        return paths[key[0]], [matcher.select_cells(chunk, hash_ids(chunk.ids)) for chunk in chunks]
+
+    groups = defaultdict[str, list[Cells]](list)
+    for path, parts in map_splits(source, list(paths), selected.__contains__, read_split):
+        groups[path] += parts
+    if len(groups) > 1:
+        groups["the table"] = [part for parts in groups.values() for part in parts]
+    for name, parts in groups.items():
+        if (index := matcher.find_copied_sample(merge_cells(parts))) is not None:
+            raise _create_overlap_error(name, sampled_files[index])
 
 
 class _FileMatcher:
@@ -422,6 +457,7 @@ def skip_repeated_rows(
     if kept_targets:
         check_groups(kept_targets | _group_targets(new_targets | kept_targets))
         _check_stored_sums(source, kept_splits, grown_paths, base)
+    _check_row_samples(source, kept_splits, new_paths | grown_paths, earlier_files)
     for indices, message in (
         (repeated, "Skipped the files that the dataset already sums: %d, such as %s."),
         (set(skipped_rows), "Added only the new rows of the files that grew: %d, such as %s."),

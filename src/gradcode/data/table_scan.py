@@ -29,6 +29,7 @@ from gradcode.data.fingerprints import (
 )
 from gradcode.data.frequency import IntegerArray
 from gradcode.data.groups import NO_START, get_mean_group_size
+from gradcode.data.row_samples import merge_samples, sample_chunk
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.data.sorted_chunks import SortedChunk, compute_memory_size, sort_chunk
 from gradcode.data.timestamps import (
@@ -83,8 +84,9 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     id_range: tuple[str, str]
     timestamp_range: tuple[int, int]
     instant_range: tuple[int, int]
-    fingerprint: int  # With data.duplicates = "sum", as is target_bounds.
+    fingerprint: int  # With data.duplicates = "sum", as are target_bounds and row_sample.
     target_bounds: TargetBounds | None
+    row_sample: bytes
     conventions: list[list[str]]
     chunk_digests: list[str]  # If another command reads the rows again.
     skipped_rows: SkippedRows | None = None
@@ -114,6 +116,7 @@ class _SplitResult(Struct):
     instants: list[int] = []
     fingerprint: int = 0
     target_bounds: list[TargetBounds | None] = []
+    row_samples: list[bytes] = []
     chunk_digests: list[str] = []
     memory_size: int = 0
     group_starts: list[GroupStarts] = []
@@ -223,6 +226,7 @@ class TableScanner:
             row_hashes = hash_rows(chunk, hashes)
             result.fingerprint += int(row_hashes.sum())
             result.target_bounds.append(find_target_bounds(chunk, row_hashes))
+            result.row_samples.append(sample_chunk(chunk, hashes))
         if self._computes_digests:
             result.chunk_digests.append(compute_chunk_digest(chunk))
         with self._memory_size.get_lock():
@@ -295,6 +299,7 @@ class TableScanner:
                 (min(result.instants), max(result.instants)),
                 result.fingerprint % 2**64,
                 merge_target_bounds(result.target_bounds),
+                merge_samples(result.row_samples),
                 choices[result.key[0]],
                 result.chunk_digests,
             )
