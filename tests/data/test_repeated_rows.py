@@ -423,3 +423,39 @@ def test_history_without_a_record_is_refused_after_other_files_added_to_it(datas
     dataset.downgrade_file_lists(first_index=1)
     with pytest.raises(InputError):
         dataset.append_table("tables")
+
+
+def append_weekly_sums(tmp_path, name, ids, days):
+    """Each series has a standing order of its own volume. Day 21 is a Monday."""
+    rows = [(series, get_date(day), ord(series)) for day in days for series in ids]
+    options = ["--append"] * (tmp_path / "out").exists()
+    options += ["--set=data.duplicates=sum", "--set=data.frequency=week"]
+    run_command("prepare", write_table(tmp_path / name, rows), tmp_path / "out", *options)
+
+
+@pytest.mark.parametrize("first_day", [0, 21])
+def test_files_may_grow_by_the_volumes_of_the_first_day_of_the_week(tmp_path, first_day):
+    append_weekly_sums(tmp_path, "history.csv", "abcdef", range(-21, first_day))
+    for stop in (22, 23, 28):
+        for ids in ("abc", "def"):
+            append_weekly_sums(tmp_path, f"{ids}.csv", ids, range(first_day, stop))
+    series = read_series(find_dataset(str(tmp_path / "out")))
+    assert {name: sums[str(get_date(21))] for name, sums in series.items()} == {
+        name: 7 * ord(name) for name in "abcdef"
+    }
+
+
+def test_file_may_grow_by_later_rows_that_equal_the_sums_of_another_file(tmp_path):
+    append_weekly_sums(tmp_path, "abc.csv", "abc", range(22))
+    append_weekly_sums(tmp_path, "month.csv", "def", [21])
+    rows = [(name, get_date(21 + (name < "d")), ord(name)) for name in "defabc"]
+    run_command("prepare", write_table(tmp_path / "month.csv", rows), tmp_path / "out", "--append")
+    append_weekly_sums(tmp_path, "rest.csv", "abc", range(23, 28))
+    assert read_series(find_dataset(str(tmp_path / "out")))["a"][str(get_date(21))] == 7 * ord("a")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the sums do not show their days")
+def test_second_file_of_a_day_may_have_the_volumes_of_the_day_before(tmp_path):
+    append_weekly_sums(tmp_path, "history.csv", "abcdef", range(22))
+    for ids in ("abc", "def"):
+        append_weekly_sums(tmp_path, f"{ids}.csv", ids, [22])

@@ -299,6 +299,12 @@ def test_file_with_two_links_in_an_http_listing_is_read_once(tmp_path, server):
     assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES
 
 
+def test_file_whose_links_differ_in_their_encoding_is_read_once(tmp_path, server):
+    (tmp_path / "table/a+b.csv").write_text("".join(TEXTS))
+    (tmp_path / "table/index.html").write_text('<a href="a+b.csv"><a href="a%2Bb.csv">')
+    assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES
+
+
 def test_http_server_may_deny_the_paths_outside_the_table(tmp_path, server, monkeypatch):
     def send_error(handler, *_, send_error=ResettingHandler.send_error):
         send_error(handler, 403)
@@ -406,3 +412,42 @@ def test_range_request_shows_whether_an_http_body_is_complete(
     server.partial_bodies, server.sends_reset = {"/table.csv": "".join(TEXTS[:text_count])}, False
     with nullcontext() if text_count == len(TEXTS) else pytest.raises(StoreUnavailable):
         assert read_table(tmp_path, f"{server.url}/table.csv") == EXPECTED_SERIES
+
+
+def serve_redirects(monkeypatch, targets, required_authorization=None):
+    def send_head(handler, send_head=ResettingHandler.send_head):
+        if handler.headers["Authorization"] != required_authorization:
+            return handler.send_error(401)
+        if handler.path not in targets:
+            handler.path = "/next.html" if handler.path == "/table/?page=2" else handler.path
+            return send_head(handler)
+        handler.send_response(302)
+        handler.send_header("Location", targets[handler.path])
+        handler.send_header("Content-Length", "0")
+        handler.end_headers()
+
+    monkeypatch.setattr(ResettingHandler, "send_head", send_head)
+
+
+@pytest.mark.parametrize("name", ["table", "latest"])
+@pytest.mark.parametrize("user", ["", "user:made-up@"])
+def test_absolute_links_are_followed_with_a_password_or_a_redirect(
+    tmp_path, server, monkeypatch, user, name
+):
+    authorization = "Basic dXNlcjptYWRlLXVw" if user else None
+    serve_redirects(monkeypatch, {"/latest/": "/table/"}, authorization)
+    (tmp_path / "table/index.html").write_text(
+        f'<a href="unique_id=a/"><a href="{server.url}/table/?page=2">'
+    )
+    (tmp_path / "next.html").write_text(f'<a href="{server.url}/table/unique_id=b/">')
+    url = f"{server.url}/{name}/".replace("//", f"//{user}")
+    assert read_table(tmp_path, url, duplicates="sum") == EXPECTED_SERIES
+
+
+@pytest.mark.parametrize("target", ["/table/", "/table/unique_id=b/"])
+def test_subdirectory_that_redirects_to_a_listed_one_is_read_once(
+    tmp_path, server, monkeypatch, target
+):
+    serve_redirects(monkeypatch, {"/table/latest/": target})
+    (tmp_path / "table/latest").mkdir()
+    assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES

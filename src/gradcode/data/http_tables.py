@@ -1,17 +1,23 @@
 """Lists and downloads the files of a table at an HTTP URL."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from html.parser import HTMLParser
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import quote, unquote, urldefrag, urljoin, urlsplit
+from urllib.parse import urljoin, urlsplit
 
 import fsspec
 from aiohttp import ClientPayloadError, ClientResponse, ClientResponseError, ClientTimeout
 from fsspec.asyn import sync
 
+from gradcode.data.http_links import (
+    apply_redirect,
+    get_relative_url,
+    normalize_directory,
+    parse_links,
+)
 from gradcode.data.table_logs import iterate_log_directories
 
 Result = TypeVar("Result")
@@ -19,7 +25,6 @@ Result = TypeVar("Result")
 _LOG_FILE_NAME = re.compile(
     r"\d{20}\..*|hoodie\.properties|.*\.metadata\.json(\.gz)?|(snapshot-)?\d+(\.compact)?"
 )
-_SEAWEEDFS_NEXT_PAGE = re.compile(r"\?limit=\d+&lastFileName=")
 
 
 class _CheckedResponse(ClientResponse):
@@ -74,8 +79,11 @@ class _LinkParser(HTMLParser):
         self.links += [value for name, value in attrs if (tag, name) == ("a", "href") and value]
 
 
-async def _read_links(filesystem: Any, page_url: str) -> list[str]:
-    """fsspec's listing omits unquoted links, and relative ones that start with "http"."""
+async def _read_page(filesystem: Any, page_url: str) -> tuple[list[str], str | None]:
+    """Return the links of page_url, and the URL that it redirects to.
+
+    fsspec's listing omits unquoted links, and relative ones that start with "http".
+    """
     parser, session = _LinkParser(), await filesystem.set_session()
     async with session.get(page_url) as response:
         if response.status == HTTPStatus.NOT_FOUND:
@@ -83,56 +91,53 @@ async def _read_links(filesystem: Any, page_url: str) -> list[str]:
         response.raise_for_status()
         if response.headers.get("Content-Type", "text/html").startswith("text/html"):
             parser.feed(await response.text(errors="ignore"))
-    return parser.links
+    return parser.links, str(response.url) if response.history else None
 
 
-def _resolve_link(parent: str, link: str) -> str | None:
-    """Return link relative to parent, however either is percent-encoded, or None if outside it."""
-    path, separator, query = urldefrag(urljoin(parent, link.strip())).url.partition("?")
-    parts, parent_parts = path.split("/"), parent.split("/")[:-1]
-    if list(map(unquote, parts[: len(parent_parts)])) != list(map(unquote, parent_parts)):
-        return None
-    return "/".join(parts[len(parent_parts) :]) + separator + query
+def _read_directory(filesystem: Any, directory_url: str) -> tuple[str, set[str]]:
+    """Return the directory's URL after redirects, and its entries relative to that URL.
 
-
-def _parse_page(parent: str, links: list[str]) -> tuple[set[str], set[str]]:
-    """Return the URLs of the entries of parent, and those of parent itself with a query."""
-    entries, query_urls = list[str](), set[str]()
-    for link in links:
-        if entries and (match := _SEAWEEDFS_NEXT_PAGE.search(link)):
-            # SeaweedFS does not escape "&", "+", "#" or ";" in this link, and ignores the rest.
-            last_name = unquote(entries[-1].rstrip("/").rpartition("/")[2])
-            query_urls.add(parent + match[0] + quote(last_name))
-        elif relative_url := _resolve_link(parent, link):
-            path, _, query = relative_url.partition("?")
-            if path:
-                entries.append(parent + (path if path.endswith("/") else relative_url))
-            elif query:
-                query_urls.add(urldefrag(urljoin(parent, link.strip())).url)
-    return set(entries), query_urls
-
-
-def _iterate_file_urls(filesystem: Any, directory_url: str) -> Iterator[str]:
-    """A link to the directory with a query may sort the listing or name its next page."""
+    A link to the directory with a query may sort the listing or name its next page.
+    """
     parent, entries = urljoin(directory_url, "./"), set[str]()
     pages = [(directory_url, set[str]())]  # With the entries of the page that links to it.
     page_urls = {directory_url}
     for page_url, previous_entries in pages:
-        links = sync(filesystem.loop, _read_links, filesystem, page_url)
-        page_entries, query_urls = _parse_page(parent, links)
+        links, final_url = sync(filesystem.loop, _read_page, filesystem, page_url)
+        if final_url and page_url == directory_url:
+            parent = apply_redirect(parent, final_url)
+        page_entries, query_urls = parse_links(parent, links)
         if page_entries and page_entries != previous_entries:
             pages += [(url, page_entries) for url in sorted(query_urls - page_urls)]
             page_urls |= query_urls
         entries |= page_entries
-    for url in sorted(entries):
-        yield from _iterate_file_urls(filesystem, url) if url.endswith("/") else [url]
+    return parent, entries
 
 
-def list_urls(directory_url: str, idle_seconds: float) -> list[str]:
-    """Return the files below directory_url, or directory_url itself if it links to none."""
+def _find_files(filesystem: Any, root_url: str) -> dict[str, str]:
+    files, visited_keys, final_root = dict[str, str](), set[object](), ""
+    directories = [(root_name := urljoin(root_url, "./"), root_url)]
+    for name, url in directories:
+        parent, entries = _read_directory(filesystem, url)
+        if (key := normalize_directory(parent)) in visited_keys:
+            continue
+        visited_keys.add(key)
+        final_root = final_root or parent
+        relative_url = get_relative_url(final_root, parent)
+        prefix = name if relative_url is None else root_name + relative_url
+        directories += [(prefix + e, parent + e) for e in sorted(entries) if e.endswith("/")]
+        files |= {prefix + entry: parent + entry for entry in entries if not entry.endswith("/")}
+    return files
+
+
+def list_urls(directory_url: str, idle_seconds: float) -> dict[str, str]:
+    """Return the files below directory_url, or directory_url itself if it links to none.
+
+    A key is a file's URL below directory_url, and its value is that URL after redirects.
+    """
     filesystem = _open_filesystem(idle_seconds)
-    urls = _confirm_result(lambda: set(_iterate_file_urls(filesystem, directory_url)))
-    return sorted(urls) or [directory_url]
+    urls = _confirm_result(lambda: _find_files(filesystem, directory_url))
+    return dict(sorted(urls.items())) or {directory_url: directory_url}
 
 
 def list_log_paths(directory_url: str, idle_seconds: float) -> list[str]:
@@ -141,7 +146,7 @@ def list_log_paths(directory_url: str, idle_seconds: float) -> list[str]:
     for directory in iterate_log_directories(parts.netloc + parts.path.rstrip("/")):
         log_url = f"{parts.scheme}://{directory}/"
         try:
-            links = sync(filesystem.loop, _read_links, filesystem, log_url)
+            links, _ = sync(filesystem.loop, _read_page, filesystem, log_url)
         except FileNotFoundError:
             continue
         except ClientResponseError as error:

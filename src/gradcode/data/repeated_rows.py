@@ -23,7 +23,7 @@ from gradcode.data.fingerprints import (
 from gradcode.data.frequency import DAY
 from gradcode.data.row_samples import Cells, SampleMatcher, merge_cells
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
-from gradcode.data.stored_sums import PeriodSums, StoredSums, merge_period_sums
+from gradcode.data.stored_sums import PeriodSums, StoredSums, merge_period_sums, select_period_sums
 from gradcode.data.table_scan import SkippedRows, SplitSummary
 from gradcode.data.timestamps import convert_to_instants
 from gradcode.errors import InputError
@@ -102,13 +102,16 @@ def _read_fingerprints(
     return [merge_parts(index, list(parts)) for index, parts in groups]
 
 
-def _iterate_kept_chunks(split: SplitSummary, parse: SplitParser) -> Iterator[Chunk]:
+def _iterate_chunk_pairs(split: SplitSummary, parse: SplitParser) -> Iterator[tuple[Chunk, Chunk]]:
+    """Yield each chunk, and its rows that are not skipped."""
     start = 0
     for chunk in filter(None, (batch.chunk for batch in parse(split.conventions))):
-        kept = split.skipped_rows.filter_chunk(chunk, start) if split.skipped_rows else chunk
+        yield chunk, split.skipped_rows.filter_chunk(chunk, start) if split.skipped_rows else chunk
         start += len(chunk.series_codes)
-        if len(kept.series_codes):
-            yield kept
+
+
+def _iterate_kept_chunks(split: SplitSummary, parse: SplitParser) -> Iterator[Chunk]:
+    return (kept for _, kept in _iterate_chunk_pairs(split, parse) if len(kept.series_codes))
 
 
 def _sum_targets(chunk: Chunk, hashes: np.ndarray) -> InstantTotals:
@@ -164,25 +167,33 @@ def _check_file_runs(groups: dict[str, InstantTotals], earlier_files: Sequence[A
 
 
 def _check_stored_sums(
-    source: RowSource, splits: Sequence[SplitSummary], paths: dict[int, str], base: Dataset
+    source: RowSource,
+    splits: Sequence[SplitSummary],
+    paths: dict[int, str],
+    base: Dataset,
+    last_instant: float,
 ) -> None:
-    """Refuse the files of paths, which is by file index, if one or all restate the sums of base."""
+    """Refuse the files of paths, which is by file index, if one or all restate the sums of base.
+
+    The stored sums include a file's skipped rows, so these count in the periods of its other rows.
+    """
     if not (selected := {split.key: split for split in splits if split.key[0] in paths}):
         return
-    stored = StoredSums(base, (split.id_range[0] for split in selected.values()))
+    stored = StoredSums(base, (split.id_range[0] for split in selected.values()), last_instant)
 
-    def read_split(key: SplitKey, parse: SplitParser) -> tuple[str, list[PeriodSums]]:
-        chunks = _iterate_kept_chunks(selected[key], parse)
-        return paths[key[0]], list(map(stored.sum_chunk, chunks))
+    def read_split(key: SplitKey, parse: SplitParser) -> tuple[str, list[list[PeriodSums]]]:
+        pairs = _iterate_chunk_pairs(selected[key], parse)
+        return paths[key[0]], [list(map(stored.sum_chunk, pair)) for pair in pairs]
 
-    groups = defaultdict[str, list[PeriodSums]](list)
+    groups = defaultdict[str, list[list[PeriodSums]]](list)
     for path, parts in map_splits(source, list(paths), selected.__contains__, read_split):
         groups[path] += parts
     if len(groups) > 1:
         name = f"{min(groups)}, together with {len(groups) - 1:,} more of the table's files,"
         groups[name] = [part for parts in groups.values() for part in parts]
     for name, parts in groups.items():
-        if parts and stored.is_restated(merge_period_sums(parts)):
+        sums, kept_sums = map(merge_period_sums, zip(*parts, strict=True))
+        if stored.is_restated(select_period_sums(sums, kept_sums.cells)):
             raise InputError(f"{name} repeats sums that the dataset already has. {_OVERLAP_ADVICE}")
 
 
@@ -443,7 +454,7 @@ def skip_repeated_rows(
     check_groups(_group_targets(new_targets))
     matcher.check_undecided_files()
     new_paths = {index: file.path for index, file in files.items() if file.path in new_targets}
-    _check_stored_sums(source, splits, new_paths, base)
+    _check_stored_sums(source, splits, new_paths, base, last_instant)
     preceding_rows, kept_splits = _sum_preceding_rows(splits), []
     for split in splits:
         if rows := skipped_rows.get(split.key[0]):
@@ -456,7 +467,7 @@ def skip_repeated_rows(
     kept_targets = _read_kept_targets(source, kept_splits, grown_paths)
     if kept_targets:
         check_groups(kept_targets | _group_targets(new_targets | kept_targets))
-        _check_stored_sums(source, kept_splits, grown_paths, base)
+        _check_stored_sums(source, kept_splits, grown_paths, base, last_instant)
     _check_row_samples(source, kept_splits, new_paths | grown_paths, earlier_files)
     for indices, message in (
         (repeated, "Skipped the files that the dataset already sums: %d, such as %s."),

@@ -265,7 +265,7 @@ def list_table_files(
 ) -> list[TableFile]:
     filesystem, root = open_location(location)
     filesystem.invalidate_cache()  # fsspec keeps the listings of an earlier call in this process.
-    is_http = is_http_url(location)
+    is_http, final_urls = is_http_url(location), dict[str, str]()
     with _convert_read_errors(redact_text(location), config):
         with convert_to_store_error(location):
             # An HTTP file system reports every URL as a directory.
@@ -274,7 +274,7 @@ def list_table_files(
             if is_directory and is_http:
                 from gradcode.data.http_tables import list_log_paths, list_urls
 
-                all_paths = list_urls(location, HTTP_IDLE_TIMEOUT_SECONDS)
+                all_paths = list(final_urls := list_urls(location, HTTP_IDLE_TIMEOUT_SECONDS))
                 paths = [url for url in all_paths if _is_table_name(url.removeprefix(root))]
                 all_paths += list_log_paths(location, HTTP_IDLE_TIMEOUT_SECONDS)
             elif is_directory:
@@ -286,7 +286,11 @@ def list_table_files(
                         all_paths = [root, checksum_path]
         if is_directory:
             check_transaction_logs(location, all_paths)
-            check_databricks_commits(location, all_paths, partial(_read_marker, filesystem))
+            check_databricks_commits(
+                location,
+                all_paths,
+                lambda path: _read_marker(filesystem, final_urls.get(path, path)),
+            )
         if is_directory and not is_http:
             is_local = getattr(filesystem, "local_file", False)
             _check_symbolic_links(all_paths if is_local else [])
@@ -301,9 +305,11 @@ def list_table_files(
         file = TableFile(name, location, path, None, has_checksum_file, table_name)
         with _convert_read_errors(file.name, config):
             if is_http:
-                _download_file(path, copy_path := download_directory / str(index))
+                _download_file(
+                    final_urls.get(path, path), copy_path := download_directory / str(index)
+                )
                 # A query may select another file, or only a way to download the same one.
-                copies = downloads.setdefault(path.partition("?")[0], {})
+                copies = downloads.setdefault(unquote(path.partition("?")[0]), {})
                 if any(
                     filecmp.cmp(copy_path, other, shallow=False)
                     and not (config.duplicates == "sum" and have_conflicting_selectors(path, url))
