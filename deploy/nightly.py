@@ -54,6 +54,7 @@ from gradcode.monitoring.report import write_failure_report
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.quality import judge_quality
+from gradcode.storage.run_directory import write_json
 
 # Twice the interval between nights, so that one missed renewal leaves the tokens valid.
 TOKEN_LIFETIME = "48h"
@@ -278,16 +279,18 @@ class Night:
         return status or self._retry_on_failure("publish", self._publish_model)
 
     def _publish_model(self) -> int:
-        summary = json.loads((self._directory / "summary.json").read_text())
-        # Another operator may have resumed the job with a wider training.quality_margin.
-        metrics = {key: value for key, value in summary.items() if isinstance(value, float)}
-        is_deficient = judge_quality(self._training, 0, metrics).is_deficient
+        summary = json.loads((path := self._directory / "summary.json").read_text())
         try:
-            is_shortened = self._is_shortened(summary)
+            reason = self._find_hold_reason(summary) if summary["decision"] == "ship" else None
         except GradcodeError as error:
             log_message(str(error))
             return ExitStatus.FAILED
-        if (decision := "hold" if is_deficient or is_shortened else summary["decision"]) != "ship":
+        if reason:
+            log_message(reason)
+            summary |= {"decision": "hold", "problems": [reason, *summary["problems"]]}
+            write_json(path, summary)
+            write_failure_report(self._directory / "report.html", reason)
+        if (decision := summary["decision"]) != "ship":
             log_message(f"current is unchanged, because the decision is {decision!r}, not 'ship'")
             return ExitStatus.MISSED
         current_night, own_night = self._current_model.resolve().parent, self._directory.resolve()
@@ -296,6 +299,20 @@ class Night:
         else:
             self._update_link(self._current_model, self._directory / "model")
         return ExitStatus.DONE
+
+    def _find_hold_reason(self, summary: dict[str, Any]) -> str | None:
+        """Apply the night's own limits, which another operator's resume may have relaxed."""
+        metrics = {key: value for key, value in summary.items() if isinstance(value, float)}
+        if judge_quality(self._training, 0, metrics).is_deficient:
+            margin = self._training.quality_margin
+            return f"The model fails the night's training.quality_margin = {margin}."
+        if self._is_shortened(summary):
+            version, step_count = summary["saved_version"], self._training.steps
+            return f"The job ended at version {version:,} of the night's {step_count:,}."
+        export_time = max(path.stat().st_mtime for path in (self._directory / "model").iterdir())
+        if self._start["deadline"] and export_time > self._start["deadline"]:
+            return f"The model was exported after the deadline {self._start['deadline_text']}."
+        return None
 
     def _is_shortened(self, summary: dict[str, Any]) -> bool:
         """Return whether the job has ended at a version where the night's settings continue."""
@@ -418,6 +435,8 @@ class Night:
         links = (self._current_model, self._latest_forecast)
         used_directories = {self._directory.resolve(), *(link.resolve().parent for link in links)}
         directories = sorted(self._directory.parent.glob("????-??-??"))
+        if warm_start := self._start["warm_start"]:  # A rerun of this night reads it again.
+            used_directories.add(Path(warm_start).parent)
         for directory in directories[: -self._options.keep_nights]:
             if directory.resolve() not in used_directories:
                 shutil.rmtree(directory)

@@ -7,13 +7,12 @@
 **Cause:** Its context held only zeros. Its own level and weekly profile lie before the context.
 
 **Fix:** If small factors explain a context of zeros, `tasks/forecast_closures.py` forecasts from the series'
-last open context, a whole number of seasons earlier. It looks 8 contexts back. After a longer closure, or if
-the effects are offsets, the terms of [G13](bug-g13-events-of-flat-series.md) give the level of earlier
+last open context, a whole number of seasons earlier. It looks 8 contexts back, and further while the rows
+state the closure. If the effects are offsets, the terms of [G13](bug-g13-events-of-flat-series.md) give the level of earlier
 reopenings.
 
-**Test:** `data/test_covariate_effects.py::test_first_series_that_reopens_is_forecast_at_its_former_level`.
-The remainder has two expected failures in that file:
-`test_series_that_reopens_after_eight_contexts_is_forecast_at_its_former_level` and
+**Test:** `data/test_covariate_effects.py::test_first_series_that_reopens_is_forecast_at_its_former_level` and
+`test_series_that_reopens_after_eight_contexts_is_forecast_at_its_former_level`. The remainder is the expected failure
 `test_series_that_reopens_in_a_table_of_offsets_is_forecast_at_its_former_level`.
 
-**Cost:** `predict` and the validation read 8 contexts of such a series. Training is unchanged.
+**Cost:** `predict` and the validation read 8 contexts of such a series, or its whole closure. Training is unchanged.

@@ -18,5 +18,6 @@ rows but the last night's have then been training targets of the warm start.
 zero, as in `predict`
 (`data/test_previous_model.py::test_previous_model_wape_does_not_depend_on_the_seed_of_the_new_job`).
 
-The rejection of good models and the bias have no test: both are rates over many public tables, which no single
-quick job shows.
+The two open parts are rates over many public tables. An expected failure shows the cause of each:
+`data/test_covariate_effects.py::test_gate_passes_a_model_that_beats_seasonal_naive_after_the_holdout` and
+`data/test_previous_model.py::test_warm_start_has_not_trained_on_the_holdout`.

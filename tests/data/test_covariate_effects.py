@@ -1,5 +1,7 @@
 """The forecaster follows its future covariates on a small table, under its default weight decay."""
 
+from datetime import datetime, timedelta
+
 import numpy as np
 import pytest
 from data.data_fixtures import (
@@ -144,6 +146,18 @@ def test_gate_fails_a_model_that_beats_seasonal_naive_but_ignores_the_covariate(
     assert verdict.result == "failed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H13: a short holdout is noisy")
+def test_gate_passes_a_model_that_beats_seasonal_naive_after_the_holdout(tmp_path):
+    """The noise repeats one week throughout the holdout, which favors seasonal naive."""
+    noise = NOISE.copy()
+    noise[:, 437:486] = np.tile(noise[:, 437:444], 7)
+    spec = create_table_spec(tmp_path, PRICES, targets := DEMAND * noise)
+    forecasts, weights = compute_forecasts(spec, tmp_path, 20)
+    if compute_wape(forecasts, targets) >= compute_wape(np.tile(targets[:, 493:500], 2), targets):
+        pytest.fail("the model must beat seasonal naive on the withheld horizon")
+    assert judge_weights(spec, weights)[0].result == "passed"
+
+
 EVENTS = 1 * ((np.arange(SHAPE[1]) + 30 + np.arange(8)[:, None]) % 90 < 5)
 
 
@@ -201,6 +215,24 @@ def test_large_table_forecasts_series_that_stay_open_while_most_close(tmp_path, 
     forecasts = compute_forecasts(spec, tmp_path)[0].reshape(416, -1)
     is_flagged = flags[-HORIZON:] == 1
     assert compute_wape(forecasts[:, is_flagged], targets[:, -HORIZON:][:, is_flagged]) < 0.3
+
+
+@pytest.mark.long
+def test_series_that_is_nonzero_throughout_a_shared_closure_keeps_its_level(tmp_path):
+    flags = 1 - FLAGS[0]
+    flags[-HORIZON - 80 : -HORIZON], flags[-HORIZON:] = 0, 1
+    targets = np.tile(DEMAND * NOISE, (52, 1))
+    targets[1:] *= flags
+    targets[8, flags == 0] = 1
+    rows = [
+        (f"{series:03}", get_date(day), y if day < 500 else "", flags[day])
+        for (series, day), y in np.ndenumerate(targets)
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    spec = create_spec(tmp_path, table, future_columns=("x",))
+    assert not open_task(spec).features.has_seasonal_baseline
+    forecasts = compute_forecasts(spec, tmp_path)[0].reshape(416, -1)
+    np.testing.assert_allclose(forecasts.mean(axis=1), targets[:, -HORIZON:].mean(axis=1), rtol=0.2)
 
 
 def test_covariate_that_is_absent_wherever_the_target_is_zero_gets_no_effect(tmp_path):
@@ -265,9 +297,78 @@ def test_series_that_was_never_open_gets_the_idle_terms(tmp_path):
     assert forecast_reopening(tmp_path, 63, range(437)) == pytest.approx(100, rel=0.2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-17: 8 contexts are read")
 def test_series_that_reopens_after_eight_contexts_is_forecast_at_its_former_level(tmp_path):
     assert forecast_reopening(tmp_path, 450) == pytest.approx(1000, rel=0.2)
+
+
+@pytest.mark.parametrize("age", [3, 50])
+def test_nonzero_target_does_not_end_a_closure(tmp_path, age):
+    flags = 1 - FLAGS
+    flags[0, -HORIZON - 90 : -HORIZON] = 0
+    targets = DEMAND * flags
+    targets[0, -HORIZON - age] = 3
+    spec = create_table_spec(tmp_path, flags, targets)
+    assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
+
+
+@pytest.mark.parametrize("event_length", [2, 300], ids=["event", "high_season"])
+def test_large_factor_in_the_horizon_does_not_reopen_a_discontinued_series(tmp_path, event_length):
+    days, period = np.arange(SHAPE[1]), event_length + 80
+    flags = np.tile(1 * ((days - 505) % period < event_length), (8, 1))
+    targets = DEMAND * (1 + 5 * flags)
+    targets[0, 440:] = 0
+    spec = create_table_spec(tmp_path, flags, targets)
+    assert open_task(spec).features.covariate_effects.form == "factor"
+    assert not compute_forecasts(spec, tmp_path)[0][0].any()
+
+
+@pytest.mark.long
+def test_sparse_covariate_gets_a_factor_beside_that_of_a_closure(tmp_path):
+    """The price is empty on the closed days, which are over 5% of the targets."""
+    targets = DEMAND * PRICES**-2 * (1 - FLAGS)
+    prices = np.where(FLAGS & (np.arange(SHAPE[1]) < 500), "", PRICES.astype(str))
+    rows = [
+        (series, get_date(day), y if day < 500 else "", FLAGS[series, day], prices[series, day])
+        for (series, day), y in np.ndenumerate(targets * NOISE)
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "closed", "price"))
+    spec = create_spec(tmp_path, table, shard_count=2, future_columns=("closed", "price"))
+    assert compute_wape(compute_forecasts(spec, tmp_path)[0], targets) < 0.07
+
+
+def test_series_without_rows_on_most_days_stays_zero_in_a_promotion(tmp_path):
+    """All series have one level, so that an offset would fit as well as a factor."""
+    flags, is_absent = CODES % 2, np.where(np.arange(8) < 2, 3.8, 2.2)[:, None] > PRICES
+    rows = [
+        (series, get_date(day), 100 + 200 * flag if day < 500 else "", flag)
+        for (series, day), flag in np.ndenumerate(flags)
+        if day >= 500 or not is_absent[series, day]
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    spec = create_spec(tmp_path, table, shard_count=2, future_columns=("x",), missing="zero")
+    forecasts = compute_forecasts(spec, tmp_path)[0]
+    assert forecasts[:2].mean() < 20
+    assert compute_wape(forecasts[2:], 100 + 200 * flags[2:]) < 0.15
+
+
+def test_hourly_series_without_rows_on_a_weekend_keeps_its_covariate(tmp_path):
+    closed_weekdays, start = [(), (6,), (5, 6), (0, 2, 4, 6)], datetime(2024, 1, 1)
+    rows = [
+        (series, time, 100 + 200 * (flag := CODES[series, hour // 24] % 2), flag)
+        for series, weekdays in enumerate(closed_weekdays)
+        for hour in range(24 * 60)
+        if (time := start + timedelta(hours=hour)).weekday() not in weekdays
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    task = open_task(create_spec(tmp_path, table, future_columns=("x",), missing="zero"))
+    _, windows, _ = next(task.iterate_validation_forecasts(task.create_weights()))
+    batches = []
+    for flag in (0, 1):
+        windows.covariates[:, :, -HORIZON:] = flag
+        batches.append(build_batch(task.features, windows))
+    is_changed = (batches[0].features != batches[1].features).any(axis=1)
+    assert is_changed.tolist() == [True, True, True, False]
+    np.testing.assert_allclose(batches[1].scales, 3 * batches[0].scales, rtol=0.05)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-17: closures need factors")

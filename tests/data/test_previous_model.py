@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 from data.data_fixtures import build_rows, create_spec, export_model, get_date, open_task, write_csv
+from msgspec.structs import replace
 
 from gradcode.client.submission import create_job_record
+from gradcode.data.windows import WindowReader
 from gradcode.tasks.forecast_features import build_batch
-from gradcode.tasks.forecast_model import forecast_windows
+from gradcode.tasks.forecast_model import forecast_windows, load_model, save_model
 from gradcode.tasks.validation import compute_validation_metrics
 
 
@@ -67,7 +69,8 @@ def test_previous_model_is_scored_with_the_covariates_that_it_reads(tmp_path, re
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     error_sum = target_sum = 0
     for _, windows, _ in task.iterate_validation_forecasts(weights):
-        for values in windows.covariates[:, 0]:  # As in predict, the horizon has every value.
+        # As in predict, the horizon has every value for a network that reads the column.
+        for values in windows.covariates[:, 0] if revision < 4 else ():
             for index in range(windows.history.shape[1], len(values)):
                 values[index] = next(value for value in values[index::-1] if not np.isnan(value))
         medians = forecast_windows(old_task.network, weights, windows, False)[:, :, 1]
@@ -77,7 +80,55 @@ def test_previous_model_is_scored_with_the_covariates_that_it_reads(tmp_path, re
     assert metrics["previous_model_wape"] == pytest.approx(error_sum / target_sum, rel=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: the column is hidden")
+def create_promotion_spec(directory, factors, **options):
+    """Return a job whose series have the promotion factors in factors, by series id."""
+    flags = np.random.default_rng(0).integers(2, size=400)
+    rows = [
+        (name, get_date(day), (100 + 10 * (day % 7)) * factor**flag, flag)
+        for name, factor in factors.items()
+        for day, flag in enumerate(flags)
+    ]
+    directory.mkdir()
+    table = write_csv(directory / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    return create_spec(directory, table, future_columns=("x",), **options)
+
+
+def compute_previous_wape(directory, factors):
+    model = {"warm_start": str(directory / "model")}
+    spec = create_promotion_spec(directory / "new", factors, model=model)
+    job, task = create_job_record(spec, 16, None, None), open_task(spec)
+    return compute_validation_metrics(job, task, task.create_weights())["previous_model_wape"]
+
+
+@pytest.mark.parametrize(
+    ("revision", "factor", "naive_weight"),
+    [(4, 1, None), (3, 3, None), (3, 1, 0.5)],
+    ids=["new_job_has_no_effects", "export_has_no_effects", "seasonal_naive_blend"],
+)
+def test_previous_model_wape_is_that_of_its_export(tmp_path, revision, factor, naive_weight):
+    old_spec = create_promotion_spec(tmp_path / "old", dict.fromkeys("abc", 3), revision=revision)
+    export_model(old_spec, tmp_path / "model")
+    model = load_model(str(tmp_path / "model"))
+    description = replace(model.description, seasonal_naive_weight=naive_weight)
+    save_model(replace(model, description=description), str(tmp_path / "model"))
+    factors = dict.fromkeys("abc", factor)
+    task = open_task(create_promotion_spec(tmp_path / "windows", factors))
+    error_sum = target_sum = 0
+    for _, windows, _ in task.iterate_validation_forecasts(task.create_weights()):
+        forecasts = forecast_windows(model.network, model.weights, windows, False, naive_weight)
+        error_sum += np.abs(forecasts[:, :, 1] - windows.targets).sum()
+        target_sum += windows.targets.sum()
+    wape = compute_previous_wape(tmp_path, factors)
+    assert wape == pytest.approx(error_sum / target_sum, rel=1e-5)
+
+
+def test_effects_of_the_previous_model_are_matched_by_series_id(tmp_path):
+    factors = {"a": 9, "b": 0.5, "c": 3, "d": 3, "e": 3}
+    export_model(create_promotion_spec(tmp_path / "old", factors), tmp_path / "model", 40)
+    del factors["a"]
+    assert compute_previous_wape(tmp_path, factors) < 0.05
+
+
 def test_sparse_covariate_is_an_input_of_a_new_model(tmp_path):
     task = open_task(create_sparse_spec(tmp_path))
     _, windows, _ = next(task.iterate_validation_forecasts(task.create_weights()))
@@ -87,3 +138,35 @@ def test_sparse_covariate_is_an_input_of_a_new_model(tmp_path):
         batch = build_batch(task.features, windows)
         inputs.append(np.hstack([batch.features, batch.centers]))
     assert not np.array_equal(*inputs)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: only lag 0 is fitted")
+def test_sparse_covariate_has_an_effect_on_the_next_day(tmp_path):
+    generator = np.random.default_rng(0)
+    flags = generator.integers(2, size=(8, 400))
+    rows = [
+        (series, get_date(day), 100 + 200 * flags[series, day - 1], flag)
+        for (series, day), flag in np.ndenumerate(flags)
+        if generator.random() > 0.1
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    task = open_task(create_spec(tmp_path, table, future_columns=("x",), missing="zero"))
+    effects = task.features.covariate_effects
+    assert effects and any(term.lag == 1 for term in effects.terms)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H13: the newest rows are trained on")
+def test_warm_start_has_not_trained_on_the_holdout(tmp_path):
+    def list_target_times(windows):
+        times = windows.origins[:, None] + np.arange(windows.targets.shape[1])
+        return set(times[~np.isnan(windows.targets)].tolist())
+
+    specs = [
+        create_spec(tmp_path / name, write_csv(tmp_path / f"{name}.csv", build_rows("a", days)))
+        for name, days in (("old", range(300)), ("new", range(301)))
+    ]
+    old_reader, reader = (WindowReader(open_task(spec).dataset, 56, 14) for spec in specs)
+    batches = [old_reader.sample_batch(specs[0], version, 0) for version in range(1, 41)]
+    trained_times = set().union(*map(list_target_times, batches))
+    for _, windows in reader.iterate_validation_windows(specs[1].revision):
+        assert not trained_times & list_target_times(windows)

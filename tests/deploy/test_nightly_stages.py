@@ -2,6 +2,7 @@
 
 import importlib.util
 import json
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -26,7 +27,7 @@ class ScriptedNights:
         self.job_file = directory / "job.toml"
         self.job_file.touch()
         self.appended, self.submissions, self.on_append = [], [], lambda: 0
-        self.metrics, self.refuses_resume = {}, False
+        self.metrics, self.refuses_resume, self.export_time = {}, False, None
         self.client = Mock(**{"list_jobs.return_value": []})
         self.module.Client, self.module.run_command = lambda _: self.client, self._run_command
 
@@ -47,9 +48,9 @@ class ScriptedNights:
         output = arguments[arguments.index("--output-dir") + 1]
         (output / "model").mkdir(exist_ok=True)
         (output / "model" / "weights").write_text(str(len(self.submissions)))
-        (output / "summary.json").write_text(
-            json.dumps({"decision": self._decision, "saved_version": 10**6, **self.metrics})
-        )
+        os.utime(output / "model" / "weights", self.export_time and (self.export_time,) * 2)
+        summary = {"decision": self._decision, "saved_version": 10**6, "problems": []}
+        (output / "summary.json").write_text(json.dumps(summary | self.metrics))
         return 3 if self._decision == "hold" else 0
 
     def run_night(self, day, *options, decision="ship"):
@@ -217,6 +218,31 @@ def test_model_that_another_operators_early_stopping_has_shortened_is_not_publis
         ]
         assert (nights.run_night(2, *settings), nights.read_published_models()) == expected
     assert "--set=training.early_stopping_min_delta=0.0" in nights.submissions[-1]
+
+
+@pytest.mark.parametrize(
+    ("export_time", "expected_status"), [(2 * 10**9 - 1, 0), (2 * 10**9 + 1, 3)]
+)
+def test_model_is_published_only_before_the_nights_deadline(nights, export_time, expected_status):
+    """The commands succeed, as after another operator has extended the job's deadline."""
+    nights.export_time = export_time
+    assert nights.run_night(1, "--deadline=2033-05-18T03:33:20+00:00") == expected_status
+    assert (nights.state / "current").exists() == (expected_status == 0)
+
+
+def test_summary_and_report_say_why_the_night_holds_a_model(nights):
+    nights.metrics = {"saved_version": 10, "job_id": "own"}
+    assert nights.run_night(1) == 3
+    directory = nights.state / "nights" / "2030-01-01"
+    summary = json.loads((directory / "summary.json").read_text())
+    assert summary["decision"] == "hold" and "ended at version 10 of" in summary["problems"][0]
+    assert "ended at version 10 of" in (directory / "report.html").read_text()
+
+
+def test_cleanup_keeps_the_warm_start_that_a_rerun_needs(nights):
+    for day in (1, 2, 3):
+        nights.run_night(day, "--keep-nights=1")
+    assert sorted(path.name[-1] for path in (nights.state / "nights").iterdir()) == ["2", "3"]
 
 
 @pytest.mark.parametrize(("reason", "expected_count"), [("has been deleted", 1), ("is unknown", 2)])

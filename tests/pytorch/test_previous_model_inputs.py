@@ -1,7 +1,7 @@
 """The gate scores a warm start's model with the covariates that predict gives it."""
 
 import pytest
-from data.data_fixtures import open_task
+from data.data_fixtures import create_spec, get_date, open_task, write_csv
 from data.test_previous_model import create_sparse_spec
 
 from gradcode.client.submission import create_job_record
@@ -32,3 +32,17 @@ def test_previous_model_reads_a_sparse_covariate(tmp_path):
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     metrics = compute_validation_metrics(job, task, task.create_weights())
     assert metrics["previous_model_wape"] < 0.95 * metrics["validation_wape"]
+
+
+@pytest.mark.long
+def test_previous_model_that_keeps_outliers_is_scored_with_them(tmp_path):
+    (tmp_path / "model.py").write_text(FACTORY)
+    model = {"factory": f"{tmp_path}/model.py:create_model"}
+    rows = [("a", get_date(day), 10**5 if day == 330 else 100 + day % 7) for day in range(400)]
+    table = write_csv(tmp_path / "table.csv", rows)
+    old_task = open_task(create_spec(tmp_path / "old", table, model=model, revision=3))
+    (export := tmp_path / "export").mkdir()
+    old_task.export(weights := old_task.create_weights(), export)
+    spec = create_spec(tmp_path / "new", table, model=model | {"warm_start": str(export)})
+    wape = open_task(spec).evaluate_previous_model()["validation_wape"]
+    assert wape == pytest.approx(old_task.evaluate(weights)["validation_wape"])

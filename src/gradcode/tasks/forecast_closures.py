@@ -10,15 +10,11 @@ from msgspec.structs import replace
 
 from gradcode.data.dataset import Dataset
 from gradcode.data.windows import WindowReader, Windows
-from gradcode.tasks.forecast_effects import (
-    MIN_RELATIVE_FACTOR,
-    Float64Array,
-    find_idle_windows,
-    find_small_factors,
-)
+from gradcode.tasks.forecast_effects import MIN_RELATIVE_FACTOR, Float64Array, find_small_factors
 from gradcode.tasks.forecast_features import FeatureSpec
 
 LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
+ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
 
 
 def _find_open_steps(windows: Windows, factors: Float64Array, limits: Float64Array) -> np.ndarray:
@@ -30,6 +26,55 @@ def _find_open_steps(windows: Windows, factors: Float64Array, limits: Float64Arr
     is_absent_zero = (history == 0) & np.isnan(windows.covariates[:, :, :length]).any(axis=1)
     is_known = ~np.isnan(history) & ~is_absent_zero
     return np.asarray(is_known & (factors[:, :length] >= limits[:, None]))
+
+
+def _find_majorities(windows: Windows, mask: np.ndarray) -> np.ndarray:
+    """Return [sample]: whether mask, [sample, context], marks over half of the targets."""
+    is_present = ~np.isnan(windows.history)
+    return np.asarray(2 * (mask & is_present).sum(axis=1) > is_present.sum(axis=1))
+
+
+def _find_closed_contexts(
+    windows: Windows, factors: Float64Array, limits: Float64Array
+) -> np.ndarray:
+    """Return [sample]: whether a context has no open step, and mostly closed steps."""
+    is_closed = _find_majorities(windows, factors[:, : windows.history.shape[1]] < limits[:, None])
+    return np.asarray(is_closed & ~_find_open_steps(windows, factors, limits).any(axis=1))
+
+
+def _locate_open_context(features: FeatureSpec, is_open: np.ndarray) -> slice:
+    """Return the context with the last open step that ends whole seasons before the origin."""
+    length = features.context_length
+    closed_length = len(is_open) - np.flatnonzero(is_open).max(initial=length - 1) - 1
+    stop = len(is_open) - (closed_length - closed_length % features.season_length)
+    return slice(stop - length, stop)
+
+
+def _compute_level(targets: np.ndarray, factors: Float64Array, mask: np.ndarray) -> float:
+    """Return the magnitude of the targets in mask, for each unit of their factors."""
+    mask = mask & ~np.isnan(targets)
+    return float(np.abs(targets[mask]).sum()) / max(float(factors[mask].sum()), 1e-30)
+
+
+def _exceeds_open_level(
+    targets: np.ndarray, factors: Float64Array, is_open: np.ndarray, steps: slice, limit: float
+) -> bool:
+    """Return whether one series' closed last context, divided by its factors, is far above the
+    mostly open context at steps, as if the series has not closed."""
+    length, is_open = steps.stop - steps.start, is_open[steps]
+    if 2 * is_open.sum() <= (~np.isnan(targets[steps])).sum():
+        return False
+    last_factors = factors[len(targets) - length : len(targets)]
+    level = _compute_level(targets[-length:], last_factors, last_factors < limit)
+    return 0 < _compute_level(targets[steps], factors[steps], is_open) < MIN_RELATIVE_FACTOR * level
+
+
+def _compute_active_factors(windows: Windows, factors: Float64Array) -> Float64Array:
+    """Return [sample]: a low quantile of the factors of the nonzero targets, or inf without any."""
+    is_active = np.abs(windows.history) > 0
+    ordered = np.sort(np.where(is_active, factors[:, : is_active.shape[1]], np.inf), axis=1)
+    ranks = (ACTIVE_FACTOR_QUANTILE * is_active.sum(axis=1)).astype(np.intp)
+    return np.asarray(ordered[np.arange(len(ordered)), ranks])
 
 
 def add_earlier_evidence(
@@ -46,29 +91,56 @@ def add_earlier_evidence(
     windows, effects = translate_windows(dataset_windows), features.covariate_effects
     if effects is None or effects.form != "factor":
         return windows
+
+    def read_earlier_windows(samples: np.ndarray, length: int) -> Windows:
+        reader = WindowReader(dataset, length, features.horizon)
+        series, origins = dataset_windows.series[samples], dataset_windows.origins[samples]
+        return translate_windows(reader.read_windows(series, origins))
+
     length, factors = features.context_length, effects.compute_values(windows)
     open_limits = MIN_RELATIVE_FACTOR * factors[:, length:].max(axis=1)
-    closed_counts = (factors[:, :length] < open_limits[:, None]).sum(axis=1)
-    reopens = find_idle_windows(windows) & (2 * closed_counts > (windows.history == 0).sum(axis=1))
-    reopens &= ~_find_open_steps(windows, factors, open_limits).any(axis=1)
+    is_closed = _find_closed_contexts(windows, factors, open_limits)
     is_small = find_small_factors(factors, windows)
     has_closure = (is_small[:, :length] & ~np.isnan(windows.history)).any(axis=1)
-    samples = np.flatnonzero(reopens | (is_small[:, length:].any(axis=1) & ~has_closure))
+    samples = np.flatnonzero(is_closed | (is_small[:, length:].any(axis=1) & ~has_closure))
     if not len(samples):
         return windows
-    reader = WindowReader(dataset, LOOKBACK_CONTEXT_COUNT * length, features.horizon)
-    earlier = translate_windows(
-        reader.read_windows(dataset_windows.series[samples], dataset_windows.origins[samples])
-    )
+    earlier = read_earlier_windows(samples, LOOKBACK_CONTEXT_COUNT * length)
     earlier_factors, stays_open = effects.compute_values(earlier), np.zeros(len(factors), bool)
     stays_open[samples] = (effects.compute_checked_values(earlier) != earlier_factors).any(axis=1)
     history, covariates = windows.history.copy(), windows.covariates.copy()
+    is_replaced = np.zeros(len(factors), bool)
+
+    def replace_context(row: int, steps: slice) -> None:
+        is_replaced[samples[row]] = True
+        history[samples[row]] = earlier.history[row, steps]
+        covariates[samples[row], :, :length] = earlier.covariates[row, :, steps]
+
     is_open = _find_open_steps(earlier, earlier_factors, open_limits[samples])
-    for row in np.flatnonzero(reopens[samples] & is_open.any(axis=1)):
-        sample, stop = samples[row], reader.context_length
-        open_steps = np.flatnonzero(is_open[row])
-        closed_length = stop - open_steps.max(initial=length - 1) - 1
-        stop -= closed_length - closed_length % features.season_length
-        history[sample] = earlier.history[row, stop - length : stop]
-        covariates[sample, :, :length] = earlier.covariates[row, :, stop - length : stop]
+    for row in np.flatnonzero(is_closed[samples]).tolist():
+        steps, limit = _locate_open_context(features, is_open[row]), open_limits[samples[row]]
+        if _exceeds_open_level(
+            earlier.history[row], earlier_factors[row], is_open[row], steps, limit
+        ):
+            replace_context(row, steps)
+    reopens = is_closed & _find_majorities(windows, windows.history == 0)
+    has_value = np.asarray(~np.isnan(windows.covariates[:, :, :length]).all(axis=1))
+    has_covariates = _find_majorities(windows, has_value)
+    while True:
+        # A large event in the horizon does not make the series' ordinary time steps closures.
+        active_limits = MIN_RELATIVE_FACTOR * _compute_active_factors(earlier, earlier_factors)
+        open_limits[samples] = np.minimum(open_limits[samples], active_limits)
+        reopens &= _find_closed_contexts(windows, factors, open_limits)
+        is_open = _find_open_steps(earlier, earlier_factors, open_limits[samples])
+        for row in np.flatnonzero(reopens[samples] & is_open.any(axis=1)).tolist():
+            replace_context(row, _locate_open_context(features, is_open[row]))
+        # Read further back for a closure that the rows state, and whose start is not yet seen.
+        lookback_length = earlier.history.shape[1]
+        has_more = dataset_windows.origins - lookback_length + length > dataset.manifest.start
+        is_pending = (reopens & has_covariates & has_more)[samples]
+        if not len(samples := samples[is_pending & ~is_open[:, length:].any(axis=1)]):
+            break
+        earlier = read_earlier_windows(samples, 2 * lookback_length)
+        earlier_factors = effects.compute_values(earlier)
+    stays_open &= is_replaced | ~has_closure
     return replace(windows, history=history, covariates=covariates, stays_open=stays_open)

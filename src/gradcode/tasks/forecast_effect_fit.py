@@ -24,6 +24,7 @@ from gradcode.tasks.forecast_effects import (
     combine_effects,
     find_idle_windows,
     interpolate_values,
+    remove_effects,
 )
 from gradcode.tasks.forecast_features import (
     MAX_ABSENT_FRACTION,
@@ -67,14 +68,20 @@ def _sample_windows(
     return concatenate_windows([reader.sample_windows(series, count, s, revision) for s in seeds])
 
 
-def _list_terms(features: FeatureSpec, windows: Windows, form: Form) -> list[EffectTerm]:
-    """Return a term without any effect for each lag of each covariate that varies."""
+def _find_sparse_columns(windows: Windows) -> np.ndarray:
+    """Return [column]: whether many targets are zeros that lack the covariate."""
+    is_absent = np.isnan(windows.covariates[:, :, windows.history.shape[1] :])
+    fractions = (is_absent & (windows.targets[:, None] == 0)).mean(axis=(0, 2))
+    return np.asarray(fractions > MAX_ABSENT_FRACTION)
+
+
+def _list_terms(
+    features: FeatureSpec, windows: Windows, form: Form, is_selected: np.ndarray
+) -> list[EffectTerm]:
+    """Return a term without any effect for each lag of each selected covariate that varies."""
     terms = []
-    for column, covariate in enumerate(features.future_covariates):
-        inputs = windows.covariates[:, column]
-        is_absent_zero = np.isnan(inputs[:, -features.horizon :]) & (windows.targets == 0)
-        if is_absent_zero.mean() > MAX_ABSENT_FRACTION:
-            continue
+    for column in np.flatnonzero(is_selected).tolist():
+        covariate, inputs = features.future_covariates[column], windows.covariates[:, column]
         levels = np.unique(inputs[np.isfinite(inputs)])
         if (count := min(len(levels), MAX_KNOT_COUNT)) > 1:
             knots = tuple(levels[np.arange(count) * (len(levels) - 1) // (count - 1)].tolist())
@@ -251,9 +258,12 @@ class _Regression:
                 return new_terms
         return None
 
-    def fit_effects(self) -> tuple[float, CovariateEffects]:
-        """Return the error and the effects."""
-        candidates = _list_terms(self._features, self._windows, self._form)
+    def fit_effects(
+        self, is_selected: np.ndarray, max_lag: int = 1
+    ) -> tuple[float, CovariateEffects]:
+        """Return the error, and the effects of the columns that is_selected marks."""
+        candidates = _list_terms(self._features, self._windows, self._form, is_selected)
+        candidates = [term for term in candidates if abs(term.lag) <= max_lag]
         terms: Terms = {}
         for _ in range(ROUND_COUNT):
             terms = self._refit_terms(terms, candidates)
@@ -281,7 +291,28 @@ def _fit_idle_terms(
         return ()
     scales = np.full_like(batch.scales, np.median(np.abs(targets)))
     batch = replace(batch, scales=scales, has_target=has_target.astype(np.float32))
-    return _Regression(features, windows, batch, "offset").fit_effects()[1].terms
+    regression = _Regression(features, windows, batch, "offset")
+    return regression.fit_effects(~_find_sparse_columns(windows))[1].terms
+
+
+def _add_sparse_terms(
+    features: FeatureSpec, windows: Windows, effects: CovariateEffects
+) -> CovariateEffects:
+    """Return effects with factors of the sparse columns, fitted without the zeros that lack them.
+
+    An offset would change those zeros, and another lag would read whether a neighbor is one.
+    """
+    is_sparse = _find_sparse_columns(windows)
+    if not is_sparse.any() or (effects.terms and effects.form == "offset"):
+        return effects
+    windows = remove_effects(effects, windows)[0]
+    values = np.hstack([windows.history, windows.targets])
+    values[np.isnan(windows.covariates[:, is_sparse]).any(axis=1) & (values == 0)] = np.nan
+    history, targets = np.hsplit(values, [features.context_length])
+    windows = replace(windows, history=history, targets=targets)
+    regression = _Regression(features, windows, build_batch(features, windows), "factor")
+    terms = regression.fit_effects(is_sparse, max_lag=0)[1].terms
+    return replace(effects, form="factor", terms=effects.terms + terms) if terms else effects
 
 
 def fit_covariate_effects(
@@ -292,7 +323,8 @@ def fit_covariate_effects(
         return None
     windows = _sample_windows(dataset, features, target_count, revision)
     batch, forms = build_batch(features, windows), get_args(Form)
-    results = [_Regression(features, windows, batch, form).fit_effects() for form in forms]
-    _, effects = min(results, key=lambda result: result[0])
+    is_dense = ~_find_sparse_columns(windows)
+    results = [_Regression(features, windows, batch, form).fit_effects(is_dense) for form in forms]
+    effects = _add_sparse_terms(features, windows, min(results, key=lambda result: result[0])[1])
     effects = replace(effects, idle_terms=_fit_idle_terms(features, windows, batch))
     return effects if effects.terms or effects.idle_terms else None

@@ -26,6 +26,7 @@ SMALL_TABLE_MIN_RELATIVE_SCALE = 0.1
 MIN_SCALE = 1e-30
 # With data.missing = "zero", an absent covariate reveals the target, which it cannot in a forecast.
 MAX_ABSENT_FRACTION = 0.05
+MAX_CLOSED_WEEKDAY_COUNT = 2  # One week of context cannot tell more from irregular absences.
 YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
 LEVEL_FEATURE_COUNT = 3
@@ -82,6 +83,12 @@ class ForecastBatch(Struct, frozen=True):
     scales: FloatArray  # [sample, 1], or [sample, horizon] with effects that are factors.
     targets: FloatArray  # [sample, horizon], scaled; 0 where has_target is 0.
     has_target: FloatArray  # [sample, horizon]
+
+
+def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpec:
+    """Return spec with the handling of outliers and sparse covariates of an earlier model."""
+    ratio, is_hidden = trained.min_outlier_ratio, trained.hides_sparse_covariates
+    return replace(spec, min_outlier_ratio=ratio, hides_sparse_covariates=is_hidden)
 
 
 def choose_context_length(season_length: int, horizon: int) -> int:
@@ -156,7 +163,21 @@ def _average_seasons(spec: FeatureSpec, lags: FloatArray, absent: FloatArray) ->
     return means[:, np.arange(spec.horizon) % spec.season_length]
 
 
-def _find_sparse_covariates(windows: Windows, season_length: int) -> np.ndarray:
+def _find_closed_weekdays(
+    windows: Windows, frequency: Frequency, is_absent_zero: np.ndarray
+) -> np.ndarray:
+    """Return [sample, column, context]: the weekdays whose targets are all in is_absent_zero."""
+    offsets = np.arange(-windows.history.shape[1], 0)
+    weekdays = frequency.compute_times(windows.origins[:, None] + offsets) // DAY % 7
+    masks = (weekdays[:, None] == np.arange(7)[:, None]) & ~np.isnan(windows.history)[:, None]
+    has_target = masks.any(axis=2)[:, None]
+    is_closed = has_target & ~(masks[:, None] & ~is_absent_zero[:, :, None]).any(axis=3)
+    limits = MAX_CLOSED_WEEKDAY_COUNT * has_target.sum(axis=2, keepdims=True) // 7
+    is_closed &= is_closed.sum(axis=2, keepdims=True) <= limits
+    return np.take_along_axis(is_closed, weekdays[:, None], axis=2)
+
+
+def _find_sparse_covariates(windows: Windows, spec: FeatureSpec) -> np.ndarray:
     """Return [sample, column]: whether the zeros of the context often lack that covariate.
 
     The choice depends only on the context, so it is the same in training and in a forecast. A phase
@@ -166,36 +187,40 @@ def _find_sparse_covariates(windows: Windows, season_length: int) -> np.ndarray:
     is_absent_zero = np.isnan(windows.covariates[:, :, : history.shape[2]]) & (history == 0)
     if not is_absent_zero.any():
         return np.zeros(windows.covariates.shape[:2], bool)
+    has_target, season_length = ~np.isnan(history), spec.season_length
+    if spec.frequency.unit == "second" and spec.frequency.step < DAY:  # A weekday is no phase.
+        is_open = ~_find_closed_weekdays(windows, spec.frequency, is_absent_zero)
+        is_absent_zero, has_target = is_absent_zero & is_open, has_target & is_open
     padding = (0, 0), (0, 0), (-history.shape[2] % season_length, 0)
     absent_counts, target_counts = (
         np.pad(mask, padding).reshape(*mask.shape[:2], -1, season_length).sum(axis=2)
-        for mask in (is_absent_zero, ~np.isnan(history))
+        for mask in (is_absent_zero, has_target)
     )
     is_counted = absent_counts < np.maximum(target_counts, 2)
     limits = MAX_ABSENT_FRACTION * (target_counts * is_counted).sum(axis=2)
     return np.asarray((absent_counts * is_counted).sum(axis=2) > limits)
 
 
-def fill_sparse_covariates(windows: Windows, season_length: int) -> Windows:
+def fill_sparse_covariates(windows: Windows, spec: FeatureSpec) -> Windows:
     """Forward-fill sparse covariates in the horizon, where predict has no absent value."""
     values, length = windows.covariates, windows.history.shape[1]
     indices = np.arange(values.shape[2])
-    is_filled = _find_sparse_covariates(windows, season_length)[:, :, None] & (indices >= length)
+    is_filled = _find_sparse_covariates(windows, spec)[:, :, None] & (indices >= length)
     source_indices = np.maximum.accumulate(np.where(np.isnan(values), 0, indices), axis=2)
     filled_values = np.take_along_axis(values, source_indices, axis=2)
     return replace(windows, covariates=np.where(is_filled, filled_values, values))
 
 
-def _hide_sparse_covariates(windows: Windows, season_length: int) -> FloatArray:
+def _hide_sparse_covariates(windows: Windows, spec: FeatureSpec) -> FloatArray:
     """Return the covariates, with NaN in each window's sparse columns."""
-    if not (is_sparse := _find_sparse_covariates(windows, season_length)).any():
+    if not (is_sparse := _find_sparse_covariates(windows, spec)).any():
         return windows.covariates
     return np.where(is_sparse[:, :, None], np.float32(np.nan), windows.covariates)
 
 
 def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     inputs = (
-        _hide_sparse_covariates(windows, spec.season_length)
+        _hide_sparse_covariates(windows, spec)
         if spec.hides_sparse_covariates
         else windows.covariates
     )

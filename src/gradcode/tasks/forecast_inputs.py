@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.data.blobs import write_blob, write_chunks
-from gradcode.data.covariates import respell_categories
+from gradcode.data.covariates import normalize_label, respell_categories
 from gradcode.data.dataset import FORMAT_VERSION, Dataset, decode_document, list_uploaded_blobs
 from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
@@ -16,10 +16,12 @@ from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecast_effect_fit import fit_covariate_effects
+from gradcode.tasks.forecast_effects import EffectTerm
 from gradcode.tasks.forecast_features import (
     SMALL_TABLE_MIN_RELATIVE_SCALE,
     FeatureSpec,
     choose_context_length,
+    restore_input_filters,
 )
 from gradcode.tasks.forecast_model import ForecastModel, load_model
 from gradcode.tasks.forecast_network import Architecture, Network, choose_architecture
@@ -30,12 +32,20 @@ logger = logging.getLogger("gradcode.data")
 MANIFEST_PREFIX = b'{"task":"forecaster"'
 
 
+class PreviousModel(Struct, frozen=True):
+    """What the initial weights need to give the forecasts of model.warm_start."""
+
+    features: FeatureSpec  # With the series indices of the job's dataset.
+    has_negative_target: bool
+    seasonal_naive_weight: float = 0.0
+
+
 class ForecastManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="forecaster"):
     format_version: int
     dataset: str
     architecture: Architecture
     initial_weights: list[str]  # The chunks of a warm start; empty for random weights.
-    warm_start_reads_sparse_covariates: bool = False  # True only if this job hides them.
+    previous_model: PreviousModel | None = None  # Of a warm start, from revision 4.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> ForecastManifest:
@@ -145,6 +155,34 @@ def _adapt_model(
     return network, weights
 
 
+def _describe_previous_model(
+    model: ForecastModel, features: FeatureSpec, dataset: Dataset
+) -> PreviousModel:
+    """Restore the fields of features, from _adapt_model, that the job has fitted anew."""
+    description, trained = model.description, model.description.architecture.features
+    rows = {series_id: row for row, series_id in enumerate(dataset.list_series_ids())}
+
+    def translate_term(term: EffectTerm) -> EffectTerm:
+        by_id = {description.series_ids[row]: values for row, values in term.series_values.items()}
+        term = replace(term, series_values={rows[i]: v for i, v in by_id.items() if i in rows})
+        if dataset.manifest.format_version == 1:
+            return term
+        by_category = {normalize_label(text): v for text, v in term.category_values.items()}
+        return replace(term, category_values=by_category)
+
+    if (effects := trained.covariate_effects) is not None:
+        terms, idle_terms = (
+            tuple(map(translate_term, part)) for part in (effects.terms, effects.idle_terms)
+        )
+        effects = replace(effects, terms=terms, idle_terms=idle_terms)
+        has_phases = any(t.moderator and t.moderator.column is None for t in terms + idle_terms)
+        if has_phases and trained.frequency.slots != features.frequency.slots:
+            effects = features.covariate_effects  # The phases are those of another calendar.
+    features = replace(restore_input_filters(features, trained), covariate_effects=effects)
+    naive_weight = description.seasonal_naive_weight or 0.0
+    return PreviousModel(features, description.has_negative_target, naive_weight)
+
+
 def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
     if config.model.arguments:
         raise InputError("model.arguments is set, but model.factory is not")
@@ -180,9 +218,9 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
         network, weights = adapted
         chunks = write_chunks(location, weights.data)
     manifest = ForecastManifest(FORMAT_VERSION, dataset.digest, network.architecture, chunks)
-    if model is not None and features.hides_sparse_covariates:
-        is_hidden = model.description.architecture.features.hides_sparse_covariates
-        manifest = replace(manifest, warm_start_reads_sparse_covariates=not is_hidden)
+    if model is not None and adapted is not None and revision >= 4:
+        previous_model = _describe_previous_model(model, network.architecture.features, dataset)
+        manifest = replace(manifest, previous_model=previous_model)
     digest = write_blob(location, msgspec.json.encode(manifest))
     has_baseline = network.architecture.features.has_seasonal_baseline
     weight_decay = choose_weight_decay(config.training, size, has_baseline) if revision > 1 else 0.0

@@ -23,7 +23,7 @@ from gradcode.tasks.forecast_features import (
     fill_sparse_covariates,
     forecast_seasonal_naive,
 )
-from gradcode.tasks.forecast_inputs import read_manifest
+from gradcode.tasks.forecast_inputs import PreviousModel, read_manifest
 from gradcode.tasks.forecast_model import (
     ForecastModel,
     ModelDescription,
@@ -48,7 +48,7 @@ class ForecastTask:
         architecture, jump_limit = self._manifest.architecture, choose_jump_limit(spec)
         self.network = Network(architecture, jump_limit, detects_cancellation=spec.revision >= 4)
         self.dataset = Dataset(self._manifest.dataset, read_blob)
-        self._fills_sparse_covariates = False
+        self._previous_model: PreviousModel | None = None  # Set in the copy that scores it.
         self._reader = WindowReader(
             self.dataset, self.features.context_length, self.features.horizon
         )
@@ -90,11 +90,14 @@ class ForecastTask:
             yield index, windows, self._forecast_windows(weights, windows)
 
     def _forecast_windows(self, weights: FloatArray, windows: Windows) -> FloatArray:
-        is_signed = self.dataset.manifest.has_negative_target
-        if self._fills_sparse_covariates:
-            windows = fill_sparse_covariates(windows, self.features.season_length)
-        windows = add_earlier_evidence(self.features, self.dataset, windows)
-        return forecast_windows(self.network, weights, windows, is_signed)
+        features = self.network.architecture.features
+        is_signed, naive_weight = self.dataset.manifest.has_negative_target, 0.0
+        if (previous := self._previous_model) is not None:
+            is_signed, naive_weight = previous.has_negative_target, previous.seasonal_naive_weight
+            if not features.hides_sparse_covariates:
+                windows = fill_sparse_covariates(windows, features)
+        windows = add_earlier_evidence(features, self.dataset, windows)
+        return forecast_windows(self.network, weights, windows, is_signed, naive_weight)
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         """Return the WAPEs of the median and seasonal naive, and the outer quantiles' coverage."""
@@ -115,11 +118,10 @@ class ForecastTask:
         return metrics | {"validation_coverage": covered_count / target_count}
 
     def evaluate_previous_model(self) -> dict[str, float]:
-        task = copy(self)
-        if self._manifest.warm_start_reads_sparse_covariates:
-            task.features = replace(self.features, hides_sparse_covariates=False)
-            task.network = Network(replace(self.network.architecture, features=task.features))
-            task._fills_sparse_covariates = True
+        task = copy(self)  # It keeps self.features, so that both scores omit the same outliers.
+        if (previous := self._manifest.previous_model) is not None:
+            task.network = Network(replace(self.network.architecture, features=previous.features))
+            task._previous_model = previous
         return task.evaluate(self.create_weights())
 
     def _fit_seasonal_naive_weight(self, weights: FloatArray) -> float:

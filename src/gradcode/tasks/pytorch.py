@@ -19,7 +19,7 @@ from gradcode.errors import InputError
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, Region
 from gradcode.schema.task import BlobReader, FloatArray, Task
-from gradcode.tasks.forecast_features import FeatureSpec
+from gradcode.tasks.forecast_features import FeatureSpec, restore_input_filters
 from gradcode.tasks.forecast_inputs import choose_features, may_lack_covariates
 from gradcode.tasks.forecast_model import ForecastModel
 from gradcode.tasks.forecast_outliers import fit_outlier_ratio
@@ -292,9 +292,9 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
         mean_class_weights=class_weights,
         sample_digest=sample_digest,
     )
-    if export and export.history and features and features.hides_sparse_covariates:
-        is_hidden = export.history.features.hides_sparse_covariates
-        manifest = replace(manifest, warm_start_reads_sparse_covariates=not is_hidden)
+    if export and export.history and features and revision >= 4:
+        previous_features = restore_input_filters(features, export.history.features)
+        manifest = replace(manifest, previous_features=previous_features)
     digest = write_blob(location, msgspec.json.encode(manifest))
     inputs = JobInputs(digest, regions, location, dataset_location)
     return replace(inputs, ignores_warm_start=bool(config.model.warm_start) and export is None)

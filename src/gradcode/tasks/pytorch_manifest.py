@@ -59,7 +59,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     dataset_digest: str | None = None  # Of the samples in memory. It stops a resume on others.
     mean_class_weights: dict[str, float] = {}  # See tasks.pytorch_class_weights.
     sample_digest: str | None = None  # Of some collated samples. None if a read raised.
-    warm_start_reads_sparse_covariates: bool = False  # True only if this job hides them.
+    previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:

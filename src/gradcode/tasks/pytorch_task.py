@@ -23,7 +23,12 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.schema.job import JobSpec, has_secret_arguments
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.c_library import describe_c_library
-from gradcode.tasks.forecast_features import ForecastBatch, build_batch, fill_sparse_covariates
+from gradcode.tasks.forecast_features import (
+    FeatureSpec,
+    ForecastBatch,
+    build_batch,
+    fill_sparse_covariates,
+)
 from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
 from gradcode.tasks.pytorch_batches import compute_loss, open_batch_sources
 from gradcode.tasks.pytorch_class_weights import run_weighted_loss
@@ -269,21 +274,20 @@ class TorchTask:
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         """Return validation_loss, and for a point forecast of a history also the two WAPEs."""
-        return self._evaluate_weights(weights, reads_sparse_covariates=False)
+        return self._evaluate_weights(weights, previous_features=None)
 
     def evaluate_previous_model(self) -> dict[str, float]:
-        reads_sparse_covariates = self._manifest.warm_start_reads_sparse_covariates
-        return self._evaluate_weights(self.create_weights(), reads_sparse_covariates)
+        return self._evaluate_weights(self.create_weights(), self._manifest.previous_features)
 
     def _evaluate_weights(
-        self, weights: FloatArray, reads_sparse_covariates: bool
+        self, weights: FloatArray, previous_features: FeatureSpec | None
     ) -> dict[str, float]:
         dataset, source = self._training.dataset, self._validation_source
         if source is None and not isinstance(dataset, WindowDataset):
             return {}
         self._clear_evaluation_caches(weights)
         if source is None:
-            return self._evaluate_windows(dataset, weights, reads_sparse_covariates)
+            return self._evaluate_windows(dataset, weights, previous_features)
         runner = self._call_job_code(self._calibrate_buffers, weights)
         policy, total_loss = self._validation_policy, 0.0
         batches = source.iterate_batches(policy)
@@ -294,7 +298,7 @@ class TorchTask:
         return {"validation_loss": total_loss / len(source.dataset)}
 
     def _evaluate_windows(
-        self, dataset: WindowDataset, weights: FloatArray, reads_sparse_covariates: bool
+        self, dataset: WindowDataset, weights: FloatArray, previous_features: FeatureSpec | None
     ) -> dict[str, float]:
         runner, features = self._call_job_code(self._calibrate_buffers, weights), dataset.features
         policy, median_index = self._validation_policy, get_quantiles(self._training).index(0.5)
@@ -302,10 +306,9 @@ class TorchTask:
         total_loss, sample_count, validation = 0.0, 0, ForecastValidation(features)
 
         def build_inputs(windows: Windows) -> ForecastBatch:
-            if not reads_sparse_covariates:
-                return build_batch(features, windows)
-            windows = fill_sparse_covariates(windows, features.season_length)
-            return build_batch(replace(features, hides_sparse_covariates=False), windows)
+            if previous_features and not previous_features.hides_sparse_covariates:
+                windows = fill_sparse_covariates(windows, previous_features)
+            return build_batch(previous_features or features, windows)
 
         def run_batch(batch: ForecastBatch) -> tuple[float, FloatArray | None]:
             with runner.load_for_evaluation(weights, policy):
