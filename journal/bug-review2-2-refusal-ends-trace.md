@@ -1,9 +1,12 @@
-# review2-2: a liar is not excluded if its attempt is refused during the trace (open)
+# review2-2: a liar was not excluded if its attempt was refused during the trace
 
 - **Found by:** Independent review of the changed tests.
 - **How it showed:** In the simulation, with `coding.spare_senders = 0`, an assertion of 17e14fc's tests
-  fails: the liar stays.
-- **Cause:** The trace of a wrong sum belongs to its attempt, and ends with it.
-- **Fix:** None was tried. No wrong step is saved, and the next lie is judged.
-- **Test:** The expected failure `-k during_the_trace` in `tests/protocol/test_evidence.py`.
-- **Cost:** None.
+  failed: the liar stayed.
+- **Cause:** Only a running correction read the reply to a trace. The same mistake lost a reply that
+  missed its timeout or the end of the job, and a refusal before the owners' answers sent no trace.
+- **Fix:** The leader reads one reply for each trace that it has sent, up to 32 attempts later. When it
+  discards an attempt that has had a correction, it traces every relay of the wrong slices. A job does
+  not end before those replies or their timeout.
+- **Test:** `tests/protocol/test_evidence.py`, `-k "trace or in_a_correction"`.
+- **Cost:** A job that ends during a correction can end later by one trace timeout and one verdict.

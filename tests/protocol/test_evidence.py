@@ -13,6 +13,7 @@ from protocol.protocol_fixtures import (
     finish_simulation,
     get_excluded_names,
     hold_attestations,
+    list_probation_names,
     record_frames,
     run_until_planned,
     select_frames,
@@ -23,6 +24,7 @@ from simulation.schedule import Schedule
 from gradcode.protocol.evidence.disputes import NOTE_KEY
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import (
+    LEADER,
     Accusation,
     Part,
     Trace,
@@ -86,7 +88,6 @@ def test_a_wrong_message_is_judged_although_its_attempt_is_refused(coding):
     assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refusal ends the trace")
 @pytest.mark.parametrize("coding", [WORKER_AUDITS, MERGED], ids=["site", "merged"])
 def test_a_wrong_message_is_judged_if_its_attempt_is_refused_during_the_trace(coding):
     coding = msgspec.structs.replace(coding, spare_senders=0)  # A spare part needs no trace.
@@ -94,6 +95,57 @@ def test_a_wrong_message_is_judged_if_its_attempt_is_refused_during_the_trace(co
     frames = record_frames(simulation)
     simulation.run_until(lambda: select_frames(frames, Trace))
     simulation.leader.core.pipeline._refuse_step(step, "the test refuses it")
+    assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
+
+
+def start_lie_without_spare_parts(coding=WORKER_AUDITS):
+    coding = msgspec.structs.replace(coding, spare_senders=0)
+    simulation, step = start_lie(replace(THREE_SITES, coding=coding), target="message")
+    return simulation, step, record_frames(simulation)
+
+
+@pytest.mark.parametrize("coding", [WORKER_AUDITS, MERGED], ids=["site", "merged"])
+@pytest.mark.parametrize("is_reopened", [False, True], ids=["term_check", "reopened"])
+def test_a_wrong_message_is_judged_if_its_attempt_is_refused_in_a_correction(coding, is_reopened):
+    simulation, step, _ = start_lie_without_spare_parts(coding)
+    simulation.run_until(lambda: step.attempt.event_counts["corrections"])
+    if is_reopened:
+        simulation.run_until(lambda: step.candidate is None)
+    simulation.leader.core.pipeline._refuse_step(step, "the test refuses it")
+    assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
+    assert set(list_probation_names(simulation)) <= {LIAR}
+
+
+@pytest.mark.parametrize("has_replies", [True, False])
+def test_a_job_that_ends_during_a_trace_waits_for_the_replies_or_their_timeout(has_replies):
+    simulation, _, frames = start_lie_without_spare_parts()
+    for name in () if has_replies else THREE_SITES.relay_names:
+        simulation.clients[name].filters.append(lambda frame: isinstance(frame, Accusation))
+    simulation.run_until(lambda: select_frames(frames, Trace))
+    simulation.leader.core.pipeline.end_job("deadline", "the test ends it")
+    simulation.run_until(lambda: simulation.storage.control.job.state == "deadline")
+    assert simulation.storage.control.job.state == "deadline"
+    assert get_excluded_names(simulation) == ({LIAR} if has_replies else set())
+
+
+def test_a_reply_to_a_trace_is_judged_after_its_timeout():
+    simulation, _, _ = start_lie_without_spare_parts()
+    core, replies = simulation.leader.core, []
+    handle_message = core._handle_relay_message
+
+    def hold_replies(name, message, payload):
+        if isinstance(message, Accusation):
+            replies.append((name, message))
+            simulation.clients[LIAR].core.find_lie = lambda step: None
+        else:
+            handle_message(name, message, payload)
+
+    core._handle_relay_message = hold_replies
+    simulation.run_until_saved(LIE_VERSION)
+    assert replies and get_excluded_names(simulation) == set()
+    core._handle_relay_message = handle_message
+    for name, message in replies:
+        simulation.clients[name].send(LEADER, message)
     assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
 
 

@@ -263,7 +263,7 @@ class LeaderCore:
                 if pipeline.is_committing and step is pipeline.steps[0]:
                     step.verifier.record_save()
             elif isinstance(message, Attestation) and message.step_id in pipeline.retired:
-                verifier, is_saved = pipeline.retired[message.step_id]
+                verifier, _, is_saved = pipeline.retired[message.step_id]
                 verifier.handle_attestation(name, message, payload)
                 if is_saved:
                     verifier.record_save()
@@ -283,6 +283,8 @@ class LeaderCore:
             step := self.pipeline.find_step(message.step_id)
         ):
             step.handle_relay_report(name, message)
+        elif isinstance(message, Accusation) and message.step_id in self.pipeline.retired:
+            self.pipeline.retired[message.step_id].accusations.accept_reply(name, message)
 
     def _handle_owner_message(self, name: str, message: Message, payload: Buffer) -> None:
         if isinstance(message, Total):

@@ -29,6 +29,10 @@ REPLY_SLACKS = 2
 MAX_TRACED_COUNT = 1  # A bundle that is named in more corrections is computed by the leader.
 
 
+def get_trace_timeout(attempt: Attempt) -> float:
+    return max(REPLY_SLACKS * attempt.timings.slack_seconds + attempt.timings.upload_seconds, 0.5)
+
+
 class Accusations:
     """Opens a dispute for what a relay says, within a quota of one new bundle for each message.
 
@@ -42,6 +46,14 @@ class Accusations:
         self._parity_accusers: set[str] = set()
         self._shared_quota = attempt.spec.config.coding.max_colluders
         self.traced_counts: Counter[Bundle] = Counter()
+        self.awaited_replies: Counter[tuple[str, int]] = Counter()  # To traces, by relay and lane.
+
+    def accept_reply(self, relay: str, message: Accusation) -> dict[Bundle, set[str]]:
+        """Accept one reply for each trace, also after its correction or its attempt has ended."""
+        if message.traced_lane is None or not self.awaited_replies[relay, message.traced_lane]:
+            return {}
+        self.awaited_replies[relay, message.traced_lane] -= 1
+        return self.accept_entries(relay, message)
 
     def handle_parity_error(self, relay: str, message: Accusation) -> None:
         """A relay that was on probation at the plan has no parts, and nothing more to lose."""
@@ -106,8 +118,11 @@ class Correction:
         ]
         self._awaited_owners: set[str] = set()
         self._wrong_terms: dict[tuple[str, int], list[int]] = {}  # Slices, by relay and lane.
+        self._traced: set[tuple[str, int]] = set()
         self._replies: dict[tuple[str, int], dict[Bundle, set[str]]] = {}
         self._deadline = 0.0
+        self._initial_routes = {index: routes.routes[index] for index in self.slices}
+        self._initial_bundles = [list(lane.bundles) for lane in routes.lanes]
         bans = [
             senders.ban_senders(bundle, liars & {*upload.senders, *upload.former_senders})
             for bundle, upload in senders.uploads.items()
@@ -139,11 +154,9 @@ class Correction:
 
     def handle_accusation(self, relay: str, message: Accusation) -> None:
         key = (relay, message.traced_lane or 0)
+        entries = self._accusations.accept_reply(relay, message)
         if key in self._wrong_terms and key not in self._replies and not self._awaited_owners:
-            entries, lane = (
-                self._accusations.accept_entries(relay, message),
-                self._routes.lanes[key[1]],
-            )
+            lane = self._routes.lanes[key[1]]
             bundles = () if lane.is_supplied else lane.bundles  # No other can explain its term.
             self._replies[key] = {b: names for b, names in entries.items() if b in bundles}
             if len(self._replies) == len(self._wrong_terms):
@@ -157,6 +170,20 @@ class Correction:
             self._trace_terms()
         elif all(key in self._replies for key in self._wrong_terms if key[0] == LEADER):
             self._finish()
+
+    def trace_all_relays(self) -> None:
+        """Trace every relay of the wrong slices. Call when the attempt is discarded."""
+        slices: dict[tuple[str, int], list[int]] = {}
+        for index, route in self._initial_routes.items():
+            for lane, relays in route.sources.items():
+                for relay in relays:
+                    slices.setdefault((relay, lane), []).append(index)
+        for (relay, lane), indexes in slices.items():
+            current = self._routes.lanes[lane]
+            # A relay may not have the order for other bundles yet, and would accuse right parts.
+            is_unchanged = current.bundles == self._initial_bundles[lane]
+            if is_unchanged and not current.is_supplied and (relay, lane) not in self._traced:
+                self._send_trace(relay, lane, indexes)
 
     def _compute_expected(self, bundles: list[Bundle], index: int) -> bytes:
         shards = [shard for bundle in bundles for shard in bundle.shards]
@@ -178,18 +205,17 @@ class Correction:
         self._awaited_owners = set(by_owner)
         self._set_deadline(attempt.timings.stall_seconds)
 
+    def _send_trace(self, relay: str, lane: int, indexes: list[int]) -> None:
+        attempt, shards = self._attempt, [b.shards for b in self._routes.lanes[lane].bundles]
+        expected = {i: self._claims.compute_rows(shards, attempt.slices[i]) for i in indexes}
+        attempt.environment.send(relay, Trace(attempt.step_id, lane, self._claims.key, expected))
+        self._traced.add((relay, lane))
+        self._accusations.awaited_replies[relay, lane] += 1
+
     def _trace_terms(self) -> None:
-        attempt, timings = self._attempt, self._attempt.timings
         for (relay, lane), indexes in self._wrong_terms.items():
-            bundles = self._routes.lanes[lane].bundles
-            expected = {
-                index: self._claims.compute_rows([b.shards for b in bundles], attempt.slices[index])
-                for index in indexes
-            }
-            attempt.environment.send(
-                relay, Trace(attempt.step_id, lane, self._claims.key, expected)
-            )
-        self._set_deadline(max(REPLY_SLACKS * timings.slack_seconds + timings.upload_seconds, 0.5))
+            self._send_trace(relay, lane, indexes)
+        self._set_deadline(get_trace_timeout(self._attempt))
         if not self._wrong_terms:
             self._finish()
 

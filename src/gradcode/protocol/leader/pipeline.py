@@ -4,6 +4,7 @@ from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Mapping
 from functools import partial
 from math import inf
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from gradcode.common.formatting import truncate_message
 from gradcode.common.spans import record_span
 from gradcode.protocol.leader.attempt import Services
 from gradcode.protocol.leader.control import ControlWriter
+from gradcode.protocol.leader.correction import Accusations, get_trace_timeout
 from gradcode.protocol.leader.planner import Parent, Planner
 from gradcode.protocol.leader.step import MAX_STALL_COUNT, Step
 from gradcode.protocol.leader.verifier import Verifier
@@ -35,6 +37,14 @@ def describe_outage(error: str) -> str:
     return error if error.startswith(OUTAGE_PREFIX) else f"{OUTAGE_PREFIX}: {error}"
 
 
+class RetiredAttempt(NamedTuple):
+    """What reads the evidence that arrives after an attempt has ended."""
+
+    verifier: Verifier
+    accusations: Accusations
+    is_saved: bool
+
+
 class Pipeline:
     def __init__(
         self,
@@ -50,7 +60,7 @@ class Pipeline:
         self._numerics = numerics = services.job.numerics
         self.saved = saved
         self.steps: list[Step] = []
-        self.retired: OrderedDict[bytes, tuple[Verifier, bool]] = OrderedDict()  # And if saved.
+        self.retired: OrderedDict[bytes, RetiredAttempt] = OrderedDict()
         self.recent_records: deque[VersionRecord] = deque(maxlen=50)
         self.planner = Planner(services, control)
         self.owner = OwnerCore(self._environment, numerics, services.name, lambda: self.saved)
@@ -62,6 +72,7 @@ class Pipeline:
         for offset in range(MAX_UNSAVED_STEPS) if term > 1 else ():  # Those of an earlier leader.
             self._histories[saved.state.version + 1 + offset].attempt_count = 1
         self._ending: tuple[JobState, str, int | None] | None = None
+        self._trace_deadline = 0.0  # For the replies to the traces of discarded attempts.
         self._may_plan = True  # After a failed placement, not before the next tick.
         self._last_plan = -1, 0.0  # The version and the time of its first attempt.
 
@@ -282,6 +293,10 @@ class Pipeline:
     def _discard_steps(self, start: int) -> None:
         for step in reversed(self.steps[start:]):
             self._histories[step.version].add_attempt(step)
+            if step.last_correction:  # The relays keep its parts until the next attempt's orders.
+                step.last_correction.trace_all_relays()
+                timeout = get_trace_timeout(step.attempt)
+                self._trace_deadline = self._environment.get_time() + timeout
             self._retire_step(step, is_saved=False)
 
     def _retire_step(self, step: Step, is_saved: bool) -> None:
@@ -290,7 +305,7 @@ class Pipeline:
         step.verifier.release_summaries()
         # A statement about a parent that is not saved could not be checked again.
         if index == 0 or self.steps[index - 1].identity == step.parent:
-            self.retired[step.step_id] = (step.verifier, is_saved)
+            self.retired[step.step_id] = RetiredAttempt(step.verifier, step.accusations, is_saved)
         if len(self.retired) > RETIRED_ATTEMPT_COUNT:
             self.retired.popitem(last=False)
         self.steps.remove(step)
@@ -354,6 +369,10 @@ class Pipeline:
     def _record_ending(self, state: JobState, message: str, invalid_version: int | None) -> None:
         services, version = self._services, self.saved.state.version
         if self.is_committing or self.is_ended:
+            return
+        if self._environment.get_time() < self._trace_deadline and any(
+            item.accusations.awaited_replies.total() for item in self.retired.values()
+        ):
             return
         # Evidence is judged first, unless that needs a store that does not answer.
         if services.disputes.has_open_case(version) and not services.recomputer.outage:

@@ -42,8 +42,9 @@ class Step:
         self.senders = Senders(attempt, self.routes)
         self.verifier = Verifier(attempt, trusted)
         self._hedger = Hedger(attempt, self.routes, self.senders)
-        self._accusations = Accusations(attempt, self.senders)
+        self.accusations = Accusations(attempt, self.senders)
         self._correction: Correction | None = None
+        self.last_correction: Correction | None = None  # It may have ended.
         self.candidate: Candidate | None = None
         self.model_digest: str | None = None  # Of the candidate.
         self.is_final = False  # It is verified, and its scales need no refinement.
@@ -92,9 +93,11 @@ class Step:
         if isinstance(report, Backlog):
             self._hedger.handle_backlog(name, report)
         elif report.traced_lane is None:
-            self._accusations.handle_parity_error(name, report)
+            self.accusations.handle_parity_error(name, report)
         elif self._correction:
             self._correction.handle_accusation(name, report)
+        else:
+            self.accusations.accept_reply(name, report)
 
     def handle_owner_reply(self, name: str, reply: OwnerReport | WrongTerms) -> None:
         if isinstance(reply, OwnerReport):
@@ -148,9 +151,9 @@ class Step:
         if is_parent_final and comparison and comparison.wrong_segments and not self._correction:
             attempt.event_counts["corrections"] += 1
             liars = self.verifier.list_liars() | set(filter(is_excluded, attempt.members))
-            parts = (self.routes, self.senders, self._accusations)
+            parts = (self.routes, self.senders, self.accusations)
             arguments = (comparison.claims, comparison.wrong_segments, liars)
-            self._correction = Correction(attempt, *parts, *arguments)
+            self._correction = self.last_correction = Correction(attempt, *parts, *arguments)
         if self._correction and self._correction.is_finished:
             self._reopen_slices(self._correction.slices)
         if self.match and "verification" not in self.milestones:
