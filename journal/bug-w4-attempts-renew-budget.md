@@ -1,4 +1,4 @@
-# W4: each attempt at a version had a new bit budget (open in part)
+# W4: each attempt at a version had a new bit budget
 
 **Found by:** independent test of the limits.
 
@@ -9,18 +9,18 @@ showed at most 8.
 
 **Fix:** Both count by version. A worker reports what it has spent, which a new leader needs, and says when
 wide segments no longer fit. The leader believes neither in a first attempt. It computes the bundles that
-nobody can send. A step that was discarded waits for its parent's verification. Records hold the sum.  Three
-parts remain. The leader must hold every shard that it computes, so jobs whose shards exceed 1 GiB keep a
-budget for each attempt. Reports are limited by attempt, because no step ends without them. A model below
-262,144 parameters is still budgeted as one of that size.
+nobody can send. A step that was discarded waits for its parent's verification. Records hold the sum.
+Reports are limited by attempt, because no step ends without them. A model below 262,144 parameters is still
+budgeted as one of that size.
 
-**Still open:** A worker that has spent its budget may send nothing more, so only the leader could finish the step. At 200M
-parameters and 120 shards it would hold at least 24 GB. It could add the shards as it goes, but the fingerprint
-key is drawn after the sum is fixed, so it would compute each twice. That was not built.
+The first fix left out jobs whose shards exceed 1 GiB, because the leader held every shard that it computed:
+24 GB or more at 200M parameters and 120 shards. Now it adds each shard to a running sum
+(`leader/supplier.py`). The fingerprint key is drawn after the sum is fixed, so it computes again the shards
+that its cache has dropped. Signers could then verify a supplied shard before the leader had summarized it,
+which an existing test noticed. So the comparison now waits for the leader's own summaries.
 
-**Test:** `protocol/test_budgets.py`, with an expected failure for large jobs.
+**Test:** `protocol/test_budgets.py`, also with a cache that holds no shard.
 
-**Cost:** From about the fourth attempt at a version, the leader computes alone.
-
-**Expected failure:**
-`protocol/test_budgets.py::test_attempts_share_one_budget_if_the_leader_cannot_hold_every_shard`.
+**Cost:** From about the fourth attempt at a version, the leader computes alone, and beyond 1 GiB it computes
+each shard twice. With 120 shards that is up to 240 computations in sequence for one attempt; it was not timed
+at 200M parameters. A running sum takes 4 bytes a parameter for each supplied lane.

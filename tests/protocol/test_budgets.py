@@ -160,9 +160,9 @@ def test_all_attempts_at_a_version_share_one_budget(failover_count):
     assert list_refusals(simulation) == list_probation_names(simulation) == []
 
 
-@pytest.mark.parametrize("max_supplied_bytes", [0, 1 << 30], ids=["large_job", "small_job"])
-def test_bits_max_covers_all_attempts_at_a_version(monkeypatch, max_supplied_bytes):
-    monkeypatch.setattr("gradcode.schema.job.MAX_SUPPLIED_BYTES", max_supplied_bytes, raising=False)
+@pytest.mark.parametrize("max_cached_bytes", [0, 1 << 30], ids=["large_job", "small_job"])
+def test_bits_max_covers_all_attempts_at_a_version(monkeypatch, max_cached_bytes):
+    monkeypatch.setattr("gradcode.protocol.evidence.recomputer.MAX_CACHED_BYTES", max_cached_bytes)
     simulation = Simulation(SPIKE)
     frames = record_frames(simulation)
     sizes = count_version_bytes(finish_simulation(simulation), frames)
@@ -172,10 +172,22 @@ def test_bits_max_covers_all_attempts_at_a_version(monkeypatch, max_supplied_byt
         assert commit.record.metrics.bits_max == pytest.approx(expected, rel=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="each attempt of a large job has a new budget")
-def test_attempts_share_one_budget_if_the_leader_cannot_hold_every_shard(monkeypatch):
-    monkeypatch.setattr("gradcode.schema.job.MAX_SUPPLIED_BYTES", 0)
-    test_all_attempts_at_a_version_share_one_budget(0)
+@pytest.mark.parametrize("failover_count", [0, 3])
+def test_attempts_share_one_budget_if_the_leader_cannot_hold_every_shard(
+    monkeypatch, failover_count
+):
+    monkeypatch.setattr("gradcode.protocol.evidence.recomputer.MAX_CACHED_BYTES", 0)
+    test_all_attempts_at_a_version_share_one_budget(failover_count)
+
+
+def test_a_leader_that_supplies_every_shard_holds_only_a_few(monkeypatch):
+    monkeypatch.setattr("gradcode.protocol.evidence.recomputer.MAX_CACHED_BYTES", 0)
+    monkeypatch.setattr("gradcode.protocol.evidence.recomputer.MAX_CONCURRENT_VECTOR_BYTES", 0)
+    simulation = Simulation(replace(SPIKE, group_count=6, step_count=3))
+    cache, cached_counts = simulation.leader.core._recomputer._cache, set()
+    simulation.run_until(lambda: cached_counts.add(len(cache)))
+    assert count_recoveries(finish_simulation(simulation), "supplied_bundles") >= 6
+    assert max(cached_counts) <= 3 < simulation.spec.shard_count
 
 
 def test_wide_segments_that_exceed_the_rest_of_a_budget_make_no_sender_late():

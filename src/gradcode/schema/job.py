@@ -24,7 +24,6 @@ MIN_MERGED_PARAMETER_COUNT = 64_000_000
 CONTROL_BITS = 0.25
 # Framing does not shrink with the model, so a smaller model is budgeted as one of this size.
 MIN_BUDGETED_PARAMETERS = 262_144
-MAX_SUPPLIED_BYTES = 1 << 30  # Of a step's int16 shards, if the leader must hold them all.
 REGION_ALIGNMENT = 4096  # A message pads each region to a multiple of the least segment length.
 
 
@@ -169,11 +168,6 @@ class JobSpec(Struct, frozen=True):
     def part_byte_budget(self) -> int:
         """The bytes up to which a worker sends parts. The rest is reserved for its reports."""
         return self.byte_budget - int(CONTROL_BITS / 2 * self.budgeted_parameter_count / 8)
-
-    @property
-    def has_version_budget(self) -> bool:
-        """Whether all attempts at a version share one budget, beyond which the leader computes."""
-        return 2 * self.shard_count * self.inputs.parameter_count <= MAX_SUPPLIED_BYTES
 
     @property
     def relay_byte_budget(self) -> int | None:

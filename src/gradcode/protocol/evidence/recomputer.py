@@ -49,6 +49,7 @@ class Recomputer:
         self._executor: Executor = "audit" if has_concurrent_audits(job) else "gradient"
         self._thread_count = environment.audit_thread_count if has_concurrent_audits(job) else 1
         self._max_cached_count = MAX_CACHED_BYTES // (2 * job.layout.padded_length)
+        self.max_retained_count = max(self._max_cached_count, 1)  # That a caller keeps requesting.
         self._shard_seconds = RollingMedian(32, 0.0)
         self._cache: dict[Key, ShardResult | ShardFailure] = {}
         self._running: set[Key] = set()

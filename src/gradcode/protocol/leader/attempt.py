@@ -47,7 +47,7 @@ class Attempt:
         self.spec, self.timings = services.job.spec, services.fleet.timings
         self.step_id, self.version = self.plan.step_id, context.version
         self.scales = np.frombuffer(context.scales, np.float32)
-        self.shares_budget = self.earlier_count > 0 and self.spec.has_version_budget
+        self.shares_budget = self.earlier_count > 0
         self.slices = list_slices(self.plan.slice_bounds)
         self.members = {m.name: m for members in self.placement.groups for m in members}
         # By name: every key under which a relay may have accepted a part. Any worker can send one.

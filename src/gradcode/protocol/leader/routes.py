@@ -2,13 +2,10 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from functools import partial
 from math import inf
 
 from msgspec.structs import replace
 
-from gradcode.common.hashing import Buffer
-from gradcode.compression.packing import pack_integers
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.fleet import Member
@@ -24,11 +21,7 @@ from gradcode.protocol.messages import (
     SliceRoute,
     SumOrder,
     SumTask,
-    Term,
 )
-from gradcode.protocol.parts import add_shards
-from gradcode.schema.task import FloatArray
-from gradcode.training.shard import ShardResult
 
 TERM_BYTES_PER_VALUE = 1.5  # Above the packed size of a lane's sum.
 # The automatic budget of a worker's relay, in multiples of its share: room for rerouted slices.
@@ -78,7 +71,6 @@ class Routes:
         self.reported_at: dict[str, float] = {}  # By owner: when it last reported a slice.
         self._has_copies = len(owners) > 1 and attempt.spec.relay_byte_budget is None
         self._changed = set(indexes)
-        self._supplied: set[tuple[int, int, int]] = set()  # Lanes, slices and revisions.
 
     @property
     def is_reported(self) -> bool:
@@ -232,25 +224,6 @@ class Routes:
         for index, route in enumerate(self.routes):
             self.routes[index] = replace(route, sources=route.sources | {lane.index: (LEADER,)})
         self._attempt.record_hedge("supplied_bundles")
-
-    def send_supplied_terms(self, weights: FloatArray) -> None:
-        attempt = self._attempt
-        for lane in filter(lambda lane: lane.is_supplied and self.missing[lane.index], self.lanes):
-            shards, recomputer = lane.list_shards(), attempt.services.recomputer
-            results = recomputer.get_results(attempt.plan.context, shards, weights) or {}
-            vectors = [r.quantized for r in results.values() if isinstance(r, ShardResult)]
-
-            def pack_slice(segments: range, vectors: list = vectors) -> Buffer:
-                return pack_integers(add_shards(attempt.job.layout, vectors, segments).astype("i4"))
-
-            for index in sorted(self.missing[lane.index]) if len(vectors) == len(shards) else ():
-                route = self.routes[index]
-                if (key := (lane.index, index, route.revision)) not in self._supplied:
-                    self._supplied.add(key)
-                    header = Term(attempt.step_id, index, route.revision, (lane.index,))
-                    send = partial(attempt.environment.send, route.owner, header)
-                    pack = partial(pack_slice, attempt.slices[index])
-                    attempt.environment.submit("check", pack, send)
 
     def send_orders(self, live_steps: tuple[bytes, ...]) -> list[int]:
         """Tell owners and relays what has changed. Return those slices."""

@@ -11,6 +11,7 @@ from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.hedger import Hedger
 from gradcode.protocol.leader.routes import Routes
 from gradcode.protocol.leader.senders import Senders, Upload
+from gradcode.protocol.leader.supplier import Supplier
 from gradcode.protocol.leader.verifier import Comparison, Verifier
 from gradcode.protocol.messages import (
     Accusation,
@@ -41,6 +42,7 @@ class Step:
         self.routes = Routes(attempt)
         self.senders = Senders(attempt, self.routes)
         self.verifier = Verifier(attempt, trusted)
+        self._supplier = Supplier(attempt, self.routes)
         self._hedger = Hedger(attempt, self.routes, self.senders)
         self.accusations = Accusations(attempt, self.senders)
         self._correction: Correction | None = None
@@ -145,7 +147,7 @@ class Step:
         if is_expected and owned and owned.candidate and owned.revision == self.routes.revision:
             self._accept_candidate(owned.candidate, now)
         if weights is not None:
-            self.routes.send_supplied_terms(weights)
+            self.verifier.failure = self.verifier.failure or self._supplier.advance(weights)
             self.verifier.advance(weights, self.candidate, is_parent_final)
         comparison = self.verifier.comparison
         if is_parent_final and comparison and comparison.wrong_segments and not self._correction:
@@ -155,6 +157,7 @@ class Step:
             arguments = (comparison.claims, comparison.wrong_segments, liars)
             self._correction = self.last_correction = Correction(attempt, *parts, *arguments)
         if self._correction and self._correction.is_finished:
+            self._supplier.discard_sums()  # Hidden state of a model may have changed a shard.
             self._reopen_slices(self._correction.slices)
         if self.match and "verification" not in self.milestones:
             self.milestones["verification"] = now

@@ -58,6 +58,7 @@ class Verifier:
         self._attempt, self._services = attempt, attempt.services
         self.trusted = set(trusted)  # The shards that the leader recomputes.
         self._planned = set(trusted)  # Those that workers have not been asked to sign.
+        self._required: set[int] = set()  # Those that no signers can verify instead.
         self.recomputed: set[int] = set()
         self.round: KeyRound | None = None
         self.failure: tuple[int, ShardFailure] | None = None  # The leader's own.
@@ -100,6 +101,7 @@ class Verifier:
     def require_shards(self, shards: list[int]) -> None:
         """Only the leader's own results will do for these."""
         self.trusted.update(shards)
+        self._required.update(shards)
         self._planned.difference_update(shards)
 
     def draw_key(self) -> None:
@@ -246,14 +248,19 @@ class Verifier:
             self._check_error_reports(weights)
         current = self.round
         done = current.summarized if current else set()
-        for shard in sorted(self.trusted - done) if len(done) < len(self.trusted) else ():
+        shards = sorted(self.trusted - done) if len(done) < len(self.trusted) else []
+        # Without a key, a result cannot be summarized, and so stays in memory.
+        for shard in shards if current else shards[: self._services.recomputer.max_retained_count]:
             if (
                 not current
                 or shard not in current.check.verified
                 or shard in current.check.conflicts
+                or shard in self._required
             ):
                 self._recompute_shard(shard, weights)
-        if current and candidate and current.check.is_complete and not self.comparison:
+        if current is None or not self._required <= current.check.recomputed:
+            return
+        if candidate and current.check.is_complete and not self.comparison:
             self._compare_sum(current, candidate)
 
     def _split_summaries(self, name: str, message: Attestation, data: Buffer) -> list[bytes] | None:

@@ -181,7 +181,7 @@ class WorkerCore:
         spec, size = self.job.spec, get_wire_size(message, len(payload))
         budget, earlier_bytes = spec.byte_budget, self._count_earlier_bytes(step)
         if isinstance(message, Part):  # Without reports, no further attempt could end.
-            budget = spec.part_byte_budget - earlier_bytes * spec.has_version_budget
+            budget = spec.part_byte_budget - earlier_bytes
         if step.sent_bytes + size <= budget:
             self._count_bytes(step, size)
             if isinstance(message, Attestation):
