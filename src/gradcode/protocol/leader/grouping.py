@@ -1,5 +1,6 @@
 """The persistent assignment of workers to groups."""
 
+from collections import Counter
 from collections.abc import Sequence, Set
 
 from gradcode.common.hashing import derive_seed
@@ -8,6 +9,17 @@ from gradcode.protocol.leader.fleet import Member, find_majority_site
 # A group is refilled only below this fraction of the mean size, so a reconnection moves no worker.
 REFILL_FRACTION = 0.8
 MIN_ABSENT_COUNT = 1024
+
+
+def _interleave_hosts(members: Sequence[Member]) -> list[Member]:
+    """Sort members by site, with the workers of each host spread over the site's range."""
+    sizes = Counter(member.identity.host for member in members)
+    counts, keys = Counter[str](), {}
+    for member in members:
+        host = member.identity.host
+        counts[host] += 1
+        keys[member] = member.identity.site, counts[host] / (sizes[host] + 1)
+    return sorted(members, key=keys.__getitem__)
 
 
 def assign_groups(
@@ -42,7 +54,7 @@ def assign_groups(
 
     newcomers.sort(key=lambda member: (member.identity.site, draw(member), member.name))
     if not groups:  # Consecutive runs keep each group within one site where the sizes allow.
-        for index, member in enumerate(newcomers):
+        for index, member in enumerate(_interleave_hosts(newcomers)):
             assign(member, index * group_count // len(newcomers))
     elif newcomers:
         vacancies = {key.rpartition("/")[0]: key for key in absent_keys}
