@@ -202,3 +202,38 @@ def test_wide_segments_that_exceed_the_rest_of_a_budget_make_no_sender_late():
     assert not offenses and list_refusals(simulation) == []
     bits = simulation.history.commits[1].record.metrics.bits_max
     assert bits * simulation.spec.inputs.parameter_count / 8 <= simulation.spec.byte_budget
+
+
+@pytest.mark.parametrize("group_size", [16, 48])
+def test_the_leader_supplies_a_bundle_that_fits_in_no_further_budget(group_size):
+    """In a first attempt, each worker has sent one message, and has no room for that bundle."""
+    schedule = replace(ONE_GROUP, group_size=group_size, step_count=2)
+    simulation = Simulation(schedule)
+    frames, offenses = record_frames(simulation), record_offenses(simulation)
+    step = run_until_planned(simulation, 2)
+    bundle = step.attempt.placement.list_bundles()[0]
+    step.senders._byte_budget *= 4  # The leader does not know the size of wide segments.
+    for name in schedule.worker_names:
+        step.senders.ordered_bytes[name] += sum(step.senders._part_sizes)
+        core = simulation.clients[name].core
+
+        def send_frame(item, destination, message, payload=b"", send=core.send_frame):
+            if isinstance(message, Part) and message.bundle == bundle.bounds:
+                message, payload = BudgetSpent(message.step_id, item.sent_bytes), b""
+                destination = LEADER
+            send(item, destination, message, payload)
+
+        core.send_frame = send_frame
+    finish_simulation(simulation)
+    senders = {frame.sender for frame in select_frames(frames, BudgetSpent)}
+    assert len(senders) <= 16 and count_recoveries(simulation, "supplied_bundles")
+    assert not offenses and list_refusals(simulation) == []
+
+
+def test_a_spent_budget_does_not_excuse_the_first_message_of_a_version():
+    simulation = Simulation(ONE_GROUP)
+    senders = run_until_planned(simulation, 2).senders
+    upload = next(iter(senders.uploads.values()))
+    simulation.run_until(lambda: upload.senders)
+    senders.exhaust_budget(name := next(iter(upload.senders)))
+    assert name in upload.senders

@@ -31,6 +31,7 @@ class Upload:
     senders: dict[str, Sender] = field(default_factory=dict)  # Those that are still relied on.
     former_senders: set[str] = field(default_factory=set)
     point_count: int = 0
+    exhausted_count: int = 0  # Of the senders that have reported a spent budget.
     is_late: bool = False  # A relay has waited for its senders.
 
 
@@ -118,6 +119,15 @@ class Senders:
                 upload.former_senders.add(name)
 
     def exhaust_budget(self, name: str) -> None:
+        """Replace a sender that reports a spent budget.
+
+        Orders do not count wide segments, so a second message may not fit. The first message of
+        a version does, and there the report would excuse any withheld message.
+        """
+        if not self._attempt.shares_budget and self.ordered_bytes[name] <= sum(self._part_sizes):
+            return
+        for upload in self.uploads.values():
+            upload.exhausted_count += name in upload.senders
         self._exhausted_names.add(name)
         self.drop_sender(name)
 
@@ -191,7 +201,11 @@ class Senders:
         names -= self._attempt.services.scheduler.list_overdue_names(self._attempt.tasks)
         names -= {*upload.holders, *pending}
         names = {name for name in names if size <= self._count_free_bytes(name)}
-        return {name for name in names if not self.ordered_bytes[name]} or names
+        unused_names = {name for name in names if not self.ordered_bytes[name]}
+        # Then an honest sender had no room for this message, and the others have sent as much.
+        if upload.exhausted_count > self._attempt.spec.config.coding.max_colluders:
+            return unused_names
+        return unused_names or names
 
     def _add_senders(self, upload: Upload) -> None:
         attempt, bundle = self._attempt, upload.bundle

@@ -77,8 +77,7 @@ class Step:
             self.verifier.handle_attestation(name, report, payload)
         elif isinstance(report, BudgetSpent):
             self.verifier.record_sent_bytes(name, report.sent_bytes)
-            if attempt.shares_budget:  # Otherwise the claim would excuse any withheld message.
-                self.senders.exhaust_budget(name)
+            self.senders.exhaust_budget(name)
         elif self.is_final or not 0 <= report.shard < attempt.spec.shard_count:
             return
         elif isinstance(report, ErrorReport):
