@@ -8,7 +8,7 @@ showed at most 8.
 **Cause:** Workers and the leader counted bytes by attempt, and a record held the largest attempt.
 
 **Fix:** Both count by version. A worker reports what it has spent, which a new leader needs, and says when
-wide segments no longer fit. The leader believes neither in a first attempt. It computes the bundles that
+wide segments no longer fit. The leader believes neither about the first message of a version. It computes the bundles that
 nobody can send. A step that was discarded waits for its parent's verification. Records hold the sum.
 Reports are limited by attempt, because no step ends without them. A model below 262,144 parameters is still
 budgeted as one of that size.
@@ -18,6 +18,9 @@ The first fix left out jobs whose shards exceed 1 GiB, because the leader held e
 (`leader/supplier.py`). The fingerprint key is drawn after the sum is fixed, so it computes again the shards
 that its cache has dropped. Signers could then verify a supplied shard before the leader had summarized it,
 which an existing test noticed. So the comparison now waits for the leader's own summaries.
+
+This fix was undone once, because two simulated schedules failed with it. Both had met older bugs, protocol-2
+and protocol-3.
 
 **Test:** `protocol/test_budgets.py`, also with a cache that holds no shard.
 

@@ -38,3 +38,22 @@ def test_a_liar_is_excluded_after_two_equal_computations():
     simulation = Simulation(Schedule(behaviors=(Lie(step=1, workers=("worker-0",)),)))
     simulation.job.machine = MACHINE
     assert get_excluded_names(finish_simulation(simulation)) == {"worker-0"}
+
+
+@pytest.mark.parametrize("state", ["deadline", "stopped"])
+def test_hidden_state_fails_a_job_that_is_already_ending(state):
+    """Only the second computation differs, and its attempt is not saved."""
+    simulation = Simulation(Schedule(behaviors=(Lie(step=0, workers=("worker-0",)),)))
+    simulation.job.machine, core = MACHINE, simulation.leader.core
+    judge_case = core._disputes._judge_case
+
+    def end_job_and_judge_case(case, results, repeated):
+        core.pipeline.end_job(state, "the test ends it")
+        changed = {shard: replace(item, loss=item.loss + 1) for shard, item in repeated.items()}
+        case.dispute.saved_summary = None
+        judge_case(case, results, changed)
+
+    core._disputes._judge_case = end_job_and_judge_case
+    simulation.run_until()
+    assert (simulation.record.state, simulation.record.invalid_version) == ("failed", None)
+    assert "hidden state" in simulation.record.message

@@ -64,7 +64,7 @@ class Disputes:
         self.verdicts: list[Verdict] = []  # The caller removes each that it has acted on.
         self._unprovable: list[Case] = []  # Closed because their parent was never saved.
         self._cases: dict[tuple[StepContext, Bounds], Case] = {}
-        self._closed: list[Case] = []  # They stay in the note until their exclusions are durable.
+        self._closed: list[Case] = []  # They stay in the note until their outcomes are durable.
         self._change_count = self._written_count = 0  # Of the changes that add evidence.
         self._is_writing = self._is_note_stale = False
         stored_type = list[tuple[StepContext, list[Dispute]]]
@@ -108,9 +108,19 @@ class Disputes:
                 dispute.saved_summary = summary
                 self._record_change()
 
-    def advance(self, saved_version: int, source: WeightSource, are_exclusions_saved: bool) -> None:
+    def discard_save(self, context: StepContext) -> None:
+        """Undo record_save for an attempt that will not be saved.
+
+        The change is durable before the next save, so no verdict invalidates another attempt.
+        """
+        for case in (*self._closed, *self._cases.values()):
+            if case.context == context:
+                case.dispute.saved_summary = None
+        self._record_change()  # The stored note can also have cases that are no longer in _closed.
+
+    def advance(self, saved_version: int, source: WeightSource, are_outcomes_saved: bool) -> None:
         """Judge the disputes whose parent is saved, since only those can be checked again."""
-        if self._closed and are_exclusions_saved and not self.verdicts:
+        if self._closed and are_outcomes_saved and not self.verdicts:
             self._closed, self._is_note_stale = [], True
         tried_names: set[str] = set()  # One verdict on a liar closes its other cases.
         for case in list(self._cases.values()):

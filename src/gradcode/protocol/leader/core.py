@@ -59,6 +59,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.protocol.parts import IntegerArray
 from gradcode.protocol.relay.core import RelayCore
+from gradcode.protocol.statements import compute_step_id
 from gradcode.schema.job import (
     has_secret_arguments,
     redact_dataset_location,
@@ -118,6 +119,9 @@ class LeaderCore:
         self._disputes = Disputes(
             environment, start.job, self._recomputer, self._is_excluded, start.notes
         )
+        for context in self._disputes.inherited_contexts:
+            if context.version > start.saved.state.version:
+                self._disputes.discard_save(context)
         self._initial_readmission_count = len(control.latest.readmissions)
         self._pardons: set[Readmission] = set()
         self._pardoned_contexts: dict[str, StepContext] = {}  # Of unprovable lies, by signer.
@@ -231,7 +235,7 @@ class LeaderCore:
             self.fleet.version = pipeline.saved.state.version + 1
             self._apply_verdicts()
             pipeline.advance()
-            are_saved = self._control.saved.exclusions is self._control.latest.exclusions
+            are_saved = self._are_verdicts_saved()
             self._disputes.advance(pipeline.saved.state.version, self._saved_weights, are_saved)
             self._pardon_unjudged_signers()
         self._scheduler.send_assignments(pipeline.live_steps)
@@ -389,6 +393,12 @@ class LeaderCore:
     def _is_excluded(self, name: str) -> bool:
         return name in self._control.latest.exclusions
 
+    def _are_verdicts_saved(self) -> bool:
+        """Return whether the exclusions and the job's invalid_version are durable."""
+        saved, latest = self._control.saved, self._control.latest
+        saved_version, latest_version = (s.job and s.job.invalid_version for s in (saved, latest))
+        return saved.exclusions is latest.exclusions and saved_version == latest_version
+
     def _list_new_readmissions(self, name: str) -> list[Readmission]:
         readmissions = self._control.latest.readmissions[self._initial_readmission_count :]
         return [item for item in readmissions if item.exclusion.name == name]
@@ -437,12 +447,15 @@ class LeaderCore:
         """Do what need not wait for the write. Repeating it changes nothing."""
         pipeline, dispute, now = self.pipeline, verdict.dispute, self._environment.get_time()
         version, saved_version = verdict.context.version, pipeline.saved.state.version
+        # The attempt may have been discarded since the verdict, which resets saved_summary.
+        is_invalid = verdict.invalidates_version and dispute.saved_summary is not None
+        is_saved = version <= saved_version + pipeline.is_committing
         if (shard := verdict.irreproducible_shard) is not None:
             message = (
                 f"shard {shard} of version {version}: two computations on the leader differ, so "
                 "the model or its dataset has hidden state; no worker was excluded for that shard"
             )
-            if verdict.invalidates_version and version <= saved_version + pipeline.is_committing:
+            if is_invalid and is_saved:
                 pipeline.end_job("failed", f"{message}; only earlier versions may be used", version)
             else:
                 pipeline.end_job("failed", message)
@@ -453,12 +466,14 @@ class LeaderCore:
         while dispute.accusers and not verdict.proofs:
             if (name := dispute.accusers.pop()) != LEADER:
                 self.fleet.penalize(name, Offense.FALSE_ACCUSATION, now)
-        if verdict.invalidates_version and version <= saved_version + pipeline.is_committing:
+        if is_invalid and is_saved:
             message = (
                 f"a conflict that was decided after the save proves version {version} wrong; "
                 f"only earlier versions may be used"
             )
             pipeline.end_job("failed", message, version)
+        elif is_invalid and (step := pipeline.find_step(compute_step_id(verdict.context))):
+            pipeline.refuse_wrong_step(step)
         if any(isinstance(proof.statement, AttestedShard) for proof in verdict.proofs):
             for step in pipeline.steps:
                 if step.attempt.plan.context == verdict.context:

@@ -72,6 +72,8 @@ class Pipeline:
         for offset in range(MAX_UNSAVED_STEPS) if term > 1 else ():  # Those of an earlier leader.
             self._histories[saved.state.version + 1 + offset].attempt_count = 1
         self._ending: tuple[JobState, str, int | None] | None = None
+        if self.record.invalid_version is not None:  # An earlier leader was ending the job.
+            self._ending = ("failed", self.record.message, self.record.invalid_version)
         self._trace_deadline = 0.0  # For the replies to the traces of discarded attempts.
         self._may_plan = True  # After a failed placement, not before the next tick.
         self._last_plan = -1, 0.0  # The version and the time of its first attempt.
@@ -105,11 +107,18 @@ class Pipeline:
         """Stop stepping, and record why once a commit in progress has finished."""
         known_version = (self._ending and self._ending[2]) or inf
         is_worse = (invalid_version or inf) < known_version or (
-            state == "failed" and self._ending is not None and self._ending[0] == "finished"
+            state == "failed" and self._ending is not None and self._ending[0] != "failed"
         )
         if self._ending is None or (is_worse and not self.is_ended):
             self._ending = (state, truncate_message(message), invalid_version)
             self._discard_steps(1 if self.is_committing else 0)
+            if invalid_version is not None:  # The job's end may wait for other disputes.
+                job = replace(self.record, message=self._ending[1], invalid_version=invalid_version)
+                self._control.update(job=job)
+
+    def refuse_wrong_step(self, step: Step) -> None:
+        """Refuse a final step whose save has not started."""
+        self._refuse_step(step, "a late conflict has proved its sum wrong")
 
     def handle_tick(self, now: float) -> None:
         self._may_plan, self.wait_reason = True, None
@@ -167,7 +176,7 @@ class Pipeline:
         if index == 0 and self.is_committing:
             return
         if step.is_final and (not step.match or step.verifier.failure):
-            self._refuse_step(step, "a late conflict has proved its sum wrong")
+            self.refuse_wrong_step(step)
         elif step.verifier.failure and is_parent_final:
             self._handle_failure(step, *step.verifier.failure)
         elif step.match and is_parent_final and not step.is_final:
@@ -293,6 +302,8 @@ class Pipeline:
     def _discard_steps(self, start: int) -> None:
         for step in reversed(self.steps[start:]):
             self._histories[step.version].add_attempt(step)
+            if step.is_final:
+                self._services.disputes.discard_save(step.attempt.plan.context)
             if step.last_correction:  # The relays keep its parts until the next attempt's orders.
                 step.last_correction.trace_all_relays()
                 timeout = get_trace_timeout(step.attempt)
