@@ -268,6 +268,13 @@ def test_truncated_wal_is_an_error_unless_two_replicas_are_intact(
     assert Client(replicas[0]).get_ledger().saved_version < STEP_COUNT
 
 
+def test_wal_that_is_truncated_before_the_first_state_row_is_an_error(replicas):
+    truncate_log(replicas[0], 0)
+    execute_sql(replicas[0], "DELETE FROM state")  # As after the transaction of the schema.
+    with pytest.raises(GradcodeError, match="WAL is truncated"):
+        Client(replicas[0]).get_ledger()
+
+
 def test_validation_that_blocks_ends_within_a_day_without_a_deadline(
     stored_run, tmp_path, monkeypatch
 ):

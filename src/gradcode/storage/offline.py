@@ -30,6 +30,11 @@ class _StateReader(DatabaseReader):
         states = (decode_row(data, digest, ReplicaState) for data, digest in rows)
         return next(filter(None, states), ReplicaState())
 
+    def has_corrupt_state(self) -> bool:
+        """Return whether the state row exists, but is not intact."""
+        rows = self._query("SELECT data, digest FROM state")
+        return any(decode_row(data, digest, ReplicaState) is None for data, digest in rows)
+
 
 class _StreamCopy(NamedTuple):
     path: Path
@@ -82,7 +87,7 @@ def _read_stream(directory: Path, stream: str, frame: InvalidFrame | None) -> _S
         state = reader.read_state()
         if frame and state.write_count < commit_count:
             raise _create_wal_error(path, frame)
-        if 0 < state.write_count < commit_count:
+        if state.write_count < commit_count and not reader.has_corrupt_state():
             raise UnreadableLog(
                 f"{path} has {state.write_count} of {commit_count} commits: its WAL is truncated "
                 "or missing, or was copied while its coordinator ran; to read the older records, "
