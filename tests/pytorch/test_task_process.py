@@ -194,6 +194,18 @@ def test_paused_process_is_replaced(job, monkeypatch):
 
 
 @pytest.mark.long
+def test_load_whose_shard_exceeds_the_minimum_timeout_succeeds(tmp_path, monkeypatch):
+    monkeypatch.setattr(audit_pool, "MIN_TIMEOUT_SECONDS", 0.01)
+    files = {"model.py": COMMAND_MODEL, "scale": "1", "command": "pass"}
+    write_files(tmp_path, files)
+    spec = prepare_job(tmp_path, "create", {"directory": str(tmp_path)}, file=tmp_path / "model.py")
+    (tmp_path / "command").write_text("time.sleep(0.2)")
+    resources = load_job(spec, open_input_reader(spec.inputs)).resources
+    with closing(resources.task):
+        assert resources.timeout_seconds >= audit_pool.TIMEOUT_FACTOR * 0.2
+
+
+@pytest.mark.long
 def test_recomputation_whose_read_blocks_returns(tmp_path, monkeypatch):
     job = CommandJob(tmp_path)
     os.mkfifo(path := tmp_path / "fifo")

@@ -175,12 +175,13 @@ class OffloadingJobResources(JobResources):
         self._read_blob = read_blob
         self.pool: AuditPool | None = None
         self._cancellation = threading.Event()
-        self.timeout_seconds = MIN_TIMEOUT_SECONDS
+        self.timeout_seconds = 0.0  # No timeout applies until extend_timeout has a measurement.
         # Called on another thread. All recomputations are then cancelled until stop_pool.
         self.report_timeout: Callable[[GradcodeError], None] = lambda error: None
 
     def extend_timeout(self, elapsed_seconds: float) -> None:
-        self.timeout_seconds = max(self.timeout_seconds, TIMEOUT_FACTOR * elapsed_seconds)
+        seconds = max(MIN_TIMEOUT_SECONDS, TIMEOUT_FACTOR * elapsed_seconds)
+        self.timeout_seconds = max(self.timeout_seconds, seconds)
 
     def start_pool(
         self, process_count: int, scales: FloatArray, digest: str, checks: Mapping[str, str]
@@ -222,7 +223,7 @@ class OffloadingJobResources(JobResources):
     def _enforce_timeout(self, shard_name: str) -> Iterator[None]:
         """Each expiry doubles timeout_seconds, so a shard that is only slow finishes in a retry."""
         task, timeout, cancellation = self.task, self.timeout_seconds, get_cancellation()
-        if not isinstance(task, ProcessTask):
+        if not (isinstance(task, ProcessTask) and timeout):
             yield
             return
 
