@@ -1,6 +1,6 @@
 # Changed tests and weaker promises
 
-The last commit reviewed is 50abf7c. The verdicts are those of a model that wrote none of the changes. They come from
+The last commit reviewed is c05149e. The verdicts are those of a model that wrote none of the changes. They come from
 reading the diffs, except where a row gives a measurement.
 
 ## Tests changed from 17e14fc to 47cc9fb
@@ -64,7 +64,7 @@ No existing test got an `xfail` or `skip` mark, and no test file was deleted.
 | `protocol/evidence`: stale note | The readmission has a `saved_version`; a second case | Stricter | Yes (K9) |
 | `data/{outliers,table_sources}`, `pytorch/task` | New tests; the expected failure has a known issue. | Stricter | Not needed |
 
-## Tests changed since 978acaa
+## Tests changed from 978acaa to 50abf7c
 
 No test that passed at 978acaa got an `xfail` or `skip` mark, no seed changed, and neither did `.ci`, the `Makefile` or
 `gradcode.testing`. The longer timeouts, slower shards and resubmission of be719d6, a179c8c and 2373433 were undone. The
@@ -97,6 +97,30 @@ repeats a race 100 times, and can miss its bug but not fail without it. Only the
 `test_recomputation_whose_read_blocks_returns` asserts a duration, 15 s, and load cannot change its outcome. Every new
 expected failure has a known issue.
 
+## Tests changed since 50abf7c
+
+No test that passed at 50abf7c got an `xfail` or `skip` mark. No fault test has another seed, limit, timing or workload,
+and the `Makefile` is unchanged. Nothing had to be restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `history/random_faults`, and `history/partitions` through it | A logged wrong sum may replace a saved count of corrections (ci-11). | The test was wrong. As strict for the promises, and only a correction gives that offense. **Weaker** for the saved count, which `history/attacks`, `cluster/relays` and `cluster/merged_routing` still require. |
+| `cli/retention` | The new job's blobs need not be deleted (ci-9). | The test was wrong. As strict for every other blob, with the same timeout |
+| `benchmarks/peers` | One kill and one failure, not `exitcode: -9` (ci-10) | The test was wrong. As strict: the kill is counted where it is sent. |
+| `.ci/run` | The simulations run beside the short tests, at the lowest priority, and the long tests run last. | As strict: the same six targets and seeds, and each failure sets the exit status. The simulations have no real timeout. |
+| `conftest` | `history` is collected first. | As strict: a stable sort, equal in every process |
+| `cli/enrollment` | A failed enrollment uses up no key generation. | As strict: the old value was bug ops3-3. |
+| `pytorch/task_process`: blocked read | The product's timeout is set to 0.5 s, and the test's limit of 15 s is gone. | It was an expected failure. Stricter for the term's end and the next shard; **weaker** in that no duration is asserted. The default timeout is 30 s. |
+| `protocol/budgets` | Patches `MAX_CACHED_BYTES`, since `MAX_SUPPLIED_BYTES` is gone | The same assertions, and a case with failovers. The old code ignores that patch, so a new test bounds the cache. |
+| `protocol/relay_faults`: only relay | The relay need not get probation. | The assertion of 978acaa; still an expected failure |
+| `deploy/nightly_stages`: early stopping | The scripted job has validations, and a second case is held. | Stricter |
+| `cli/revoked_identities`: replaced key | Waits for the three copies before the kill | It was an expected failure. A follower's copy is documented to lag. |
+| `data/branches`, `protocol/{evidence,host_placement}`, `pytorch/batch_gradient`, `transport/{open_credentials,restored_authority}` | Expected failures pass, with the same inputs and assertions. One moved to `transport/node_authorization`. | Stricter |
+| `transport/sessions` | Mocks answer `read_head`. | As strict |
+
+The new tests were read for durations, races, ports and order. None has an upper limit on a duration, their servers use
+reserved or ephemeral ports, and their random inputs are seeded.
+
 ## Promises that are weaker than at 17e14fc
 
 The comparison covers `guarantees.md`, `security.md`, `storage.md` and `retention.md` in `docs/`.
@@ -109,7 +133,7 @@ The comparison covers `guarantees.md`, `security.md`, `storage.md` and `retentio
 | An exception fails the job if workers and the leader have it. | Also in a shard that only the leader can verify | After 47cc9fb |
 | Delays within timeouts cost at most 1.35 times, or 1.8 at 4.5 bits; no known attack exceeds 1.5. | The first two figures are gone. The third holds only at the default budget (H8). | 47cc9fb; the third after it |
 | A relay that signs a wrong sum is excluded. | No relay is excluded. It costs each leader one correction every 10 minutes, and an honest root can be penalized for its child. | 47cc9fb |
-| A wrong statement that reaches a check excludes its signer, even after a refusal or failover. | Not a wrong part or false error report whose attempt ends before it is contradicted | 47cc9fb |
+| A wrong statement that reaches a check excludes its signer, even after a refusal or failover. | Not a wrong part or false error report whose attempt ends before its check | 47cc9fb |
 | Up to `s` stragglers never stall a step. | More than `coding.spare_senders` (1) of a bundle, in mid-upload, cost one hedge. Spent budgets make the leader compute. | 47cc9fb |
 | A site's only relay can slow steps. | It can also get honest workers probation (H8). | After 47cc9fb |
 | A handover for steal time uses a window of 5 s. | 60 s | 47cc9fb |
@@ -117,8 +141,8 @@ The comparison covers `guarantees.md`, `security.md`, `storage.md` and `retentio
 | Every session has certificates on both sides. | Not enrollment or the status page; a correction of the text | After 47cc9fb |
 | A bulk connection has a random single-use key, and a connection has one pending payload. | The key is derived from the session, and single use is not stated. Pending bytes are limited by identity. | 47cc9fb |
 | An empty replica recovers from both peers; `--accept-data-loss` is enough after a restore. | Recovery also waits on a lost blob or two contradicting logs. A restored cluster serves no operator until the authority has restored the revocations. | After 47cc9fb |
-| Coordinators enforce `revoke`. | One that is cut off still serves a revoked worker its earlier inputs (H11); a correction of the text | After 978acaa |
-| A revocation lasts for good, and a token admits its count. | A restore lifts a revocation of which every copy is lost (K3). A restored `authority/` has the old counts and withdrawn tokens (ops2-1). Corrections of the text | After 978acaa |
+| Coordinators enforce `revoke`. | A relay that is cut off still serves its cache to a revoked worker (H11); a correction of the text | After 978acaa |
+| A revocation lasts for good, and a token admits its count. | A restore lifts a revocation of which every copy is lost (K3). A restored `authority/` lacks a withdrawal that no merge has followed (ops2-1). Corrections of the text | After 978acaa |
 | A worker needs only the leader. | It needs two coordinators to join (H11), or to exit for an earlier exclusion (ops2-7). | After 978acaa |
 | `jobs` lists the exportable versions. | A corrupt payload counts until its coordinator has read it (Z4); a correction of the text | After 978acaa |
 
