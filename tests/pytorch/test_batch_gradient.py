@@ -102,6 +102,46 @@ def create_classifier_with_rare_labels(style, period):
     model = SeparateHeads(nn.Linear(1, 2) for _ in range(head_count))
     return model, compute_loss, TensorDataset(torch.zeros(4000, 1), labels)
 
+def create_tagger(style):
+    criterion = nn.CrossEntropyLoss(torch.tensor([1.0, 10.0]))
+
+    def pad_samples(samples):
+        labels = nn.utils.rnn.pad_sequence(samples, batch_first=True, padding_value=-100)
+        return torch.ones(*labels.shape, 1), labels
+
+    def compute_loss(x, y):
+        if style == "selected":
+            return criterion(x[y >= 0], y[y >= 0])
+        if style == "pairs":
+            return criterion((x[:, None, 0] + x[:, 0]).flatten(0, 1), y[:, 0].repeat(len(y)))
+        if style == "chunks":
+            return torch.stack([*map(criterion, x[:, 0].split(64), y[:, 0].split(64))]).mean()
+        loss = 0 if style == "samples" else criterion(x.flatten(0, 1), y.flatten())
+        return loss if style == "padded" else loss + torch.stack([*map(criterion, x, y)]).mean()
+
+    samples = [torch.ones(40) if index % 10 == 0 else torch.zeros(4) for index in range(2000)]
+    samples = [sample.long() for sample in samples]
+    return Training(nn.Linear(1, 2), compute_loss, samples, collate_fn=pad_samples)
+
+class ReweightingModel(nn.Linear):
+    def __init__(self, style):
+        super().__init__(1, 4)
+        self.style = style
+        self.register_buffer("step", torch.zeros((), dtype=torch.long))
+
+    def forward(self, inputs, labels):
+        is_late, weight = 100 <= self.step < 1000, torch.tensor([1.0, 9.0])
+        self.step += 1
+        first, second = super().forward(inputs).chunk(2, 1)
+        if self.style == "deferred":
+            return nn.functional.cross_entropy(first, labels, weight if is_late else None)
+        loss = nn.functional.cross_entropy(first, labels, weight) if is_late else 0
+        return loss + nn.functional.cross_entropy(second, torch.ones_like(labels), weight)
+
+def create_reweighting_model(style):
+    labels = (torch.arange(5000) % 10 == 0).long()
+    return ReweightingModel(style), None, TensorDataset(1 + labels[:, None].float(), labels)
+
 class MixupModel(nn.Linear):
     def forward(self, inputs):
         return super().forward(0.6 * inputs + 0.4 * inputs.flip(0))
@@ -290,6 +330,48 @@ def test_weighted_call_that_shards_skip_has_its_own_divisor(tmp_path, style, per
     spec = prepare_model(tmp_path, "create_classifier_with_rare_labels", arguments, **sections)
     total, expected = compute_first_gradients(spec)
     assert total == pytest.approx(expected, rel=0.2)
+
+
+def sum_shard_gradients(spec, version):
+    task = load_task(spec)
+    weights, shards = task.create_weights(), range(spec.shard_count)
+    return sum(compute_gradient(task, weights, version, shard)[1] for shard in shards)
+
+
+@pytest.mark.parametrize(
+    ("style", "shard_count", "tolerance"),
+    [
+        ("samples", 128, 1e-4),
+        ("padded", 128, 0.15),
+        ("selected", 128, 0.15),
+        ("samples and padded", 128, 0.15),
+        ("pairs", 128, 0.15),
+        ("chunks", 4, 0.15),
+    ],
+)
+def test_weighted_loss_of_sequences_has_the_gradient_of_the_whole_batch(
+    tmp_path, style, shard_count, tolerance
+):
+    sections = {"training": {"batch_size": 1024}, "coding": {"shards_per_group": shard_count}}
+    spec = prepare_model(tmp_path, "create_tagger", {"style": style}, **sections)
+    total, reference = sum_shard_gradients(spec, 1), create_reference(spec)
+    samples = [reference.dataset[index] for index in draw_indices(spec, 1, 2000)]
+    inputs, labels = reference.collate_fn(samples)
+    reference.loss(reference.model(inputs), labels).backward()
+    expected = torch.cat([item.grad.flatten() for item in reference.model.parameters()])
+    assert total == pytest.approx(expected.numpy(), rel=tolerance)
+
+
+@pytest.mark.parametrize("style", ["deferred", "second call"])
+def test_weighted_call_of_later_steps_has_its_own_divisor(tmp_path, style):
+    sections = {"training": {"batch_size": 512}, "coding": {"shards_per_group": 128}}
+    spec = prepare_model(tmp_path, "create_reweighting_model", {"style": style}, **sections)
+    for version in (1, 501):
+        total, (model, _, dataset) = sum_shard_gradients(spec, version), create_reference(spec)
+        model.step += version - 1
+        model(*dataset[draw_indices(spec, version, len(dataset))]).backward()
+        expected = torch.cat([item.grad.flatten() for item in model.parameters()]).numpy()
+        assert np.linalg.norm(total[:8] - expected) < 0.15 * np.linalg.norm(expected)
 
 
 def test_mixup_loss_has_a_zero_gradient_at_its_optimum(tmp_path):

@@ -247,7 +247,7 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
         extra_state = read_extra_state(model.module)
         encoded_extra_state = encode_extra_state(extra_state)  # Fails now, not at the export.
         policy, tensors = OperatorPolicy(revision, "refuse"), frozen_parameters | buffers
-        layout, has_changing_buffers, dataset_digest, class_weights = None, False, None, {}
+        layout, has_changing_buffers, dataset_digest, class_weights = None, False, None, None
         if revision < 4:
             runner = PassRunner(model, tensors.copy)
             has_changing_buffers = _detect_changing_buffers(runner, weights, policy)
@@ -266,7 +266,9 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
             if compute_dataset_digest(batch_source.dataset) != dataset_digest:
                 dataset_digest = None  # It has, for example, an uninitialized cache.
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
-            class_weights = estimate_class_weights(estimator, runner, batch_source, weights, policy)
+            class_weights = estimate_class_weights(
+                estimator, runner, layout, batch_source, weights, policy
+            )
             sample_digest = compute_sample_digest(batch_source, OperatorPolicy(revision))
     has_loaded_extra_state = bool(extra_state) and export is not None and revision > 1
     manifest = TorchManifest(

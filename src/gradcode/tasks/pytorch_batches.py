@@ -116,7 +116,7 @@ class BatchSource:
         sample_count: int,
         seed: int,
         policy: OperatorPolicy,
-        part: slice = WHOLE_BATCH,
+        part: slice | list[int] = WHOLE_BATCH,
         augmentation_seed: int | None = None,
     ) -> Any:
         """Return part of a batch drawn with replacement from all samples, a function of seed."""

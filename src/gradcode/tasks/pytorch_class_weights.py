@@ -5,13 +5,16 @@ a small shard. A job divides by the expected sum (journal/bug-y11-class-weights-
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from math import fsum
 from typing import Any, NamedTuple
 
 from gradcode.common.hashing import compute_object_digest
 from gradcode.tasks.pytorch_call_identity import list_caller_lines, locate_logits, locate_targets
+from gradcode.tasks.pytorch_call_sites import COPY_COUNT, SITE_BATCH_SIZE, SiteClassifier
+from gradcode.tasks.pytorch_manifest import ClassWeightMeans
 from gradcode.tasks.pytorch_numerics import (
     MEAN_REDUCTION,
     SUM_REDUCTION,
@@ -26,14 +29,17 @@ SMALL_BATCH_SIZE = 2  # Such a batch often lacks the targets that a shard rarely
 MIN_CALLING_BATCH_COUNT = 4  # A key that fewer batches have gets no estimate.
 # With a larger fraction of targets that are not ignore_index, 99% of the batches have one.
 MAX_SPARSE_FRACTION = 0.1
+MAX_LATER_ESTIMATE_COUNT = 4  # Class weights that change in every step would need one for each.
 
-RunPass = Callable[[int, int, int], object]  # Takes sample_count, sample_seed and pass_seed.
+# Takes the positions of the batch's samples in the sequence of sample_seed, that, and pass_seed.
+RunPass = Callable[[list[int], int, int], object]
 
 
 class _LossCall(NamedTuple):
     weight_sum: float
     target_count: int
     unignored_count: int
+    sample_count: int
     weight: Any
     target_location: tuple[int, ...]
 
@@ -41,14 +47,20 @@ class _LossCall(NamedTuple):
 _CallsByBatch = dict[int, list[_LossCall]]
 
 
+def _identify_site(*arguments: Any) -> str | None:
+    """Return a name for the class weights and the source lines of a weighted mean, else None."""
+    _, _, weight, reduction, _ = arguments
+    if weight is None or reduction != MEAN_REDUCTION:
+        return None
+    return compute_object_digest([compute_tensor_digest(weight), list_caller_lines()])[:16]
+
+
 def _register_call(context: PassContext, *arguments: Any) -> list[str]:
     """Count a weighted mean, and return its keys in the order in which their estimates apply.
 
     The last key is that of all calls with these class weights. "KEY#N" is the Nth call with KEY.
     """
-    inputs, targets, weight, reduction, _ = arguments
-    if weight is None or reduction != MEAN_REDUCTION:
-        return []
+    inputs, targets, weight, _, _ = arguments
     digest, tensors = compute_tensor_digest(weight), context.tensors
     identity = [
         locate_targets(targets, tensors),
@@ -61,15 +73,20 @@ def _register_call(context: PassContext, *arguments: Any) -> list[str]:
 
 
 def run_weighted_loss(
-    mean_weights: Mapping[str, float], context: PassContext, operator: Any, *arguments: Any
+    means: ClassWeightMeans, context: PassContext, operator: Any, *arguments: Any
 ) -> Any:
-    """Run nll_loss_forward with the divisor of the call's first key that is in mean_weights."""
+    """Run nll_loss_forward with the divisor of the call's first key that has an estimate."""
     inputs, targets, weight, _, ignore_index = arguments
+    if (site := _identify_site(*arguments)) is None or site in means.sample_sites:
+        return operator(*arguments)
+    mean_weights, count = means.per_target, targets.numel()
+    if site in means.ragged_sites:
+        mean_weights, count = means.per_sample, context.sample_count
     keys = _register_call(context, *arguments)
     if not (mean_weight := next(filter(None, map(mean_weights.get, keys)), None)):
         return operator(*arguments)
     total, weight_sum = operator(inputs, targets, weight, SUM_REDUCTION, ignore_index)
-    weight_sum.fill_(mean_weight * targets.numel())  # The backward pass divides by it too.
+    weight_sum.fill_(mean_weight * count)  # The backward pass divides by it too.
     return total / weight_sum, weight_sum
 
 
@@ -79,12 +96,13 @@ def _merge_calls(batches: _CallsByBatch) -> _LossCall:
         weight_sum=fsum(call.weight_sum for call in calls),
         target_count=sum(call.target_count for call in calls),
         unignored_count=sum(call.unignored_count for call in calls),
+        sample_count=sum(call.sample_count for call in calls),
     )
 
 
 def _has_sparse_targets(batches: _CallsByBatch) -> bool:
     total = _merge_calls(batches)
-    return total.unignored_count < MAX_SPARSE_FRACTION * total.target_count
+    return total.unignored_count < MAX_SPARSE_FRACTION * max(total.target_count, total.sample_count)
 
 
 class ClassWeightEstimator:
@@ -93,15 +111,23 @@ class ClassWeightEstimator:
         self._pass_calls: defaultdict[str, list[_LossCall]] = defaultdict(list)
         self._batches: defaultdict[str, _CallsByBatch] = defaultdict(dict)
         self._digests: dict[str, str] = {}  # Of the class weights, by key.
-        self._batch_count = 0
+        self._batch_count = self._sample_count = 0
+        self._sites: set[str] = set()  # Of all trial passes.
+        self._pass_target_counts: defaultdict[str, list[int]] = defaultdict(list)  # By site.
+        self._classifier = SiteClassifier()
+        self._sample_sites: list[str] = []
 
     def record_loss(self, context: PassContext, operator: Any, *arguments: Any) -> Any:
         result, (_, targets, weight, _, ignore_index) = operator(*arguments), arguments
-        if keys := _register_call(context, *arguments):
+        if (site := _identify_site(*arguments)) and site not in self._sample_sites:
+            self._sites.add(site)
+            self._pass_target_counts[site].append(targets.numel())
+            keys = _register_call(context, *arguments)
             call = _LossCall(
                 result[1].item(),
                 targets.numel(),
                 int((targets != ignore_index).sum()),
+                self._sample_count,
                 weight,
                 tuple(locate_targets(targets, context.tensors)),
             )
@@ -111,13 +137,30 @@ class ClassWeightEstimator:
                 self._digests[key] = keys[-1]
         return result
 
-    def estimate_means(self, run_pass: RunPass) -> dict[str, float]:
-        """Return the mean weight of a target, by key. run_pass must call record_loss."""
-        if not self._call_counts:
-            return {}
+    def has_calls(self) -> bool:
+        return bool(self._sites)
+
+    def list_call_keys(self, run_pass: RunPass) -> set[str]:
+        """Return the keys of the calls on the first batch of estimate_means."""
+        return set(self._record_pass(run_pass, 1, 1))
+
+    def _classify_sites(self, run_pass: RunPass) -> None:
+        positions = list(range(SITE_BATCH_SIZE))
+        for seed in range(1, 1 + MIN_BATCH_COUNT):
+            with suppress(Exception, SystemExit):  # A model may need more, or distinct, samples.
+                counts = self._count_targets(run_pass, positions, seed, seed)
+                copied_counts = self._count_targets(run_pass, positions * COPY_COUNT, seed, seed)
+                self._classifier.add_pair(counts, copied_counts)
+            if all(map(self._classifier.is_settled, self._sites)):
+                break
+        self._sample_sites = self._classifier.list_sample_sites()
+
+    def estimate_means(self, run_pass: RunPass) -> ClassWeightMeans:
+        """run_pass must call record_loss."""
+        self._classify_sites(run_pass)
         for seed in range(1, 1 + MIN_BATCH_COUNT):
             with suppress(Exception, SystemExit):  # A model may need more samples.
-                run_pass(SMALL_BATCH_SIZE, seed, seed)
+                self._record_pass(run_pass, seed, seed, SMALL_BATCH_SIZE)
         for seed in range(1, 1 + MAX_BATCH_COUNT):
             self._batch_count = seed
             for key, calls in self._record_pass(run_pass, seed, seed).items():
@@ -132,16 +175,27 @@ class ClassWeightEstimator:
             and not self._is_ambiguous(key)
         }
         fractions = self._estimate_labeled_fractions(run_pass, list(totals))
-        return {
-            key: fractions.get(key, 1) * total.weight_sum / max(total.target_count, 1)
-            for key, total in totals.items()
-        }
+        sums = {key: fractions.get(key, 1) * total.weight_sum for key, total in totals.items()}
+        return ClassWeightMeans(
+            {key: sums[key] / max(total.target_count, 1) for key, total in totals.items()},
+            {key: sums[key] / total.sample_count for key, total in totals.items()},
+            tuple(self._classifier.list_ragged_sites()),
+            tuple(self._sample_sites),
+        )
+
+    def _count_targets(
+        self, run_pass: RunPass, positions: list[int], sample_seed: int, pass_seed: int
+    ) -> Mapping[str, list[int]]:
+        self._pass_calls, self._pass_target_counts = defaultdict(list), defaultdict(list)
+        self._sample_count = len(positions)
+        run_pass(positions, sample_seed, pass_seed)
+        return self._pass_target_counts
 
     def _record_pass(
-        self, run_pass: RunPass, sample_seed: int, pass_seed: int
+        self, run_pass: RunPass, sample_seed: int, pass_seed: int, sample_count: int = BATCH_SIZE
     ) -> Mapping[str, list[_LossCall]]:
-        self._pass_calls = defaultdict(list)
-        run_pass(BATCH_SIZE, sample_seed, pass_seed)
+        counts = self._count_targets(run_pass, list(range(sample_count)), sample_seed, pass_seed)
+        self._classifier.add_pass(counts, sample_count)
         return self._pass_calls
 
     def _has_fixed_weights(self, key: str) -> bool:
@@ -190,3 +244,48 @@ class ClassWeightEstimator:
             for key, repeat_count in repeat_counts.items()
             if repeat_count
         }
+
+
+def _merge_means(first: ClassWeightMeans, later: ClassWeightMeans) -> ClassWeightMeans:
+    """Add the calls of later. An index among all calls of their class weights is then ambiguous."""
+
+    def merge_values(values: dict[str, float], later_values: dict[str, float]) -> dict[str, float]:
+        digests = {key for key in later_values if " " not in key and "#" not in key}
+        return {
+            key: value
+            for key, value in (later_values | values).items()
+            if key in digests or key.partition("#")[0] not in digests
+        }
+
+    return ClassWeightMeans(
+        merge_values(first.per_target, later.per_target),
+        merge_values(first.per_sample, later.per_sample),
+        tuple(sorted({*first.ragged_sites, *later.ragged_sites})),
+        tuple(sorted({*first.sample_sites, *later.sample_sites})),
+    )
+
+
+def estimate_all_steps(
+    estimator: ClassWeightEstimator, run_pass: Callable[..., object], step_counts: Sequence[int]
+) -> ClassWeightMeans | None:
+    """Estimate the calls of the first step, and those that only passes after step_counts make.
+
+    run_pass takes the estimator that must record it, a step count, and the arguments of RunPass.
+    """
+    if not estimator.has_calls():
+        return None
+    means = estimator.estimate_means(partial(run_pass, estimator, 0))
+    known_keys: set[str] = set()
+    estimate_count = 0
+    for step_count in [0, *reversed(step_counts)] if step_counts else ():
+        estimator = ClassWeightEstimator()
+        run_step_pass = partial(run_pass, estimator, step_count)
+        with suppress(Exception, SystemExit):  # The job may end before a step that raises.
+            new_keys = estimator.list_call_keys(run_step_pass) - known_keys
+            known_keys |= new_keys
+            if step_count and new_keys - means.per_target.keys():
+                estimate_count += 1
+                means = _merge_means(means, estimator.estimate_means(run_step_pass))
+        if estimate_count == MAX_LATER_ESTIMATE_COUNT:
+            break
+    return means

@@ -38,6 +38,15 @@ class ModelLayout(Struct, frozen=True):
     carries_modes: bool = False  # A pass starts with the modules' modes after the previous step.
 
 
+class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):
+    """The expected divisors of the calls of a weighted loss. See tasks.pytorch_class_weights."""
+
+    per_target: dict[str, float] = {}  # By the key of a call.
+    per_sample: dict[str, float] = {}
+    ragged_sites: tuple[str, ...] = ()  # Their target count varies, so they use per_sample.
+    sample_sites: tuple[str, ...] = ()  # Each call covers one sample, and keeps its own divisor.
+
+
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
     format_version: int
     torch_version: str
@@ -57,7 +66,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     modules: dict[str, list[str]] = {}  # The chunks of Factory.modules.
     layout: ModelLayout | None = None  # This and the following fields exist from revision 4.
     dataset_digest: str | None = None  # Of the samples in memory. It stops a resume on others.
-    mean_class_weights: dict[str, float] = {}  # See tasks.pytorch_class_weights.
+    mean_class_weights: ClassWeightMeans | None = None
     sample_digest: str | None = None  # Of some collated samples. None if a read raised.
     previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
 

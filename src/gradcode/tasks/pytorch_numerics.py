@@ -167,6 +167,7 @@ def select_implementation(
 @dataclass
 class PassContext:
     tensors: list[torch.Tensor] = field(default_factory=list)  # The parameters and the batch.
+    sample_count: int = 0
     loss_call_counts: Counter[str] = field(default_factory=Counter)
 
 

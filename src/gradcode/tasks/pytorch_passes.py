@@ -115,6 +115,7 @@ class PassRunner:
         with self.load_state(weights, batch.step_count):
             values = deepcopy(batch.values)  # A model may modify its inputs in place.
             with compute_reproducibly(batch.seed, policy), torch.enable_grad():
+                policy.pass_context.sample_count = batch.sample_count
                 loss = self.compute_training_loss(values, policy)
                 loss = loss * (batch.sample_count / batch_size)
                 loss.backward()

@@ -15,15 +15,16 @@ from gradcode.tasks.pytorch_batches import (
     list_tensors,
     run_model,
 )
-from gradcode.tasks.pytorch_class_weights import ClassWeightEstimator
+from gradcode.tasks.pytorch_class_weights import ClassWeightEstimator, estimate_all_steps
 from gradcode.tasks.pytorch_inspection import list_changed_paths, list_clock_calls, read_values
+from gradcode.tasks.pytorch_manifest import ClassWeightMeans, ModelLayout
 from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch_passes import (
     Batch,
     PassRunner,
     compute_state_digest,
 )
-from gradcode.tasks.pytorch_trial import OTHER_BATCH_SIZE, TRIAL_BATCH_SIZE
+from gradcode.tasks.pytorch_trial import OTHER_BATCH_SIZE, PROBED_STEP_COUNTS, TRIAL_BATCH_SIZE
 
 DATASET_TRIAL_SIZE = 256
 PURITY_ADVICE = (
@@ -55,20 +56,33 @@ def compute_trial_digest(
 def estimate_class_weights(
     estimator: ClassWeightEstimator,
     runner: PassRunner,
+    layout: ModelLayout,
     source: BatchSource,
     weights: FloatArray,
     policy: OperatorPolicy,
-) -> dict[str, float]:
+) -> ClassWeightMeans | None:
     """policy must have passed the losses of the earlier trial batches to estimator."""
 
-    def run_pass(sample_count: int, sample_seed: int, seed: int) -> None:
+    def run_pass(
+        recorder: ClassWeightEstimator,
+        step_count: int,
+        positions: list[int],
+        sample_seed: int,
+        seed: int,
+    ) -> None:
+        policy.run_loss = recorder.record_loss
         values = deepcopy(
-            source.draw_batch(sample_count, sample_seed, policy, augmentation_seed=seed)
+            source.draw_batch(max(positions) + 1, sample_seed, policy, positions, seed)
         )
-        with runner.load_state(weights, 0), compute_reproducibly(seed, policy), torch.enable_grad():
+        with (
+            runner.load_state(weights, step_count),
+            compute_reproducibly(seed, policy),
+            torch.enable_grad(),
+        ):
             runner.compute_training_loss(values, policy)
 
-    return estimator.estimate_means(run_pass)
+    counts_steps = any(not name.endswith("num_batches_tracked") for name in layout.counters)
+    return estimate_all_steps(estimator, run_pass, PROBED_STEP_COUNTS if counts_steps else [])
 
 
 def _compute_tree_digests(tree: Any) -> list[Any]:
