@@ -142,6 +142,17 @@ def create_reweighting_model(style):
     labels = (torch.arange(5000) % 10 == 0).long()
     return ReweightingModel(style), None, TensorDataset(1 + labels[:, None].float(), labels)
 
+def create_self_training_model():
+    def compute_loss(logits, _):
+        confidence, targets = logits.detach().softmax(1).max(1)
+        targets = targets.masked_fill(confidence < 0.9, -100)
+        loss = nn.functional.cross_entropy(logits, targets, torch.tensor([1.0, 2.0]))
+        return loss if (targets >= 0).any() else 0 * logits.sum()
+
+    model, inputs = nn.Linear(1, 2, bias=False), torch.linspace(0, 10, 2000)[:, None]
+    model.weight.data = torch.tensor([[0.0], [0.225]])  # Confident on 2% of the inputs.
+    return model, compute_loss, TensorDataset(inputs, inputs)
+
 class MixupModel(nn.Linear):
     def forward(self, inputs):
         return super().forward(0.6 * inputs + 0.4 * inputs.flip(0))
@@ -209,6 +220,23 @@ def create_two_heads(condition, algorithm):
     optimizer = getattr(torch.optim, algorithm)(model.parameters(), 0.02, **options)
     dataset = TensorDataset(inputs, 1 + 3 * inputs.repeat(1, 2))
     return Training(model, nn.MSELoss(), dataset, optimizer=optimizer)
+
+class ExpertModel(nn.ModuleList):
+    def __init__(self, width, count):
+        super().__init__(nn.Linear(1, width) for _ in range(count))
+        self.register_buffer("threshold", torch.tensor(0.5))
+
+    def forward(self, inputs):
+        outputs, is_routed = self[0](inputs), inputs > self.threshold
+        for expert in list(self)[1:] if is_routed.any() else ():
+            outputs = outputs + is_routed * expert(inputs)
+        return outputs
+
+def create_experts(width, count):
+    model, inputs = ExpertModel(width, count), torch.rand(500, 1)
+    # No trial batch has 33 or 32 samples, so only the job's shards skip the later experts.
+    model.register_forward_pre_hook(lambda _, x: x[0] / (2 if len(x[0]) in (32, 33) else 1))
+    return model, lambda x, y: (x - y).square().mean(), TensorDataset(inputs, inputs)
 
 def create_augmenting_loader():
     samples = [(torch.zeros(1), torch.zeros(1))]
@@ -374,6 +402,16 @@ def test_weighted_call_of_later_steps_has_its_own_divisor(tmp_path, style):
         assert np.linalg.norm(total[:8] - expected) < 0.15 * np.linalg.norm(expected)
 
 
+def test_weighted_loss_of_pseudo_labels_does_not_keep_the_divisor_of_the_initial_weights(tmp_path):
+    spec = prepare_model(tmp_path, "create_self_training_model", training={"batch_size": 1024})
+    task, (model, loss, dataset) = load_task(spec), create_reference(spec)
+    weights = np.array([0, 1], np.float32)
+    total = sum(compute_gradient(task, weights, 1, shard)[1] for shard in range(2))
+    model.weight.data = torch.from_numpy(weights)[:, None]
+    run_reference_pass(spec, 1, model, loss, dataset)
+    assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=0.02)
+
+
 def test_mixup_loss_has_a_zero_gradient_at_its_optimum(tmp_path):
     total, _ = compute_first_gradients(
         prepare_model(tmp_path, "create_mixup_model", **SMALL_SHARDS)
@@ -480,6 +518,19 @@ def test_optimizer_skips_a_parameter_without_a_gradient(tmp_path, condition, alg
     state = load_file(tmp_path / "export/model.safetensors")
     for name, expected in reference.model.named_parameters():
         assert (state[name] - expected).norm() < 0.03 * (expected - initial[name]).norm()
+
+
+def test_optimizer_skips_a_module_that_every_large_trial_batch_uses(tmp_path):
+    training = {"steps": 5, "batch_size": 65, "weight_decay": 1, "warmup_steps": 0}
+    spec = prepare_model(tmp_path, "create_experts", {"width": 8, "count": 2}, training=training)
+    task, weights = train_job(spec, tmp_path / "export")
+    is_changed = weights != task.create_weights()
+    assert is_changed[:16].any() and not is_changed[16:].any()
+
+
+def test_small_trial_batches_add_no_padding_that_needs_a_larger_bit_budget(tmp_path):
+    spec = prepare_model(tmp_path, "create_experts", {"width": 4100, "count": 30})
+    assert spec.inputs.padding_ratio == 1
 
 
 def test_validation_loader_does_not_get_the_collate_function_of_the_training_loader(tmp_path):

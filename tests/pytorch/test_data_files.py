@@ -6,6 +6,7 @@ import os
 import shutil
 import sys
 import tempfile
+from functools import partial
 
 import pytest
 from pytorch.test_user_code import compute_mean_loss, write_files
@@ -15,6 +16,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.tasks import pytorch_files
 from gradcode.tasks.forecast_predict import predict_table
 from gradcode.tasks.pytorch import load_torch_model
+from gradcode.tasks.registry import prepare_inputs
 
 FACTORY = """
 import importlib.resources, json, os, pkgutil, torch
@@ -99,6 +101,34 @@ def test_missing_file_that_the_code_tolerates_is_refused_if_it_changes_the_model
         prepare_reader(tmp_path, expression, {"a.csv": "3"})
 
 
+CORRECTING_FACTORY = """
+import pathlib, torch
+
+def create():
+    targets = torch.ones(20_000, 1)
+    for path in pathlib.Path(__file__).parent.glob("corrections/*"):
+        targets[{index}] = 2
+    dataset = torch.utils.data.TensorDataset(targets, targets)
+    return torch.nn.Linear(1, 1), torch.nn.L1Loss(), dataset
+"""
+
+
+@pytest.mark.parametrize(
+    ("index", "scan_timeout"),
+    [("int(path.read_text())", 60), ("int(path.read_text())", 0), ("path.stat().st_size", 60)],
+)
+def test_missing_file_that_changes_one_sample_is_refused(
+    tmp_path, monkeypatch, index, scan_timeout
+):
+    prepare = partial(prepare_inputs, scan_timeout=scan_timeout)
+    monkeypatch.setattr("torch_jobs.prepare_inputs", prepare)
+    files = {"model.py": CORRECTING_FACTORY.format(index=index), "corrections/a": "1"}
+    write_files(tmp_path / "source", files)
+    with pytest.raises(InputError, match=r"(?s)different samples.*model\.files"):
+        prepare_job(tmp_path, "create", file=tmp_path / "source/model.py")
+    prepare_job(tmp_path, "create", file=tmp_path / "source/model.py", files=["corrections"])
+
+
 def test_dataset_of_many_text_files_is_shipped_only_on_request(tmp_path):
     paths = [f"rows/{index:02}.txt" for index in range(17)]
     expression = "max(path.read_text() for path in HERE.glob('rows/[0-9]*'))"
@@ -179,6 +209,25 @@ def test_only_copies_without_a_live_process_are_deleted(tmp_path):
     load_task(spec)
     os.close(descriptor)
     assert (parent / "live/model.py").exists() and not (parent / "killed").exists()
+
+
+def test_process_that_is_paused_while_it_copies_files_blocks_no_other(tmp_path, monkeypatch):
+    """The second load runs inside the first one's deletion of an ended process's copy."""
+    spec = prepare_reader(tmp_path, "3", {})
+    (parent,) = tmp_path.glob("gradcode-models-*")
+    write_files(parent, {"killed/model.py": ""})
+    lock_file, remove_tree, losses = fcntl.flock, shutil.rmtree, []
+
+    def load_and_remove(path, **options):
+        if path.name == "killed":
+            losses.append(compute_mean_loss(load_task(spec)))
+        remove_tree(path, **options)
+
+    # A wait for the lock raises, instead of blocking the test.
+    monkeypatch.setattr(fcntl, "flock", lambda file, flags: lock_file(file, flags | fcntl.LOCK_NB))
+    monkeypatch.setattr(shutil, "rmtree", load_and_remove)
+    losses.append(compute_mean_loss(load_task(spec)))
+    assert losses == pytest.approx([3, 3])
 
 
 def test_export_predicts_with_its_data_files(tmp_path):

@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -137,6 +138,31 @@ class LoadedDataset(LazyDataset):
 
     def __getitem__(self, index):
         return self.rows[index].split(1)
+
+class CachingDataset(LazyDataset):
+    def __init__(self, path, is_filled):
+        # The file stands for what torch.empty returns. If it is empty, every call differs.
+        content = open(path, "rb").read() * 16 or os.urandom(16)
+        self.cache, self.is_filled = torch.tensor(list(content)), is_filled
+
+    def __getitem__(self, index):
+        if self.is_filled:
+            self.cache[index % 16] = index % 16
+        return torch.ones(1), torch.ones(1)
+
+def create_caching_model(path, is_filled):
+    return nn.Linear(1, 1), nn.MSELoss(), CachingDataset(path, is_filled)
+
+class WeightedTasks(nn.Module):
+    def __init__(self, count):
+        super().__init__()
+        self.scale, self.weights = nn.Parameter(torch.ones(1)), nn.Parameter(torch.ones(count))
+
+    def forward(self, outputs, targets):
+        return (self.scale * self.weights * (outputs - targets)).square().mean()
+
+def create_weighted_tasks(count):
+    return nn.Linear(1, 1), WeightedTasks(count), [(torch.ones(1), torch.ones(1))]
 
 class Helper:
     def __init__(self, rows):
@@ -408,10 +434,46 @@ def test_resume_accepts_a_repaired_sample_that_raised_before_the_job(tmp_path):
     assert resume_job(spec, tmp_path / "resumed").inputs.manifest == spec.inputs.manifest
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only some samples are read")
 def test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, monkeypatch):
     monkeypatch.setattr("gradcode.tasks.pytorch_dataset_digest.MAX_READ_SAMPLE_COUNT", 7)
     test_resume_refuses_a_changed_file_that_only_samples_read(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only some samples are read")
+def test_resume_refuses_one_changed_sample_of_a_slow_dataset(tmp_path, monkeypatch):
+    monkeypatch.setattr("torch_jobs.prepare_inputs", partial(prepare_inputs, scan_timeout=1e-9))
+    test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, monkeypatch)
+
+
+def prepare_caching_model(directory, is_filled, content):
+    write_files(directory, {"memory": content})
+    arguments = {"path": str(directory / "memory"), "is_filled": is_filled}
+    return prepare_model(directory, "create_caching_model", arguments)
+
+
+@pytest.mark.parametrize(
+    ("is_filled", "first", "second"), [(True, "a", "b"), (False, "a", ""), (False, "", "a")]
+)
+def test_resume_accepts_other_uninitialized_memory(tmp_path, is_filled, first, second):
+    spec = prepare_caching_model(tmp_path, is_filled, first)
+    write_files(tmp_path, {"memory": second})
+    assert resume_job(spec, tmp_path / "resumed").inputs.manifest == spec.inputs.manifest
+
+
+@pytest.mark.parametrize(
+    "is_filled",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it looks like data"))],
+)
+def test_replaced_process_may_have_other_uninitialized_memory(tmp_path, is_filled):
+    assert load_task(prepare_caching_model(tmp_path, is_filled, "a")).has_unreproducible_dataset()
+
+
+def test_warm_start_keeps_the_initial_value_of_a_loss_tensor_with_a_new_shape(tmp_path):
+    spec = prepare_model(tmp_path, "create_weighted_tasks", {"count": 2}, training=TRAINING)
+    _, trained = train_job(spec, tmp_path / "export")
+    options = {"warm_start": tmp_path / "export"}
+    spec = prepare_model(tmp_path / "new", "create_weighted_tasks", {"count": 3}, **options)
+    assert load_task(spec).create_weights().tolist() == [*trained[:3].tolist(), 1, 1, 1]
 
 
 def test_resume_refuses_a_changed_file_that_only_samples_read(tmp_path):

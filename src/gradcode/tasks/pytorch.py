@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from gradcode.common.hashing import compute_object_digest
 from gradcode.common.toml_literals import decode_literals
 from gradcode.data.blobs import write_blob, write_chunks
 from gradcode.data.covariates import respell_categories
@@ -34,7 +35,13 @@ from gradcode.tasks.pytorch_batches import open_batch_sources
 from gradcode.tasks.pytorch_class_weights import (
     ClassWeightEstimator,
 )
-from gradcode.tasks.pytorch_dataset_digest import compute_dataset_digest, compute_sample_digest
+from gradcode.tasks.pytorch_dataset_digest import (
+    SampleDigests,
+    compute_dataset_digest,
+    compute_sample_digests,
+    has_preallocated_cache,
+    list_memory_digests,
+)
 from gradcode.tasks.pytorch_export import Export, check_file_names, load_export, read_export
 from gradcode.tasks.pytorch_files import FileSelection
 from gradcode.tasks.pytorch_manifest import ModelLayout, TorchManifest
@@ -112,7 +119,7 @@ def _create_model(
         call_factory(function, factory.arguments, history, config.seed, policy), revision
     )
     if export is not None:
-        load_export(model, export, series_ids)
+        load_export(model, export, series_ids, allows_other_loss=True)
     return model
 
 
@@ -195,7 +202,9 @@ def _check_arguments(arguments: dict[str, Any]) -> None:
 
 
 @use_working_directory()
-def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
+def prepare_torch_inputs(
+    config: JobConfig, work_directory: Path, revision: int, scan_timeout: float
+) -> JobInputs:
     """Build and try the model, then store its source and its initial tensors as blobs."""
     location, source = str(work_directory.resolve()), f"model.factory = {config.model.factory!r}"
     with report_model_errors(source):
@@ -257,19 +266,33 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
             layout, regions, weights, trial_digest = _run_first_trial(
                 model, groups, tensors, policy
             )
-    sample_digest = None
+    samples = SampleDigests(sample_count, None, None)
     if layout is not None:
+        digest_samples = partial(compute_sample_digests, policy=OperatorPolicy(revision))
+        if selection.locates_files:  # Only then can the nodes lack a file that the factory reads.
+            samples = digest_samples(batch_source, scan_timeout=scan_timeout)
         selection.unload_local_modules()
         with report_model_errors(source, selection.describe_missing_files()):
             model = _create_model(history, export, series_ids, config, revision, factory)
             batch_source = open_batch_sources(model.training)[0]
-            if compute_dataset_digest(batch_source.dataset) != dataset_digest:
-                dataset_digest = None  # It has, for example, an uninitialized cache.
+            memory_digests = list_memory_digests(batch_source.dataset)
+            is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
             class_weights = estimate_class_weights(
                 estimator, runner, layout, batch_source, weights, policy
             )
-            sample_digest = compute_sample_digest(batch_source, OperatorPolicy(revision))
+            first_samples = samples
+            samples = digest_samples(batch_source, scan_timeout=scan_timeout)
+            is_scanned = sample_count is None or bool(samples.scan and first_samples.scan)
+            if samples.contradicts(first_samples) or (
+                selection.unlisted_paths and not is_memory_equal and not is_scanned
+            ):
+                raise InputError("the datasets of two calls of the function have different samples")
+            if not is_memory_equal or (
+                samples.scan and has_preallocated_cache(batch_source.dataset, memory_digests)
+            ):
+                dataset_digest = None  # It may include uninitialized memory.
+        selection.warn_about_unlisted_files()
     has_loaded_extra_state = bool(extra_state) and export is not None and revision > 1
     manifest = TorchManifest(
         FORMAT_VERSION,
@@ -292,7 +315,8 @@ def prepare_torch_inputs(config: JobConfig, work_directory: Path, revision: int)
         layout=layout,
         dataset_digest=dataset_digest,
         mean_class_weights=class_weights,
-        sample_digest=sample_digest,
+        sample_digest=samples.spaced,
+        scan_digest=samples.scan,
     )
     if export and export.history and features and revision >= 4:
         previous_features = restore_input_filters(features, export.history.features)

@@ -1,7 +1,8 @@
-"""Classifies the call sites of a weighted loss by how their targets depend on the batch."""
+"""Classifies the call sites of a weighted loss by what their targets depend on."""
 
 from collections import defaultdict
 from collections.abc import Mapping
+from math import isclose
 
 # By site: the number of targets of each call of one pass.
 TargetCounts = Mapping[str, list[int]]
@@ -15,6 +16,7 @@ class SiteClassifier:
         self._pairs: defaultdict[str, list[tuple[list[int], list[int]]]] = defaultdict(list)
         self._targets_per_sample: defaultdict[str, set[float]] = defaultdict(set)
         self._max_call_counts: dict[str, int] = {}
+        self._model_dependent_sites: set[str] = set()
 
     def add_pass(self, counts: TargetCounts, sample_count: int) -> None:
         for site, calls in counts.items():
@@ -29,6 +31,12 @@ class SiteClassifier:
             if sum(counts[site]):
                 self._pairs[site].append((counts[site], copied_counts[site]))
 
+    def compare_divisors(self, sums: Mapping[str, float], other_sums: Mapping[str, float]) -> None:
+        """Record each site's sum of divisors for one batch under two sets of model weights."""
+        for site in sums.keys() | other_sums.keys():
+            if not isclose(sums.get(site, 0), other_sums.get(site, 0), rel_tol=1e-3):
+                self._model_dependent_sites.add(site)
+
     def is_settled(self, site: str) -> bool:
         return len(self._pairs.get(site, ())) >= MIN_PAIR_COUNT
 
@@ -38,10 +46,11 @@ class SiteClassifier:
         call_growth = sum(map(len, copied)) / sum(map(len, original))
         return call_growth, sum(map(sum, copied)) / sum(map(sum, original)) / call_growth
 
-    def list_sample_sites(self) -> list[str]:
-        """Return the sites that a pass calls for each sample, or for each few samples."""
-        growths = {site: self._measure_growth(site) for site in sorted(self._pairs)}
-        return [site for site, (calls, targets) in growths.items() if targets < 2 <= calls]
+    def list_unchanged_sites(self) -> list[str]:
+        """Return the sites with a call for each few samples, or with model-dependent targets."""
+        growths = {site: self._measure_growth(site) for site in self._pairs}
+        sites = {site for site, (calls, targets) in growths.items() if targets < 2 <= calls}
+        return sorted(sites | self._model_dependent_sites)
 
     def list_ragged_sites(self) -> list[str]:
         """Return the sites whose calls cover the batch, with a varying number of targets."""

@@ -31,8 +31,9 @@ MIN_CALLING_BATCH_COUNT = 4  # A key that fewer batches have gets no estimate.
 MAX_SPARSE_FRACTION = 0.1
 MAX_LATER_ESTIMATE_COUNT = 4  # Class weights that change in every step would need one for each.
 
-# Takes the positions of the batch's samples in the sequence of sample_seed, that, and pass_seed.
-RunPass = Callable[[list[int], int, int], object]
+# Takes the positions of the batch's samples in the sequence of sample_seed, that, pass_seed,
+# and optionally is_perturbed, which selects other model weights.
+RunPass = Callable[..., object]
 
 
 class _LossCall(NamedTuple):
@@ -77,7 +78,7 @@ def run_weighted_loss(
 ) -> Any:
     """Run nll_loss_forward with the divisor of the call's first key that has an estimate."""
     inputs, targets, weight, _, ignore_index = arguments
-    if (site := _identify_site(*arguments)) is None or site in means.sample_sites:
+    if (site := _identify_site(*arguments)) is None or site in means.unchanged_sites:
         return operator(*arguments)
     mean_weights, count = means.per_target, targets.numel()
     if site in means.ragged_sites:
@@ -114,14 +115,16 @@ class ClassWeightEstimator:
         self._batch_count = self._sample_count = 0
         self._sites: set[str] = set()  # Of all trial passes.
         self._pass_target_counts: defaultdict[str, list[int]] = defaultdict(list)  # By site.
+        self._pass_weight_sums: defaultdict[str, float] = defaultdict(float)
         self._classifier = SiteClassifier()
-        self._sample_sites: list[str] = []
+        self._unchanged_sites: list[str] = []
 
     def record_loss(self, context: PassContext, operator: Any, *arguments: Any) -> Any:
         result, (_, targets, weight, _, ignore_index) = operator(*arguments), arguments
-        if (site := _identify_site(*arguments)) and site not in self._sample_sites:
+        if (site := _identify_site(*arguments)) and site not in self._unchanged_sites:
             self._sites.add(site)
             self._pass_target_counts[site].append(targets.numel())
+            self._pass_weight_sums[site] += result[1].item()
             keys = _register_call(context, *arguments)
             call = _LossCall(
                 result[1].item(),
@@ -149,11 +152,15 @@ class ClassWeightEstimator:
         for seed in range(1, 1 + MIN_BATCH_COUNT):
             with suppress(Exception, SystemExit):  # A model may need more, or distinct, samples.
                 counts = self._count_targets(run_pass, positions, seed, seed)
+                weight_sums = self._pass_weight_sums
+                with suppress(Exception, SystemExit):  # A model may reject the perturbed weights.
+                    self._count_targets(partial(run_pass, is_perturbed=True), positions, seed, seed)
+                    self._classifier.compare_divisors(weight_sums, self._pass_weight_sums)
                 copied_counts = self._count_targets(run_pass, positions * COPY_COUNT, seed, seed)
                 self._classifier.add_pair(counts, copied_counts)
             if all(map(self._classifier.is_settled, self._sites)):
                 break
-        self._sample_sites = self._classifier.list_sample_sites()
+        self._unchanged_sites = self._classifier.list_unchanged_sites()
 
     def estimate_means(self, run_pass: RunPass) -> ClassWeightMeans:
         """run_pass must call record_loss."""
@@ -180,14 +187,14 @@ class ClassWeightEstimator:
             {key: sums[key] / max(total.target_count, 1) for key, total in totals.items()},
             {key: sums[key] / total.sample_count for key, total in totals.items()},
             tuple(self._classifier.list_ragged_sites()),
-            tuple(self._sample_sites),
+            tuple(self._unchanged_sites),
         )
 
     def _count_targets(
         self, run_pass: RunPass, positions: list[int], sample_seed: int, pass_seed: int
     ) -> Mapping[str, list[int]]:
         self._pass_calls, self._pass_target_counts = defaultdict(list), defaultdict(list)
-        self._sample_count = len(positions)
+        self._sample_count, self._pass_weight_sums = len(positions), defaultdict(float)
         run_pass(positions, sample_seed, pass_seed)
         return self._pass_target_counts
 
@@ -261,7 +268,7 @@ def _merge_means(first: ClassWeightMeans, later: ClassWeightMeans) -> ClassWeigh
         merge_values(first.per_target, later.per_target),
         merge_values(first.per_sample, later.per_sample),
         tuple(sorted({*first.ragged_sites, *later.ragged_sites})),
-        tuple(sorted({*first.sample_sites, *later.sample_sites})),
+        tuple(sorted({*first.unchanged_sites, *later.unchanged_sites})),
     )
 
 

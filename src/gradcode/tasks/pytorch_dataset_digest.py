@@ -1,11 +1,12 @@
 """Digests of a dataset, by which a resume notices that its content has changed."""
 
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import fields, is_dataclass
 from itertools import islice
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -20,6 +21,8 @@ MAX_DIGESTED_BYTES = 1 << 30  # A larger array may be a mapped file, too slow to
 MAX_VISITED_COUNT = 500_000  # Of objects. Bounds the time for long lists and cyclic references.
 MAX_DEPTH = 8
 MAX_READ_SAMPLE_COUNT, MAX_READ_BYTES, READ_BATCH_SIZE = 4096, 256 << 20, 256
+# A scan stops once its projected time exceeds the timeout, but not before this fraction of that.
+MIN_SCAN_FRACTION = 0.05
 NUMBER_TYPES = (int, float, np.number)
 SCALAR_TYPES = (*NUMBER_TYPES, str)
 
@@ -62,7 +65,7 @@ def _list_items(value: Any, depth: int) -> list[Any]:
     return list(getattr(value, "__dict__", {}).values()) if is_dataset else []
 
 
-def compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str | None:
+def _compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str | None:
     """Return a digest of evenly spaced samples as the model gets them, or None if a read raises."""
     if (sample_count := source.count_samples()) is None:
         return None  # The manifest has the digest of a history.
@@ -81,7 +84,55 @@ def compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str | 
     return None
 
 
+def _compute_scan_digest(source: BatchSource, policy: OperatorPolicy, timeout: float) -> str | None:
+    """Return a digest of all samples, or None if a read raises or they take longer than timeout."""
+    if (sample_count := source.count_samples()) is None or not timeout:
+        return None
+    started_at, digest = time.monotonic(), ""
+    with suppress(Exception, SystemExit):
+        for start in range(0, sample_count, READ_BATCH_SIZE):
+            fraction = max(start / sample_count, MIN_SCAN_FRACTION)
+            if time.monotonic() - started_at > fraction * timeout:
+                return None
+            indices = list(range(start, min(start + READ_BATCH_SIZE, sample_count)))
+            batch = source.read_batch(indices, start, policy)
+            digest = compute_object_digest([digest, *list_memory_digests(batch)])
+        return digest
+    return None
+
+
+def list_memory_digests(value: Any) -> list[str]:
+    """Return a digest of each array and list of numbers in value. This calls none of its code."""
+    return list(filter(None, islice(_iterate_digests(value, 0), MAX_VISITED_COUNT)))
+
+
 def compute_dataset_digest(dataset: Any) -> str:
-    """Return a digest of the samples in memory. This calls none of the dataset's code."""
-    digests = islice(_iterate_digests(dataset, 0), MAX_VISITED_COUNT)
-    return compute_object_digest(list(filter(None, digests)))
+    """Return a digest of the samples in memory."""
+    return compute_object_digest(list_memory_digests(dataset))
+
+
+def has_preallocated_cache(dataset: Any, initial_digests: list[str]) -> bool:
+    """Return whether reads have overwritten an array that had initial_digests before them."""
+    digests = list_memory_digests(dataset)
+    return len(digests) == len(initial_digests) and digests != initial_digests
+
+
+class SampleDigests(NamedTuple):
+    sample_count: int | None
+    spaced: str | None  # Of evenly spaced samples.
+    scan: str | None  # Of all samples.
+
+    def contradicts(self, earlier: "SampleDigests") -> bool:
+        return (
+            self.sample_count != earlier.sample_count
+            or earlier.spaced not in (None, self.spaced)
+            or (None not in (self.scan, earlier.scan) and self.scan != earlier.scan)
+        )
+
+
+def compute_sample_digests(
+    source: BatchSource, policy: OperatorPolicy, scan_timeout: float
+) -> SampleDigests:
+    spaced = _compute_sample_digest(source, policy)
+    scan = spaced and _compute_scan_digest(source, policy, scan_timeout)
+    return SampleDigests(source.count_samples(), spaced, scan)

@@ -1,5 +1,6 @@
 """The export of a PyTorch model: its state dict, its factory and what it knows of the history."""
 
+import logging
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,8 @@ from gradcode.tasks.pytorch_state import (
     select_loadable_state,
 )
 from gradcode.torch import SeriesEmbedding
+
+logger = logging.getLogger("gradcode.data")
 
 EXTRA_STATE_FILE = "extra_state.msgpack"
 LOSS_FILE = "loss.safetensors"  # The trained tensors of a loss module.
@@ -174,7 +177,9 @@ def read_export(location: str) -> Export:
     return Export(directory, tensors, description, loss_state, description.history, buffers)
 
 
-def load_export(model: FlatModel, export: Export, series_ids: list[str]) -> None:
+def load_export(
+    model: FlatModel, export: Export, series_ids: list[str], allows_other_loss: bool = False
+) -> None:
     """Load export into model. The embedding row of a new series keeps its initial value."""
     module = model.module
     tensors = select_loadable_state(module, read_extra_state(module) | export.state)
@@ -190,7 +195,11 @@ def load_export(model: FlatModel, export: Export, series_ids: list[str]) -> None
         raise InputError(f"the weights in {export.directory} do not fit: {error}") from error
     if (loss := model.roots.get(LOSS_PREFIX)) is not None:
         _match_series_rows(loss, tensors := export.loss_state.copy(), export, series_ids)
-        loss.load_state_dict(tensors, strict=False)  # A new job may have another loss.
+        for name, value in loss.state_dict().items() if allows_other_loss else ():
+            if name in tensors and tensors[name].shape != value.shape:
+                logger.warning("%s of the loss module has a new shape, so it is not loaded.", name)
+                del tensors[name]
+        loss.load_state_dict(tensors, strict=False)
 
 
 def _match_series_rows(

@@ -80,10 +80,10 @@ class FileSelection:
         directory = (self._root / factory.file_name).parent
         self._requested_paths = _list_requested_paths(self._root, directory, patterns)
         sources = factory.list_files().values() if factory.source_directory else ()
-        self._locates_files = any(map(_LOCATES_FILES.search, sources))
+        self.locates_files = any(map(_LOCATES_FILES.search, sources))
         self._opened_paths: set[str] = set()
         self._import_paths = sys.path.copy()
-        self._unlisted_paths: list[Path] = []  # Opened by the factory, but not shipped.
+        self.unlisted_paths: list[Path] = []  # Opened by the factory, but not shipped.
 
     @contextmanager
     def record_opened_files(self) -> Iterator[None]:
@@ -107,19 +107,19 @@ class FileSelection:
             )
         inner_paths = [path.relative_to(self._root) for path in paths if self._root in path.parents]
         return sorted(
-            path for path in inner_paths if self._locates_files and not _is_installed(path)
+            path for path in inner_paths if self.locates_files and not _is_installed(path)
         )
 
     def create_shipped_factory(self) -> Factory:
         """Return the factory as the nodes get it."""
-        self._unlisted_paths = sorted({*self._list_opened_paths()} - self._requested_paths)
+        self.unlisted_paths = sorted({*self._list_opened_paths()} - self._requested_paths)
         paths = {*map(str, self._requested_paths)} - {*self._factory.list_files()}
         files = {path: (self._root / path).read_bytes() for path in sorted(paths)}
         return replace(self._factory, modules=self._factory.modules | files, source_directory=None)
 
     def unload_local_modules(self) -> None:
         """Undo the code's additions to sys.path and its imports from there, which nodes lack."""
-        added = {*sys.path} - {*self._import_paths} if self._locates_files else set()
+        added = {*sys.path} - {*self._import_paths} if self.locates_files else set()
         added = {item for item in added if not _is_installed(Path(item))}
         directories = {Path(item) for item in added}
         sys.path[:] = [item for item in sys.path if item not in added]
@@ -129,12 +129,19 @@ class FileSelection:
             if path.suffix == ".py" and directories & {*path.parents[depth : depth + 1]}:
                 del sys.modules[name]
 
+    def warn_about_unlisted_files(self) -> None:
+        if self.unlisted_paths:
+            logger.warning(
+                "model.factory opens %s, which model.files does not list; the nodes run without it",
+                ", ".join(map(str, self.unlisted_paths[:MAX_REPORTED_COUNT])),
+            )
+
     def describe_missing_files(self) -> str:
         """Return advice for a failure of the shipped factory, if a missing file can explain it."""
-        if not self._locates_files:
+        if not self.locates_files:
             return ""
-        lines = [f"{path} is not shipped." for path in self._unlisted_paths[:MAX_REPORTED_COUNT]]
-        if other_count := len(self._unlisted_paths) - len(lines):
+        lines = [f"{path} is not shipped." for path in self.unlisted_paths[:MAX_REPORTED_COUNT]]
+        if other_count := len(self.unlisted_paths) - len(lines):
             lines.append(f"{other_count} more opened files are not shipped.")
         advice = (
             "If the code needs a file beside it that is not shipped, list it in model.files. "

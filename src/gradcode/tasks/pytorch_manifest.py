@@ -1,6 +1,7 @@
 """The manifest of a PyTorch job. A node reads it without importing PyTorch."""
 
 from itertools import chain
+from math import inf
 
 import numpy as np
 from msgspec import Struct
@@ -8,9 +9,11 @@ from msgspec.structs import replace
 
 from gradcode.data.blobs import open_input_reader, read_chunks, write_blob
 from gradcode.data.dataset import decode_document, list_uploaded_blobs
-from gradcode.schema.job import JobInputs
+from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.forecast_features import FeatureSpec
+
+SCAN_TIMEOUT_SECONDS = 60.0  # For reading every sample of a new job's dataset.
 
 
 class Counter(Struct, frozen=True, array_like=True):
@@ -44,7 +47,7 @@ class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):
     per_target: dict[str, float] = {}  # By the key of a call.
     per_sample: dict[str, float] = {}
     ragged_sites: tuple[str, ...] = ()  # Their target count varies, so they use per_sample.
-    sample_sites: tuple[str, ...] = ()  # Each call covers one sample, and keeps its own divisor.
+    unchanged_sites: tuple[str, ...] = ()  # Their calls keep PyTorch's divisor.
 
 
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
@@ -69,6 +72,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     mean_class_weights: ClassWeightMeans | None = None
     sample_digest: str | None = None  # Of some collated samples. None if a read raised.
     previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
+    scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:
@@ -87,6 +91,12 @@ def list_torch_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str
     return list(dict.fromkeys([inputs.manifest, manifest.source, *chunks])), dataset_blobs
 
 
+def choose_scan_timeout(stored: JobSpec, read_stored_blob: BlobReader) -> float:
+    """Return the timeout with which a resume reads every sample if, and only if, the job did."""
+    is_pytorch = bool(stored.config.model.factory)
+    return inf if is_pytorch and read_manifest(stored.inputs, read_stored_blob).scan_digest else 0
+
+
 def keep_factory_file_name(
     inputs: JobInputs, stored: JobInputs, read_stored_blob: BlobReader
 ) -> JobInputs:
@@ -95,6 +105,10 @@ def keep_factory_file_name(
     new_manifest = read_manifest(inputs, open_input_reader(inputs))
     if old_manifest.sample_digest is None:
         new_manifest = replace(new_manifest, sample_digest=None)
+    # Uninitialized memory can be equal in one trial and differ in the next.
+    has_scan_instead = new_manifest.dataset_digest is None and old_manifest.scan_digest is not None
+    if old_manifest.dataset_digest is None or has_scan_instead:
+        new_manifest = replace(new_manifest, dataset_digest=old_manifest.dataset_digest)
     if replace(new_manifest, file_name=old_manifest.file_name) != old_manifest:
         return inputs
     return replace(inputs, manifest=write_blob(inputs.location, read_stored_blob(stored.manifest)))

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from copy import deepcopy
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -27,6 +28,7 @@ from gradcode.tasks.pytorch_passes import (
 from gradcode.tasks.pytorch_trial import OTHER_BATCH_SIZE, PROBED_STEP_COUNTS, TRIAL_BATCH_SIZE
 
 DATASET_TRIAL_SIZE = 256
+NOISE_PERIOD, NOISE_AMPLITUDE = 4099, 0.1  # Of the perturbed weights.
 PURITY_ADVICE = (
     "take random numbers only from the global generators of torch, numpy and random, read no "
     "clock, and keep state only in persistent buffers (register_buffer)"
@@ -63,19 +65,25 @@ def estimate_class_weights(
 ) -> ClassWeightMeans | None:
     """policy must have passed the losses of the earlier trial batches to estimator."""
 
+    @cache
+    def compute_perturbed_weights() -> FloatArray:
+        noise = np.random.PCG64(0).random_raw(NOISE_PERIOD).view(np.int64) / 2**63
+        return 2 * weights + np.resize((NOISE_AMPLITUDE * noise).astype(np.float32), len(weights))
+
     def run_pass(
         recorder: ClassWeightEstimator,
         step_count: int,
         positions: list[int],
         sample_seed: int,
         seed: int,
+        is_perturbed: bool = False,
     ) -> None:
         policy.run_loss = recorder.record_loss
         values = deepcopy(
             source.draw_batch(max(positions) + 1, sample_seed, policy, positions, seed)
         )
         with (
-            runner.load_state(weights, step_count),
+            runner.load_state(compute_perturbed_weights() if is_perturbed else weights, step_count),
             compute_reproducibly(seed, policy),
             torch.enable_grad(),
         ):

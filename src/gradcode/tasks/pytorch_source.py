@@ -156,11 +156,13 @@ def use_working_directory(path: str | None = None) -> Iterator[None]:
             os.chdir(previous_path)
 
 
-def _lock_directory(path: Path, options: int = 0) -> ExitStack:
-    """Lock path until the result is closed or this process ends."""
+def _lock_directory(path: Path) -> ExitStack:
+    """Lock path until the result is closed or this process ends, or raise OSError at once."""
     with ExitStack() as stack:
         stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY))
-        fcntl.flock(descriptor, fcntl.LOCK_EX | options)
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if not os.path.samestat(os.fstat(descriptor), path.stat()):
+            raise FileNotFoundError(f"{path} has been replaced")
         return stack.pop_all()
 
 
@@ -171,14 +173,16 @@ def _extract_files(files: dict[str, bytes], package: str) -> Path:
     if (status := parent.lstat()).st_uid != os.getuid() or status.st_mode & 0o077:
         raise GradcodeError(f"{parent} is not a private directory; delete it, or set TMPDIR")
     directory = parent / f"{package}-{os.getpid()}-{_PROCESS_TOKEN}"
-    with _lock_directory(parent):
-        _copy_locks.pop(package, ExitStack()).close()
-        shutil.rmtree(directory, ignore_errors=True)  # A forked child may still hold its lock.
-        for path in parent.iterdir():
-            with suppress(OSError), _lock_directory(path, fcntl.LOCK_NB):
-                shutil.rmtree(path)
-        directory.mkdir()
-        _copy_locks[package] = _lock_directory(directory)
+    for path in parent.glob("[!.]*"):
+        with suppress(OSError), _lock_directory(path):
+            shutil.rmtree(path)
+    # A process can be paused anywhere, so none waits for another. The new directory is hidden from
+    # the loop above until it is locked.
+    new_directory = Path(tempfile.mkdtemp(prefix=".", dir=parent))
+    with _copy_locks.pop(package, ExitStack()):
+        _copy_locks[package] = _lock_directory(new_directory)
+        shutil.rmtree(directory, ignore_errors=True)
+        new_directory.rename(directory)
     for name, data in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_bytes(data)

@@ -1,9 +1,10 @@
 """Trial passes before a job: which state to carry, and which parameters a pass may not use."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from copy import deepcopy
+from functools import partial
 from math import ceil
 from typing import Any
 
@@ -13,6 +14,7 @@ from torch.utils._pytree import tree_leaves
 
 from gradcode._native.kernels import MIN_SEGMENT_LENGTH
 from gradcode.errors import InputError
+from gradcode.schema.job import MIN_BUDGETED_PARAMETERS
 from gradcode.tasks.pytorch_batches import WHOLE_BATCH, BatchSource, compute_loss
 from gradcode.tasks.pytorch_inspection import read_values
 from gradcode.tasks.pytorch_manifest import Counter, ModelLayout
@@ -36,6 +38,8 @@ PROBED_STEP_COUNTS = sorted({round(2 ** (exponent / 4)) for exponent in range(8,
 MAX_COUNTED_FLOAT = 2**16  # A larger float32 is too often an integer by rounding.
 AVERAGE_TRIAL_COUNT = 6
 FLAG_TRIAL_COUNT = 4  # One more than the consecutive passes that detect a change of requires_grad.
+SMALL_PASS_COUNT, SMALL_BATCH_SIZE = 16, 2  # They reveal the modules that only some samples use.
+MAX_PADDING_FRACTION = 0.01  # Of the parameters, for the regions that only those passes reveal.
 MAX_SMALL_REGION_COUNT = 32  # Of conditional modules. Each is padded to MIN_SEGMENT_LENGTH values.
 DISTANT_VALUE = 2.0**60  # Beyond any value of a batch. Its square is still a finite float32.
 MAX_AVERAGE_ERROR = (
@@ -153,17 +157,17 @@ class _StateTrial:
                 parameters[name].requires_grad_(flags[name])
         return changes
 
-    def record_used_parameters(self, states: Iterable[Tensors]) -> None:
-        """Add a forward pass from each of states to graph_leaves, and record no other effect."""
+    def record_used_parameters(self, passes: Iterable[tuple[Tensors, Callable[[], Any]]]) -> None:
+        """Add a forward pass for each state and batch to graph_leaves, and record nothing else."""
         parameters = self._model.list_parameters()
         values = {name: tensor.detach().clone() for name, tensor in self._model.parameters.items()}
-        batch = self._source.draw_batch(TRIAL_BATCH_SIZE, 1, self._policy)
-        for seed, state in enumerate(states):
+        for seed, (state, get_batch) in enumerate(passes):
             self.load_state(state)
-            inputs = deepcopy(batch)
-            # The job may end before a step in which the model raises.
-            with suppress(Exception, SystemExit), compute_reproducibly(seed, self._policy):
-                loss = compute_loss(self._model.training, inputs)[1]
+            # The job may never run a pass in which the model raises.
+            with suppress(Exception, SystemExit):
+                inputs = deepcopy(get_batch())
+                with compute_reproducibly(seed, self._policy):
+                    loss = compute_loss(self._model.training, inputs)[1]
                 self.graph_leaves.append(_list_graph_leaves(loss))
                 del loss
             for name, flag in self._requires_grad.items():
@@ -234,6 +238,18 @@ def _find_conditions(
         is_separate = len(uses) <= MAX_SMALL_REGION_COUNT or size >= MIN_SEGMENT_LENGTH
         conditions |= dict.fromkeys(names, (is_separate and module_name, pattern))
     return conditions
+
+
+def _choose_conditions(
+    model: FlatModel, graph_leaves: list[dict[int, torch.Tensor]], required_count: int
+) -> dict[str, Hashable]:
+    """Use the passes after the first required_count only if their regions fit the bit budget."""
+    required = _find_conditions(model, graph_leaves[:required_count])
+    conditions = _find_conditions(model, graph_leaves)
+    size = sum(parameter.numel() for parameter in model.parameters.values())
+    padding = MIN_SEGMENT_LENGTH * (1 + len(set(conditions.values())))
+    fits_budget = padding <= max(MIN_BUDGETED_PARAMETERS - size, MAX_PADDING_FRACTION * size)
+    return conditions if fits_budget else required
 
 
 def plan_layout(
@@ -307,13 +323,21 @@ def plan_layout(
             trial, initial_state, results, set(averages), own_names
         )
         if own_counters:
-            trial.record_used_parameters(
+            batch = source.draw_batch(TRIAL_BATCH_SIZE, 1, policy)
+            states = (
                 {
                     name: compute_counter_value(counter, initial_state[name], step_count)
                     for name, counter in own_counters.items()
                 }
                 for step_count in PROBED_STEP_COUNTS
             )
+            trial.record_used_parameters((item, lambda: batch) for item in states)
+        pass_count = len(trial.graph_leaves)
+        first_state = {name: initial_state[name] for name in trial.changed_names}
+        trial.record_used_parameters(
+            (first_state, partial(source.draw_batch, SMALL_BATCH_SIZE, seed, policy))
+            for seed in range(1, 1 + SMALL_PASS_COUNT)
+        )
     for name in trial.initial_requires_grad:
         model.list_parameters()[name].requires_grad_(True)  # So that plan_regions includes it.
     layout = ModelLayout(
@@ -331,7 +355,7 @@ def plan_layout(
         # With state of its own, a model can change a mode in any step.
         carries_modes=bool(trial.changed_names & own_names) or trial.has_changed_mode,
     )
-    return layout, _find_conditions(model, trial.graph_leaves), initialized
+    return layout, _choose_conditions(model, trial.graph_leaves, pass_count), initialized
 
 
 def _compute_initialized_values(

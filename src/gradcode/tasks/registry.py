@@ -11,22 +11,26 @@ from gradcode.tasks.forecast_inputs import (
     prepare_forecast_inputs,
 )
 from gradcode.tasks.forecaster import ForecastTask
-from gradcode.tasks.pytorch_manifest import list_torch_blobs
+from gradcode.tasks.pytorch_manifest import SCAN_TIMEOUT_SECONDS, list_torch_blobs
 from gradcode.tasks.task_process import ProcessTask
 
 
 def prepare_inputs(
-    config: JobConfig, work_directory: Path, revision: int = JOB_REVISION
+    config: JobConfig,
+    work_directory: Path,
+    revision: int = JOB_REVISION,
+    scan_timeout: float = SCAN_TIMEOUT_SECONDS,
 ) -> JobInputs:
     """Validate the data and the model of a job, and write their blobs to work_directory.
 
-    A prepared dataset is used in place. Equal content gives an equal manifest digest.
+    A prepared dataset is used in place. Equal content gives an equal manifest digest, except that
+    a PyTorch job's has a digest of all samples only if they are read within scan_timeout seconds.
     """
     if config.model.factory is None:
         return prepare_forecast_inputs(config, work_directory, revision)
     from gradcode.tasks.pytorch import prepare_torch_inputs
 
-    return prepare_torch_inputs(config, work_directory, revision)
+    return prepare_torch_inputs(config, work_directory, revision, scan_timeout)
 
 
 def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:

@@ -14,7 +14,7 @@ from gradcode.errors import InputError, StoreUnavailable, UnsupportedTableError
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader
-from gradcode.tasks.pytorch_manifest import keep_factory_file_name
+from gradcode.tasks.pytorch_manifest import choose_scan_timeout, keep_factory_file_name
 from gradcode.tasks.registry import prepare_inputs
 
 logger = logging.getLogger("gradcode.data")
@@ -47,7 +47,8 @@ def prepare_resumed_inputs(
     """Return the inputs of config, with data.path at the stored job's state of the dataset."""
 
     def prepare(config: JobConfig) -> JobInputs:
-        inputs = prepare_inputs(config, work_directory, stored.revision)
+        scan_timeout = choose_scan_timeout(stored, read_stored_blob)
+        inputs = prepare_inputs(config, work_directory, stored.revision, scan_timeout)
         if config.model.factory and stored.config.model.factory:
             return keep_factory_file_name(inputs, stored.inputs, read_stored_blob)
         return inputs
