@@ -129,6 +129,12 @@ def test_missing_file_that_changes_one_sample_is_refused(
     prepare_job(tmp_path, "create", file=tmp_path / "source/model.py", files=["corrections"])
 
 
+def test_missing_file_that_changes_an_array_of_the_model_is_refused(tmp_path):
+    expression = "setattr(model, 'rates', [len(p.read_text()) for p in HERE.glob('*.csv')]) or 3"
+    with pytest.raises(InputError, match=r"different arrays\na\.csv is not shipped"):
+        prepare_reader(tmp_path, expression, {"a.csv": "3"})
+
+
 def test_dataset_of_many_text_files_is_shipped_only_on_request(tmp_path):
     paths = [f"rows/{index:02}.txt" for index in range(17)]
     expression = "max(path.read_text() for path in HERE.glob('rows/[0-9]*'))"

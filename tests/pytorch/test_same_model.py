@@ -164,6 +164,23 @@ class WeightedTasks(nn.Module):
 def create_weighted_tasks(count):
     return nn.Linear(1, 1), WeightedTasks(count), [(torch.ones(1), torch.ones(1))]
 
+def create_weighted_model(path, holder):
+    weights, model, lanes = torch.from_numpy(np.load(path)), nn.Linear(1, 1), torch.arange(1000)
+    dataset = torch.utils.data.TensorDataset(torch.ones(1000, 1), lanes)
+    values = {"closure": weights, "dict": dict(enumerate(weights.tolist()))}.get(holder)
+    if holder == "attribute":
+        model.lane_weights = weights
+    elif holder == "global":
+        globals()["LANE_WEIGHTS"] = weights.numpy()
+    elif holder == "sampler":
+        sampler = torch.utils.data.WeightedRandomSampler(weights, 1000)
+        dataset = torch.utils.data.DataLoader(dataset, sampler=sampler)
+
+    def compute_loss(outputs, lanes):
+        return outputs.mean() * (1 if values is None else values[int(lanes[0])])
+
+    return model, compute_loss, dataset
+
 class Helper:
     def __init__(self, rows):
         self.rows = rows
@@ -443,6 +460,17 @@ def test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, mon
 def test_resume_refuses_one_changed_sample_of_a_slow_dataset(tmp_path, monkeypatch):
     monkeypatch.setattr("torch_jobs.prepare_inputs", partial(prepare_inputs, scan_timeout=1e-9))
     test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("holder", ["closure", "dict", "attribute", "global", "sampler"])
+def test_resume_refuses_changed_weights_outside_the_dataset(tmp_path, holder):
+    np.save(path := tmp_path / "weights.npy", weights := np.ones(1000, np.float32))
+    spec = prepare_model(tmp_path, "create_weighted_model", {"path": str(path), "holder": holder})
+    resume_job(spec, tmp_path / "resumed")
+    weights[500] = 20
+    np.save(path, weights)
+    with pytest.raises(InputError, match="the content of its inputs has changed"):
+        resume_job(spec, tmp_path / "resumed")
 
 
 def prepare_caching_model(directory, is_filled, content):

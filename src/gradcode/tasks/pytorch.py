@@ -37,6 +37,7 @@ from gradcode.tasks.pytorch_class_weights import (
 )
 from gradcode.tasks.pytorch_dataset_digest import (
     SampleDigests,
+    compute_constant_digest,
     compute_dataset_digest,
     compute_sample_digests,
     has_preallocated_cache,
@@ -245,10 +246,13 @@ def prepare_torch_inputs(
                 reseeded_config = replace(config, seed=config.seed ^ 1)
                 arguments = history, export, series_ids, reseeded_config, revision, factory
                 _load_random_buffers(model, export, partial(_create_model, *arguments))
-        factory = selection.create_shipped_factory()
+        first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
         check_file_names(factory)
         batch_source = open_batch_sources(model.training)[0]
         sample_count = batch_source.count_samples()
+        constant_digest: str | None = None
+        if revision >= 4:
+            constant_digest = compute_constant_digest(model, batch_source, first_package)
         groups = translate_optimizer(model.training, config.training)
         regions = model.plan_regions(groups)
         weights, buffers = model.read_weights(), copy_tensors(model.list_buffers())
@@ -275,6 +279,9 @@ def prepare_torch_inputs(
         with report_model_errors(source, selection.describe_missing_files()):
             model = _create_model(history, export, series_ids, config, revision, factory)
             batch_source = open_batch_sources(model.training)[0]
+            package = factory.get_package_name()
+            if compute_constant_digest(model, batch_source, package) != constant_digest:
+                constant_digest = None
             memory_digests = list_memory_digests(batch_source.dataset)
             is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
@@ -288,6 +295,8 @@ def prepare_torch_inputs(
                 selection.unlisted_paths and not is_memory_equal and not is_scanned
             ):
                 raise InputError("the datasets of two calls of the function have different samples")
+            if selection.unlisted_paths and constant_digest is None:
+                raise InputError("the models of two calls of the function hold different arrays")
             if not is_memory_equal or (
                 samples.scan and has_preallocated_cache(batch_source.dataset, memory_digests)
             ):
@@ -316,6 +325,7 @@ def prepare_torch_inputs(
         dataset_digest=dataset_digest,
         mean_class_weights=class_weights,
         sample_digest=samples.spaced,
+        constant_digest=constant_digest,
         scan_digest=samples.scan,
     )
     if export and export.history and features and revision >= 4:

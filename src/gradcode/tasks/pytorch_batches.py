@@ -47,7 +47,7 @@ class BatchSource:
     def __init__(self, dataset: Any, collate_fn: Callable[..., Any] | None, field: str) -> None:
         self.dataset, self.collate_fn, self._field = dataset, collate_fn, field
         self._batch_size = VALIDATION_BATCH_SIZE
-        self._cumulative_weights: np.ndarray | None = None
+        self.cumulative_weights: np.ndarray | None = None
         if isinstance(dataset, WindowDataset) and field == "dataset":
             if collate_fn is not None:
                 raise InputError("collate_fn does not apply to history.create_windows")
@@ -85,7 +85,7 @@ class BatchSource:
                 raise InputError(f"{subject} has a WeightedRandomSampler with replacement=False")
             if len(weights) > len(self.dataset) or weights.min() < 0 or not weights.sum() > 0:
                 raise InputError(f"{subject} needs one non-negative weight for each sample")
-            self._cumulative_weights = np.cumsum(weights)
+            self.cumulative_weights = np.cumsum(weights)
             return
         indices: Any = sampler
         if type(sampler) is data.SubsetRandomSampler:
@@ -126,7 +126,7 @@ class BatchSource:
             tensors = dataset.build_tensors(build_batch(dataset.features, windows))
             return [tensor[part] for tensor in tensors]
         bits = np.random.PCG64(seed).random_raw(sample_count)[part]
-        if (weights := self._cumulative_weights) is None:
+        if (weights := self.cumulative_weights) is None:
             indices = bits % np.uint64(len(dataset))
         else:
             indices = weights.searchsorted((bits >> 12) * 2.0**-52 * weights[-1], side="right")

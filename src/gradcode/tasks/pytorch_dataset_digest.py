@@ -14,6 +14,8 @@ from torch.utils.data import Dataset
 
 from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.tasks.pytorch_batches import BatchSource, list_tensors
+from gradcode.tasks.pytorch_inspection import read_values
+from gradcode.tasks.pytorch_model import FlatModel
 from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_tensor_digest
 from gradcode.tasks.pytorch_source import PACKAGE_PREFIX
 
@@ -109,6 +111,20 @@ def list_memory_digests(value: Any) -> list[str]:
 def compute_dataset_digest(dataset: Any) -> str:
     """Return a digest of the samples in memory."""
     return compute_object_digest(list_memory_digests(dataset))
+
+
+def compute_constant_digest(model: FlatModel, source: BatchSource, package: str) -> str:
+    """Return a digest of the arrays of the sampler, the model, the loss and package's modules."""
+    digests = list_memory_digests(source.cumulative_weights)
+    for value in read_values(model, [], package=package).values():
+        items = list(value.values()) if isinstance(value, dict) else value
+        is_pandas = type(value).__module__.partition(".")[0] == "pandas"
+        has_only_numbers = isinstance(items, list | tuple) and all(
+            isinstance(item, NUMBER_TYPES) for item in items
+        )
+        if is_pandas or has_only_numbers or isinstance(value, torch.Tensor | np.ndarray):
+            digests += list_memory_digests(items)
+    return compute_object_digest(sorted(digests))
 
 
 def has_preallocated_cache(dataset: Any, initial_digests: list[str]) -> bool:

@@ -72,6 +72,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     mean_class_weights: ClassWeightMeans | None = None
     sample_digest: str | None = None  # Of some collated samples. None if a read raised.
     previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
+    constant_digest: str | None = None  # Of other arrays. None if two calls of the factory differ.
     scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
 
 
@@ -109,6 +110,8 @@ def keep_factory_file_name(
     has_scan_instead = new_manifest.dataset_digest is None and old_manifest.scan_digest is not None
     if old_manifest.dataset_digest is None or has_scan_instead:
         new_manifest = replace(new_manifest, dataset_digest=old_manifest.dataset_digest)
+    if None in (old_manifest.constant_digest, new_manifest.constant_digest):
+        new_manifest = replace(new_manifest, constant_digest=old_manifest.constant_digest)
     if replace(new_manifest, file_name=old_manifest.file_name) != old_manifest:
         return inputs
     return replace(inputs, manifest=write_blob(inputs.location, read_stored_blob(stored.manifest)))

@@ -208,10 +208,12 @@ class Factory(Struct, frozen=True):
     def list_files(self) -> dict[str, bytes]:
         return self.modules | {self.file_name: self.source}
 
+    def get_package_name(self) -> str:
+        return PACKAGE_PREFIX + compute_object_digest(sorted(self.list_files().items()))[:12]
+
     def load_function(self, policy: OperatorPolicy) -> Callable[..., Any]:
         """Run the source as a new module, and return the factory function."""
-        files = self.list_files()
-        package = PACKAGE_PREFIX + compute_object_digest(sorted(files.items()))[:12]
+        files, package = self.list_files(), self.get_package_name()
         directory = self.source_directory or package
         if self.source_directory is None and policy.revision >= 4:
             directory = str(_extract_files(files, package))
