@@ -230,6 +230,19 @@ def test_recomputation_whose_read_blocks_returns(tmp_path, monkeypatch):
 
 
 @pytest.mark.long
+@pytest.mark.xfail(strict=False, reason="the timeout includes the wait for a validation batch")
+def test_recomputation_that_waits_for_a_validation_batch_does_not_time_out(tmp_path):
+    job = CommandJob(tmp_path)
+    resources, started_path = job.loaded.resources, tmp_path / "started"
+    (tmp_path / "command").write_text(f"Path({str(started_path)!r}).touch(); time.sleep(5)")
+    resources.timeout_seconds = 1
+    with ThreadPoolExecutor(1) as executor, closing(resources.task):
+        executor.submit(resources.task.evaluate, job.weights)
+        wait_until(started_path.exists)
+        assert getattr(job.compute_shard(), "loss", None) == job.expected_loss
+
+
+@pytest.mark.long
 def test_factory_that_ends_its_process_fails_the_load(tmp_path):
     source = f"{COMMAND_MODEL}\nif os.getpid() != {os.getpid()}: os.kill(os.getpid(), 9)"
     write_files(tmp_path, {"model.py": source, "scale": "1", "command": ""})
