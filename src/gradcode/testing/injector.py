@@ -11,6 +11,7 @@ from itertools import count
 from typing import TypeVar
 
 from gradcode.client import Client, ClusterUnavailable
+from gradcode.errors import GradcodeError
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.testing.channel import DirectoryChannel
 from gradcode.testing.effects import GROUPS_KEY
@@ -141,6 +142,13 @@ class _Injector:
             if number == signal.SIGSTOP:
                 self._cluster.kill(name, signal.SIGCONT)
             else:
-                self._cluster.start_node(name)
+                self._restart_node(name)
         with self._lock:
             self._affected.difference_update(victims)
+
+    def _restart_node(self, name: str) -> None:
+        try:
+            self._cluster.start_node(name)
+        except GradcodeError:
+            if not self._stop.is_set():  # Otherwise the cluster may have closed during the call.
+                raise
