@@ -27,12 +27,15 @@ key generations that began after the request arrived; without a quorum the reply
 requests share one read. The tests are in `transport/test_node_authorization.py`. The cost: two concurrent etcd
 transactions before a reply, at most 50 such reads a second, and no blob from a coordinator without a quorum.
 Such a coordinator still accepts the connection, and a relay that is cut off from the leader serves its cache.
+That stays open. A relay notices a silent leader only after 10.5 s, and cannot tell a deposed one, so refusing without a
+leader would only shorten the window. Closing it takes a quorum read for each request, which the cache exists to avoid.
 
 **Every pod can read the status page:** True, and fixed by a network policy, which was never applied to a
 cluster. The test is
 `deploy/test_deploy_files.py::test_status_page_of_the_manifests_is_open_only_to_labeled_namespaces`.
 
 **Expected failures:**
+`transport/test_relay_access.py::test_relay_without_a_leader_serves_no_cached_blob`,
 `transport/test_open_credentials.py::test_handshake_with_an_old_ca_file_refuses_a_replaced_coordinator`,
 `transport/test_open_credentials.py::test_new_machine_enrolls_at_the_address_of_a_revoked_one`,
 `transport/test_open_credentials.py::test_etcd_that_a_coordinator_installs_is_not_past_its_end_of_life`.

@@ -1,4 +1,4 @@
-# ops2-1: a restored authority forgot the votes of tokens
+# ops2-1: a restored authority forgot the votes of tokens (open in part)
 
 **Found by.** Independent test of the operator's tools.
 
@@ -15,9 +15,12 @@ enrolled without `--network`, and gets the highest of the lost ranks that is lef
 
 A token of the backup also had the backup's `--count` again, even if it was withdrawn. Its use count is now
 the generation of the name `gradcode-token-DIGEST`, so it is stored and merged like a key generation, and only
-grows. The directory that created a token reports it with a count of 2^62 once its grant is deleted. Another
-copy of the authority does not, since it may never have had the grant. A withdrawal is lost if no merge follows
-it, or if an earlier release created the token.
+grows. A directory that has created a token, or has had its grant during a merge, reports it with a count of 2^62
+once the grant is deleted. Another copy of the authority does not, since it may never have had the grant.
+
+**Still open.** A withdrawal is lost if no merge follows it, or if none preceded it for a token of an earlier release.
+No fix is possible: the deletion runs no code, and only the lost directory shows it. The expected failure is
+`test_restore_keeps_a_withdrawal_that_no_merge_has_followed`.
 
 **Test.** `tests/transport/test_restored_authority.py`, and
 `tests/cli/test_revocation.py::test_restored_authority_counts_the_last_enrolled_worker`.

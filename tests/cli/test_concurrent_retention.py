@@ -2,22 +2,29 @@
 
 import asyncio
 import threading
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from cli.test_replay import SNAPSHOT_VERSION, STEP_COUNT
 from msgspec.structs import replace
+from storage.test_retention_policy import create_job
+from transport.endpoints import run_on_uvloop
 
 from gradcode import Client
 from gradcode.client.stored import StoredCluster, StoredLog
+from gradcode.common.parallel import ComputationCancelled, get_cancellation
 from gradcode.data.blobs import open_input_reader
+from gradcode.errors import GradcodeError
+from gradcode.history import reader
 from gradcode.history.inputs import list_training_inputs
 from gradcode.history.reader import HistoryError
 from gradcode.job_file import load_job_config
-from gradcode.nodes.coordinator import retention
+from gradcode.nodes.coordinator import api, retention
 from gradcode.schema.job import create_job_spec
-from gradcode.schema.records import JobRecord
+from gradcode.schema.records import ControlState, JobRecord
 from gradcode.storage.offline import OfflineLog
+from gradcode.storage.retention import StreamUsage
 from gradcode.tasks.registry import prepare_inputs
 
 
@@ -40,6 +47,90 @@ def test_trial_export_that_blocks_does_not_stop_retention(job_file, tmp_path, mo
     asyncio.run(delete_inputs())
     kept_digests = [call.args[0] for call in replica.apply_pin_policy.await_args_list]
     assert kept_digests == [list_training_inputs(spec, open_input_reader(spec.inputs)), {"True"}]
+
+
+def create_retention(directory, jobs, usages):
+    """Return a Retention for jobs, which two later jobs follow, and its mock of a replica."""
+    replica = AsyncMock(set_retention_rules=Mock(), get_local_head=lambda _: None)
+    replica.read_head.side_effect = lambda stream: Mock(index=3) if stream in usages else None
+    manager, jobs = retention.Retention(replica, directory), [*jobs, *map(create_job, "yz")]
+    manager._index.jobs = {job.spec.job_id: job for job in jobs}
+    manager._index.control = ControlState(jobs[-1])
+    manager._measure_streams = AsyncMock(return_value=usages)
+    manager._delete_inputs = AsyncMock()
+    return manager, replica
+
+
+@pytest.mark.parametrize("cause", ["timeout", "deletion", "resume"])
+@run_on_uvloop
+async def test_restore_that_blocks_does_not_stop_retention(tmp_path, monkeypatch, cause):
+    usages = dict.fromkeys(["blocked", "other"], StreamUsage(3))
+    manager, replica = create_retention(tmp_path, map(create_job, usages), usages)
+    restored_ids, compacted_ids = [], []
+
+    async def restore_version(spec, *_):
+        restored_ids.append(spec.job_id)
+        if spec.job_id == "blocked":
+            await asyncio.Future()
+
+    async def compact_stream(job_id, keeps_last_snapshot):
+        if keeps_last_snapshot and not replica.write_snapshot.called:
+            raise OSError("no snapshot")
+        compacted_ids.append(job_id)
+
+    replica.compact_stream = compact_stream
+    monkeypatch.setattr(retention, "restore_version", restore_version)
+    monkeypatch.setattr(retention, "encode_checkpoint", Mock())
+    monkeypatch.setattr(retention, "Numerics", Mock())
+    monkeypatch.setattr(retention, "RESTORE_WAIT_SECONDS", 0.0, raising=False)
+    while not restored_ids:
+        await manager.apply_policy()
+    await manager.apply_policy()
+    assert (restored_ids, compacted_ids) == (["blocked"], [])
+    if cause == "timeout":
+        monkeypatch.setattr(retention, "RESTORE_TIMEOUT_SECONDS", 0.0)
+        await manager.apply_policy()
+        monkeypatch.setattr(retention, "RESTORE_TIMEOUT_SECONDS", 600.0)
+    elif cause == "deletion":
+        manager._index.control = replace(manager._index.control, deleted_job_ids=("blocked",))
+    else:
+        job = replace(manager._index.jobs.pop("blocked"), submitted_at=1.0)
+        manager._index.jobs["blocked"], manager._index.control = job, ControlState(job)
+    while "other" not in compacted_ids:
+        await manager.apply_policy()
+        await asyncio.sleep(0.01)
+    assert restored_ids == ["blocked", "other"]
+    assert ("blocked" in compacted_ids) == (cause == "deletion")
+
+
+@run_on_uvloop
+async def test_job_with_a_deferred_verdict_keeps_its_training_inputs(tmp_path):
+    jobs = [replace(create_job("deferred"), is_verdict_deferred=True), create_job("judged")]
+    manager, _ = create_retention(tmp_path, jobs, {})
+    await manager.apply_policy()
+    manager._delete_inputs.assert_awaited_once_with({"judged"})
+
+
+@run_on_uvloop
+async def test_export_whose_factory_blocks_ends_when_its_client_disconnects(monkeypatch):
+    request = SimpleNamespace(match_info={"job_id": "a"}, query={"version": "1"}, transport=Mock())
+    has_ended = threading.Event()
+
+    def block_until_cancellation(*_):
+        request.transport = None
+        if get_cancellation().wait(30):
+            has_ended.set()
+        raise ComputationCancelled
+
+    monkeypatch.setattr(reader, "Numerics", Mock())
+    monkeypatch.setattr(reader, "create_task", block_until_cancellation)
+    monkeypatch.setattr(api, "read_ledger", AsyncMock(return_value=Mock()))
+    monkeypatch.setattr(api, "read_best_weights", AsyncMock(return_value=None))
+    coordinator = AsyncMock()
+    coordinator.replica.read_snapshot.return_value = None
+    with pytest.raises(GradcodeError, match="the restore was cancelled"):
+        await api.OperatorApi(coordinator)._get_weights(request)
+    assert await asyncio.to_thread(has_ended.wait, 60)
 
 
 def test_export_of_the_latest_version_follows_the_pruning(stored_run, tmp_path, monkeypatch):

@@ -83,6 +83,8 @@ def test_request_whose_body_follows_the_revocation_is_refused(tmp_path):
         for name in ("", "Typing Error"):
             with pytest.raises(InputError, match="DNS label"):
                 cluster.client.revoke(name)
+        with pytest.raises(InputError, match="16777216"):
+            cluster.client.store_blob(bytes(2**24 + 1))
 
 
 def test_queued_job_of_a_revoked_operator_never_starts(tmp_path, job_file):
@@ -250,7 +252,10 @@ def test_restored_authority_revokes_the_name_of_the_last_enrollment(tmp_path, ca
         assert cluster.client.get_ledger().revoked == ("alice",)
 
 
-def test_restored_authority_learns_the_address_of_the_leader_from_a_follower(tmp_path, port):
+@pytest.mark.parametrize("is_revocation", [False, True])
+def test_restored_authority_learns_the_address_of_the_leader_from_a_follower(
+    tmp_path, port, call_main, is_revocation
+):
     with LocalCluster(tmp_path / "run", 0) as cluster:
         leader, directory = cluster.client.get_status().leader, cluster.run.credentials
         backup = shutil.copytree(directory / "authority", tmp_path / "backup" / "authority")
@@ -262,7 +267,17 @@ def test_restored_authority_learns_the_address_of_the_leader_from_a_follower(tmp
         (issuer := Issuer(directory / "authority", "")).revoke_serials({7})
         for path in map(cluster.get_credentials_directory, COORDINATOR_NAMES):
             issuer.write_ca_file(path)
-        AuthorityClient(Authority(backup), timeout=120).merge_revocations()
+        if is_revocation:
+            initialize = AuthorityClient.__init__  # The merge must not fail in an election.
+            with patch.object(
+                AuthorityClient,
+                "__init__",
+                lambda client, authority, **_: initialize(client, authority, 60),
+            ):
+                call_main("revoke", "operator", f"--cluster={backup.parent}")
+            assert AuthorityClient(Authority(backup)).get_ledger().revoked == ("operator",)
+        else:
+            AuthorityClient(Authority(backup), timeout=120).merge_revocations()
         assert Authority(backup).cluster == current
 
 

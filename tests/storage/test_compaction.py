@@ -41,7 +41,8 @@ async def test_job_is_not_compacted_by_a_plan_that_predates_its_resume(
 
 
 @pytest.mark.long
-async def test_compaction_from_a_snapshot_needs_no_dataset(cluster, tmp_path):
+async def test_compaction_from_a_snapshot_needs_no_dataset(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("gradcode.nodes.coordinator.retention.RESTORE_WAIT_SECONDS", None)
     main(["generate", str(tmp_path / "table.csv"), "--series=8", "--days=200"])
     (tmp_path / "job.toml").write_text(SMALL_JOB + '[data]\npath = "table.csv"\n')
     config = load_job_config(tmp_path / "job.toml", [])

@@ -5,6 +5,7 @@ import contextlib
 from collections import Counter
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 from transport.endpoints import HOST, LIMITS, Recorder, run_on_uvloop
 from transport.test_admission import wait_until
@@ -59,6 +60,33 @@ async def test_relay_disconnects_a_key_that_the_cluster_has_replaced(credentials
             await wait_until(lambda: client.is_closed and not relay.list_workers(("south",)))
         task.cancel()
         await wait_until(lambda: not sessions.by_name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the leader reports a denial")
+@run_on_uvloop
+async def test_relay_without_a_leader_serves_no_cached_blob(credentials, monkeypatch):
+    """The worker may have been revoked since the relay's last Denylist."""
+    monkeypatch.setattr(node, "CoordinatorLinks", links := Mock())
+    links.return_value.leader.is_connected = False
+    relay, recorder = node.Relay(credentials["relay"], listen_host=HOST), Recorder()
+    task = asyncio.create_task(relay.run())
+    await wait_until(lambda: links.called)
+    relay._blobs.add_update_slice(b"update")
+    arguments = (
+        HOST,
+        links.call_args.args[1].port,
+        "relay",
+        RelayClientInput,
+        recorder,
+        LIMITS,
+        30,
+    )
+    with contextlib.closing(await connect(credentials["worker"], *arguments)) as client:
+        client.send(Hello(PROTOCOL_VERSION))
+        client.send(BlobRequest((compute_short_digest(b"update").hex(),)))
+        reply = (await recorder.frames.get())[0]
+    task.cancel()
+    assert not reply.found
 
 
 def test_each_worker_has_its_own_quota_of_blob_replies():

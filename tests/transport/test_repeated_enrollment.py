@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import asynccontextmanager
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
@@ -18,7 +19,7 @@ from gradcode.transport.http import serve_http
 
 
 @asynccontextmanager
-async def serve_enrollment(directory, monkeypatch):
+async def serve_enrollment(directory, monkeypatch, count=1):
     """Yield a function that enrolls into a subdirectory, and the server's client of the cluster."""
     monkeypatch.setattr(server_module, "AuthorityClient", create_client := MagicMock())
     monkeypatch.setattr(server_module, "MIN_READ_INTERVAL_SECONDS", 0)
@@ -29,7 +30,7 @@ async def serve_enrollment(directory, monkeypatch):
 
     with reserve_ports() as ports:
         server = server_module.EnrollmentServer(authority, address := (HOST, ports[0]))
-        token = create_token(authority, address, Grant("worker", "a", 1, 1e12))
+        token = create_token(authority, address, Grant("worker", "a", count, 1e12))
         token_file.write_text(token.encode())
         async with serve_http(server._create_application(), address, server._create_ssl_context()):
             yield enroll_machine, create_client.return_value
@@ -58,3 +59,19 @@ async def test_replaced_key_is_renewed_unless_its_name_is_revoked(
         with pytest.raises(InputError, match="excluded or revoked"):
             await enroll_machine("b")
     assert Credentials.load(tmp_path / "b").identity == identities[2]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a machine that moves keeps its name")
+@run_on_uvloop
+async def test_machine_enrolls_at_the_previous_address_of_a_connected_one(
+    credentials, tmp_path, monkeypatch
+):
+    async def enroll_at_address(name, address):
+        monkeypatch.setattr("aiohttp.web.BaseRequest.remote", address)
+        return await enroll_machine(name)
+
+    async with serve_enrollment(tmp_path, monkeypatch, count=2) as (enroll_machine, client):
+        await enroll_at_address("moved", "127.0.0.2")
+        moved = await enroll_at_address("moved", "127.0.0.3")
+        client.get_status.return_value.nodes = [SimpleNamespace(name=moved.name, state="active")]
+        assert (await enroll_at_address("next", "127.0.0.2")).name != moved.name

@@ -2,15 +2,18 @@
 
 import shutil
 from argparse import Namespace
+from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
 from gradcode.cli import cluster_commands
+from gradcode.client.authority_sync import AuthorityClient
+from gradcode.client.https import HttpsServer
 from gradcode.enrollment.issuer import Grant, create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
-from gradcode.errors import InputError
+from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import parse_identity, read_cluster_config
 from gradcode.pki.issuer import list_revoked_serials
@@ -98,6 +101,41 @@ def test_restore_keeps_a_withdrawn_token_invalid(create_backup, tmp_path):
     restore_backup()
     with pytest.raises(InputError, match="withdrawn"):
         enroll_worker(1)
+
+
+def test_restore_keeps_a_withdrawn_token_of_an_earlier_release_invalid(create_backup, tmp_path):
+    enroll_worker, restore_backup = create_backup()
+    for name in ("cluster/authority", "backup"):
+        shutil.rmtree(tmp_path / name / "created-tokens")
+    authority = Authority.load(tmp_path / "cluster")
+    authority.merge_revocations(authority.read_revocations())
+    shutil.rmtree(authority.directory / "tokens")
+    restore_backup()
+    with pytest.raises(InputError, match="withdrawn"):
+        enroll_worker(1)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only the lost directory shows the withdrawal"
+)
+def test_restore_keeps_a_withdrawal_that_no_merge_has_followed(create_backup, tmp_path):
+    enroll_worker, _ = create_backup()
+    authority = Authority.load(tmp_path / "cluster")
+    merged = authority.read_revocations()
+    shutil.rmtree(authority.directory / "tokens")
+    shutil.rmtree(authority.directory)
+    shutil.copytree(tmp_path / "backup", authority.directory)
+    authority.merge_revocations(merged)
+    with pytest.raises(InputError, match="withdrawn"):
+        enroll_worker(1)
+
+
+def test_merge_with_a_coordinator_of_an_earlier_release_names_the_cause(
+    credentials, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(HttpsServer, "send_request", lambda *_: (Mock(status=404), b"Not Found"))
+    with pytest.raises(GradcodeError, match="earlier release"):
+        AuthorityClient(Authority.load(tmp_path / "cluster")).merge_revocations()
 
 
 def test_backup_alone_replaces_a_coordinator_unless_it_lacks_the_current_certificate(

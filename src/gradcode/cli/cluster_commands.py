@@ -316,10 +316,9 @@ def run_revoke(args: argparse.Namespace) -> int:
     authority = None
     if (args.cluster / AUTHORITY_DIRECTORY).is_dir():
         authority = Authority.load(args.cluster)
+        _try_merge_revocations(authority)
         for name in (name.removesuffix("/relay") for name in args.names):
             check_revocable(authority.cluster, name)
-            if not authority.is_enrolled_node(name):
-                _try_merge_revocations(authority)
             if not authority.is_enrolled_node(name):
                 raise InputError(f"no identity named {name!r} is enrolled in {args.cluster}")
     client = AuthorityClient(authority) if authority else Client(args.cluster)

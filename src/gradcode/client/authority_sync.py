@@ -3,6 +3,7 @@
 import msgspec
 
 from gradcode.client.client import Client
+from gradcode.errors import GradcodeError
 from gradcode.pki.authority import Authority
 from gradcode.schema.ledger import Revocations
 
@@ -20,9 +21,12 @@ class AuthorityClient(Client):
     def merge_revocations(self) -> Revocations:
         """Return those of the cluster."""
         # Any coordinator answers this, and the leader may have moved since a restored backup.
-        reply = self._retry(
-            lambda source: self._require_running(source).send_request("GET", "/v1/replacements")
-        )
+        try:
+            reply = self._retry(
+                lambda source: self._require_running(source).send_request("GET", "/v1/replacements")
+            )
+        except KeyError as error:
+            raise GradcodeError("a coordinator runs an earlier release; upgrade it") from error
         self._authority.merge_revocations(msgspec.msgpack.decode(reply, type=Revocations))
         body = msgspec.msgpack.encode(self._authority.read_revocations())
         reply = self._send_write("/v1/revocations", body)

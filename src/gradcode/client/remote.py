@@ -171,7 +171,7 @@ class RemoteCluster:
 
 
 def _raise_unless_transient(status: int, message: str) -> None:
-    if status == HTTPStatus.BAD_REQUEST:
+    if status in (HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE):
         raise InputError(message)
     if status == HTTPStatus.NOT_FOUND:
         raise KeyError(message)

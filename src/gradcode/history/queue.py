@@ -13,6 +13,8 @@ from gradcode.storage.entry import MAX_BODY_SIZE
 # Half of a control entry stays free for the running job and the exclusions.
 MAX_QUEUE_BYTES = MAX_BODY_SIZE // 2
 MAX_JOB_BYTES = MAX_BODY_SIZE * 3 // 4  # Of all job records of an entry.
+# No request fills an entry beyond this. The rest is for exclusions, messages and verdicts.
+MAX_REQUESTED_BYTES = MAX_BODY_SIZE * 15 // 16
 MAX_NAME_LENGTH = 100
 MAX_LOAD_COUNT = 3  # Of a queued job, if no other coordinator takes the lease.
 MAX_UPLOAD_SECONDS = 24 * 3600.0  # From the upload of an input to the submission of its job.
@@ -35,6 +37,26 @@ def check_record_size(job: JobRecord, other_jobs: Sequence[JobRecord]) -> None:
             f"the job's record has {size:,} bytes, but only {MAX_JOB_BYTES - other_size:,} fit "
             "beside the other jobs; move large values from model.arguments to model.files"
         )
+
+
+def check_control_size(control: ControlState) -> None:
+    """Raise InputError if control exceeds MAX_REQUESTED_BYTES. See check_record_size."""
+    size = len(msgspec.msgpack.encode(replace(control, groups={}, key_generations={})))
+    if size > MAX_REQUESTED_BYTES:
+        raise InputError(
+            f"the control state would have {size:,} bytes, and the limit is "
+            f"{MAX_REQUESTED_BYTES:,}: it has {len(control.list_jobs())} job records, "
+            f"{len(control.revoked):,} revoked names, {len(control.exclusions):,} exclusions, "
+            f"{len(control.readmissions):,} readmissions and {len(control.deleted_job_ids):,} "
+            "deleted jobs"
+        )
+
+
+def check_start_size(control: ControlState, job: JobRecord) -> None:
+    """Apply check_control_size to the state in which job has started."""
+    exclusions = {item.name: item for item in job.inherited_exclusions} | control.exclusions
+    queue = remove_job(control.queue, job.spec.job_id)
+    check_control_size(replace(control, job=job, exclusions=exclusions, queue=queue))
 
 
 def find_queued_job(control: ControlState, job_id: str) -> JobRecord | None:

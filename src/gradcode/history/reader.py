@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import threading
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
 import msgspec
 
 from gradcode.common.hashing import Buffer, compute_parallel_digest
+from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError
 from gradcode.history.blobs import read_job_blob
 from gradcode.history.export_archive import open_export_reader
@@ -164,8 +166,15 @@ async def restore_version(
     checkpoint = await _read_snapshot(numerics, log, job_id, 1, version)
     if checkpoint is None:  # Only version 0 needs the model's code and data.
         read_blob = open_export_reader(spec.inputs, read_blob)
-        task = await asyncio.to_thread(create_task, spec, read_blob)
-        checkpoint = await asyncio.to_thread(create_checkpoint, numerics, task)
+
+        @cancel_on(cancellation := threading.Event())
+        def create_first_checkpoint() -> Checkpoint:
+            return create_checkpoint(numerics, create_task(spec, read_blob))
+
+        try:
+            checkpoint = await asyncio.to_thread(create_first_checkpoint)
+        finally:
+            cancellation.set()
     while True:
         next_version = checkpoint.state.version + 1
         try:

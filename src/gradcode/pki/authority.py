@@ -270,6 +270,9 @@ class Authority:
 
     def merge_revocations(self, revocations: Revocations) -> None:
         """Record what the cluster knows and this directory, perhaps a restored one, does not."""
+        for path in self.directory.glob("tokens/[!.]*.json"):  # Releases up to 0.2.0 wrote none.
+            if not (marker := self.directory / CREATED_TOKEN_DIRECTORY / path.name).exists():
+                write_atomically(marker, b"")
         own = self.read_revocations()
         for name in {name.partition("/")[0] for name in revocations.names}.difference(own.names):
             with suppress(InputError):  # Release 0.2.0 revoked any text.

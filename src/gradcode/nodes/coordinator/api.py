@@ -19,6 +19,7 @@ from gradcode.history.reader import read_input_blob, read_records, restore_weigh
 from gradcode.history.retention import check_upload_space
 from gradcode.history.validation import read_best_weights, read_validations
 from gradcode.nodes.coordinator.authorization import PING_PATH, Authorizer, get_request_identity
+from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.pki.credentials import AUTHORITY_NAME
 from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE, Revocations
 from gradcode.schema.records import JobRecord
@@ -179,7 +180,9 @@ class OperatorApi:
         async with self._restore_lock:
             if (weights := await read_best_weights(self._replica, spec.job_id, version)) is None:
                 await self._coordinator.retention.check_version_is_kept(spec.job_id, version)
-                weights = await restore_weights(spec, read_blob, self._replica, version)
+                restore = restore_weights(spec, read_blob, self._replica, version)
+                # The job's code may block, so the lock is held only while the client is connected.
+                weights = await await_while(lambda: request.transport, restore, "the restore")
         return await self._stream_response(request, weights.data)
 
     async def _submit_job(self, request: web.Request) -> web.Response:

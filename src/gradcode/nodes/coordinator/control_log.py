@@ -9,9 +9,11 @@ from msgspec.structs import replace
 
 from gradcode.history.reader import decode_entry
 from gradcode.schema.records import CONTROL_STREAM, KEY_STREAM, RECORD_FORMAT, ControlState
+from gradcode.storage.entry import MAX_BODY_SIZE
 from gradcode.storage.replica import Leadership, Replica
 
 GROUPS_NOTE_KEY = "control/groups"
+MAX_GENERATIONS_SIZE = MAX_BODY_SIZE // 4  # In one KeyEntry.
 
 
 class GroupsNote(msgspec.Struct, frozen=True):
@@ -21,8 +23,16 @@ class GroupsNote(msgspec.Struct, frozen=True):
 
 class KeyEntry(msgspec.Struct, frozen=True):
     generations: dict[str, int]
-    base_index: int  # Of the latest entry that has every name. The later ones have only changes.
+    base_index: int  # The entries from this index up to this one have every name.
     format: int = RECORD_FORMAT
+
+
+def _split_generations(generations: dict[str, int]) -> list[dict[str, int]]:
+    """Return parts of generations that each fit in a KeyEntry."""
+    if len(generations) == 1 or len(msgspec.msgpack.encode(generations)) <= MAX_GENERATIONS_SIZE:
+        return [generations]
+    items, middle = list(generations.items()), len(generations) // 2
+    return _split_generations(dict(items[:middle])) + _split_generations(dict(items[middle:]))
 
 
 class KeyGenerations:
@@ -43,17 +53,19 @@ class KeyGenerations:
             generations |= decode_entry(entry, KeyEntry).generations
         self.by_name, self._index, self._base_index = generations, head.index, base_index
 
-    def create_entry(self, generations: dict[str, int]) -> KeyEntry | None:
-        """Return the next entry, or None if generations are stored.
+    def create_entries(self, generations: dict[str, int]) -> list[KeyEntry]:
+        """Return the next entries, or none if generations are stored.
 
-        After as many changes as there were names, it has all names. That at most doubles the bytes
-        of a change, and bounds what a starting coordinator reads.
+        After as many changes as there were names, they have all names. That at most doubles the
+        bytes of a change, and bounds what a starting coordinator reads. Only the last entry moves
+        base_index, since the term can end after any of them.
         """
         if not (changes := dict(generations.items() - self.by_name.items())):
-            return None
-        if self._index - self._base_index >= len(self.by_name):
-            return KeyEntry(generations, self._index + 1)
-        return KeyEntry(changes, self._base_index)
+            return []
+        is_complete = self._index - self._base_index >= len(self.by_name)
+        *parts, last_part = _split_generations(generations if is_complete else changes)
+        last_entry = KeyEntry(last_part, self._index + 1 if is_complete else self._base_index)
+        return [*(KeyEntry(part, self._base_index) for part in parts), last_entry]
 
 
 def _get_job_id(state: ControlState) -> str | None:
@@ -88,8 +100,8 @@ class ControlLog:
             await self._leadership.put_note(GROUPS_NOTE_KEY, msgspec.msgpack.encode(note))
             self._written_note = note
         await self._keys.read_changes()
-        if key_entry := self._keys.create_entry(state.key_generations):
+        for key_entry in (key_entries := self._keys.create_entries(state.key_generations)):
             await self._leadership.append(KEY_STREAM, msgspec.msgpack.encode(key_entry))
         # An unchanged state is written too, so that a deposed leader cannot report success.
-        if not (has_new_groups or key_entry) or blobs or head is None or head.body != body:
+        if not (has_new_groups or key_entries) or blobs or head is None or head.body != body:
             await self._leadership.append(CONTROL_STREAM, body, blobs)

@@ -173,6 +173,7 @@ class JobManager:
                 record = replace(record, name=name, owner=owner)
             state = self._control.latest
             queue.check_record_size(record, state.queue + state.dequeued)
+            queue.check_start_size(state, record)
             await self._check_storage(record)
             has_client = partial(self._has_client, record.submission_id)
             record = replace(record, previous_job_id=None)
@@ -188,6 +189,7 @@ class JobManager:
                 await self._check_storage(record)
                 state = self._control.latest
                 queue.check_record_size(record, state.list_jobs())
+                queue.check_control_size(replace(state, queue=(*state.queue, record)))
                 record = replace(record, data_loss_id=self._replica.data_loss_id or 0)
                 await self._update_control(queue=queue.append_job(state.queue, record, time.time()))
         return record.spec.job_id
@@ -324,6 +326,7 @@ class JobManager:
         try:
             if job.data_loss_id != (self._replica.data_loss_id or 0):
                 raise InputError("it may have run before a recovery with --accept-data-loss")
+            queue.check_start_size(self._control.latest, job)
             await self._retention.check_job_fits(job)
             is_accepted = job.owner not in self._control.latest.revoked
             await self._leader.submit_job(job, job.owner, is_needed=is_queued)

@@ -14,7 +14,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.errors import GradcodeError, InputError
 from gradcode.history.jobs import JobIndex, read_ledger
-from gradcode.history.queue import check_job_name
+from gradcode.history.queue import check_control_size, check_job_name
 from gradcode.history.reader import decode_entry
 from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.coordinator.api import serve_api
@@ -193,7 +193,10 @@ class Coordinator:
 
     async def revoke(self, name: str) -> None:
         check_revocable(self.credentials.cluster, name)
-        state = await self._get_leader().add_revocations([name], {})
+        leader = self._get_leader()
+        if name not in (state := leader.control.latest).revoked:
+            check_control_size(replace(state, revoked=(*state.revoked, name)))
+        state = await leader.add_revocations([name], {})
         self.revocation_copy.add_names(state.revoked)
 
     async def replace_key(self, name: str, generation: int) -> None:

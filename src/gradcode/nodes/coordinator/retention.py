@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -33,6 +34,7 @@ from gradcode.history.retention import (
     list_reclaimable_jobs,
     plan_retention,
 )
+from gradcode.nodes.coordinator.cancellation import OperationCancelled, await_while
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.records import CONTROL_STREAM, VALIDATION_SUFFIX, JobRecord
@@ -57,6 +59,15 @@ RETRY_SECONDS = 30.0
 SWEEP_SECONDS = 3600.0  # The precision of MAX_UPLOAD_SECONDS.
 TRIAL_WAIT_SECONDS = 5.0  # After this, a trial export continues in the background.
 TRIAL_TIMEOUT_SECONDS = 600.0
+RESTORE_WAIT_SECONDS = 5.0  # After this, the restore of a compaction continues in the background.
+RESTORE_TIMEOUT_SECONDS = 600.0  # It applies only while another job awaits its restore.
+
+
+@dataclass
+class Restore:
+    job_id: str
+    started_at: float
+    is_preempted: bool = False
 
 
 class Retention:
@@ -68,6 +79,8 @@ class Retention:
         self._swept_state: object = None
         self._trial_export: asyncio.Task[None] | None = None  # At most one runs at a time.
         self._ended_trial_count = 0
+        self._restore: Restore | None = None  # At most one runs at a time.
+        self._restore_task: asyncio.Task[None] | None = None
         # The id and submitted_at of a job that has outgrown the disk, and is pruned from then on.
         self._pruned_submission: tuple[str, float | None] | None = None
 
@@ -160,17 +173,18 @@ class Retention:
             usage = usages[job_id]
             if usage.snapshot_indices != (usage.last_index,) or _has_payloads(usage):
                 operation = partial(self._compact_job, jobs_by_id[job_id], usage)
-                await self._try_operation(f"compact job {job_id}", operation)
+                await self._try_operation(_format_compaction_name(job_id), operation)
         if current:
             submission = current.spec.job_id, current.submitted_at
             if plan.prunes_current_job or submission == self._pruned_submission:
                 self._pruned_submission = submission
                 await self._replica.prune_blobs(current.spec.job_id, current.target_version + 1)
-        # Until a job has its last snapshot, it may need its inputs to compute that.
+        # Until a job has its last snapshot and its verdict, it may need its inputs to compute them.
         compacted_ids = {
             job_id
             for job_id in plan.compacted_job_ids
-            if job_id not in usages or not _has_payloads(usages[job_id])
+            if (job_id not in usages or not _has_payloads(usages[job_id]))
+            and not jobs_by_id[job_id].is_verdict_deferred
         }
         if self._index.control is not control:
             return  # A job of compacted_ids may have been resumed.
@@ -229,16 +243,51 @@ class Retention:
 
     async def _compact_job(self, job: JobRecord, usage: StreamUsage) -> None:
         """Replace the payloads of an ended job by a snapshot of its last version."""
-        replica, spec, job_id = self._replica, job.spec, job.spec.job_id
-        if (version := get_index(await replica.read_head(job_id))) != usage.last_index:
+        job_id = job.spec.job_id
+        if self._restore and self._restore.job_id == job_id:
+            return
+        if (version := get_index(await self._replica.read_head(job_id))) != usage.last_index:
             return  # The local log was still catching up.
         try:
             await self._compact_unless_resumed(job)
         except OSError:
-            checkpoint = await restore_version(spec, self._open_reader(spec), replica, version)
-            buffers = await asyncio.to_thread(encode_checkpoint, Numerics(spec), checkpoint)
-            await replica.write_snapshot(job_id, version, buffers)
-            await self._compact_unless_resumed(job)
+            if self._restore is None:
+                self._restore = Restore(job_id, time.monotonic())
+                operation = partial(self._restore_and_compact_job, job, version, self._restore)
+                self._restore_task = asyncio.create_task(self._run_restore(job_id, operation))
+                await asyncio.wait([self._restore_task], timeout=RESTORE_WAIT_SECONDS)
+            elif time.monotonic() - self._restore.started_at >= RESTORE_TIMEOUT_SECONDS:
+                self._restore.is_preempted = True
+
+    async def _run_restore(self, job_id: str, operation: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await self._try_operation(_format_compaction_name(job_id), operation)
+        finally:
+            self._restore = None
+
+    async def _restore_and_compact_job(
+        self, job: JobRecord, version: int, restore: Restore
+    ) -> None:
+        """Without an earlier snapshot, the restore runs the job's code, which may block."""
+        spec, job_id = job.spec, job.spec.job_id
+
+        def is_needed() -> bool:
+            is_resumed = self._index.jobs[job_id].submitted_at != job.submitted_at
+            is_deleted = job_id in self._index.control.deleted_job_ids
+            return not (is_resumed or is_deleted or restore.is_preempted)
+
+        operation = restore_version(spec, self._open_reader(spec), self._replica, version)
+        try:
+            checkpoint = await await_while(is_needed, operation, "the restore")
+        except OperationCancelled as error:
+            logger.warning("cannot compact job %s: %s", job_id, error)
+            if restore.is_preempted:
+                retry_time = time.monotonic() + SWEEP_SECONDS
+                self._retry_times[_format_compaction_name(job_id)] = retry_time
+            return
+        buffers = await asyncio.to_thread(encode_checkpoint, Numerics(spec), checkpoint)
+        await self._replica.write_snapshot(job_id, version, buffers)
+        await self._compact_unless_resumed(job)
 
     async def _compact_unless_resumed(self, job: JobRecord) -> None:
         """The plan comes from the local control stream, which may lag behind the job's stream."""
@@ -307,6 +356,10 @@ class Retention:
                 return list_training_inputs(spec, read_blob)
             write_atomically(path, "\n".join(digests).encode())
         return set(path.read_text().split())
+
+
+def _format_compaction_name(job_id: str) -> str:
+    return f"compact job {job_id}"
 
 
 def _has_payloads(usage: StreamUsage) -> bool:
