@@ -1,6 +1,7 @@
 """The enrollment server and a name that enrolls again. The cluster is a mock."""
 
 import asyncio
+import shutil
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 from unittest.mock import MagicMock
@@ -59,6 +60,22 @@ async def test_replaced_key_is_renewed_unless_its_name_is_revoked(
         with pytest.raises(InputError, match="excluded or revoked"):
             await enroll_machine("b")
     assert Credentials.load(tmp_path / "b").identity == identities[2]
+
+
+@run_on_uvloop
+async def test_enrollment_in_progress_does_not_undo_a_withdrawal(
+    credentials, tmp_path, monkeypatch
+):
+    def withdraw_tokens(name, generation):
+        shutil.rmtree(tmp_path / "cluster/authority/tokens")
+        client.replace_key.side_effect = None
+
+    async with serve_enrollment(tmp_path, monkeypatch) as (enroll_machine, client):
+        await enroll_machine("first")
+        client.replace_key.side_effect = withdraw_tokens
+        await enroll_machine("second")
+        with pytest.raises(InputError, match="the token is unknown"):
+            await enroll_machine("third")
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="a machine that moves keeps its name")

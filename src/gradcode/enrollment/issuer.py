@@ -42,6 +42,9 @@ MAX_UNTRUSTED_NODES_PER_ADDRESS = CodingConfig().max_colluders - 1
 # enroll too few workers to forge a step.
 MAX_UNRESTRICTED_WORKERS = CodingConfig().max_colluders
 UNRESTRICTED_DIRECTORY = "unrestricted"  # In the authority's; it has a file for each of them.
+# For each token, the nodes that have used it: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
+# A grant is never written again, since that would undo a concurrent deletion of it.
+TOKEN_NODES_DIRECTORY = "token-nodes"
 UNRESTRICTED_ADVICE = (
     f"all tokens without --network together admit {MAX_UNRESTRICTED_WORKERS} workers, because a "
     "holder with more addresses could forge a step; create the token with --network CIDR, a subnet "
@@ -56,7 +59,7 @@ class Grant(msgspec.Struct):
     site: str
     count: int
     expires_at: float
-    # The nodes that have used the token: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
+    # Those that a release up to 0.2.0 has recorded. The others are in TOKEN_NODES_DIRECTORY.
     nodes: set[str] = msgspec.field(default_factory=set, name="addresses")
     nodes_per_address: int = 1
     network: str | None = None  # The CIDR range of the admitted source addresses.
@@ -134,9 +137,13 @@ def redeem_token(
         suffix = request.machine_id + request.node_id
         name, node = f"{name}-{suffix}", f"{address}/{suffix}"
         host = _derive_host(name)
+    grant_name = _get_grant_path(authority, request.secret).name
+    nodes_path = authority.directory / TOKEN_NODES_DIRECTORY / grant_name
     nodes = grant.nodes | {node}
+    if nodes_path.exists():
+        nodes |= msgspec.json.decode(nodes_path.read_bytes(), type=set[str])
     token_name, use_count = read_token_usage(authority, request.secret)
-    # After a restore, grant.nodes lacks the later nodes. An enrolled name may be one of those.
+    # After a restore, nodes lacks the later ones. An enrolled name may be one of those.
     is_enrolled = authority.is_enrolled_node(name)
     if (use_count := max(len(nodes), use_count + (not is_enrolled))) > grant.count:
         raise InputError(f"the token has already admitted its {grant.count} machines")
@@ -172,8 +179,7 @@ def redeem_token(
     is_ranked = grant.role == "worker" and not grant.is_network_trusted
     rank = _assign_address_rank(authority, address_label, name) if is_ranked else 0
     certificate = authority.certify_key(public_key, name, grant.role, grant.site, host, rank)
-    grant.nodes = nodes
-    write_json(_get_grant_path(authority, request.secret), grant)
+    write_json(nodes_path, sorted(nodes))
     authority.write_key_generation(token_name, use_count)
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(), read_public_files(authority)
@@ -241,7 +247,10 @@ def _reserve_lost_votes(authority: Authority, address_label: str, name: str) -> 
 def _count_unrestricted_worker(authority: Authority, name: str) -> None:
     directory = authority.directory / UNRESTRICTED_DIRECTORY
     for path in authority.directory.glob("tokens/*.json"):  # Release 0.2.0 recorded them only here.
-        grant = msgspec.json.decode(path.read_bytes(), type=Grant)
+        try:
+            grant = msgspec.json.decode(path.read_bytes(), type=Grant)
+        except FileNotFoundError:  # The token has just been withdrawn.
+            continue
         for node in grant.nodes if grant.has_unrestricted_votes else ():
             address, _, suffix = node.partition("/")
             marker = directory / f"worker-{_format_address_label(address)}-{suffix}".rstrip("-")
