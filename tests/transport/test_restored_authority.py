@@ -31,10 +31,10 @@ def create_backup(credentials, tmp_path):
         )
         shutil.copytree(authority.directory, tmp_path / "backup")
 
-        def enroll_worker(address_index, node_index=0):
+        def enroll_worker(address_index, node_index=0, barred_names=()):
             request = EnrollmentRequest(token.secret, bytes(32), "a" * 8, f"{node_index:08}")
             response = redeem_token(
-                authority, request, f"127.0.0.{address_index}", lambda *_: None, ()
+                authority, request, f"127.0.0.{address_index}", lambda *_: None, barred_names
             )
             certificate = x509.load_pem_x509_certificate(response.certificate.encode())
             return parse_identity(certificate).address_rank
@@ -93,6 +93,17 @@ def test_restore_keeps_the_remaining_uses_of_a_token(create_backup):
     assert [enroll_worker(index) for index in (1, 3, 2)] == [1, 1, 1]
     with pytest.raises(InputError, match="already admitted"):
         enroll_worker(4)
+
+
+def test_restore_keeps_the_address_of_a_barred_fixed_machine(create_backup, tmp_path):
+    enroll_worker, restore_backup = create_backup()
+    authority = Authority.load(tmp_path / "cluster")
+    for index, name in enumerate(["barred", "valid"], 1):
+        authority.enroll(name, "worker", "a", f"127.0.0.{index}", tmp_path / name)
+    restore_backup()
+    with pytest.raises(InputError, match="revoked as barred"):
+        enroll_worker(1, barred_names=["barred"])
+    assert enroll_worker(2, barred_names=["barred"]) == 1
 
 
 def test_restore_keeps_a_withdrawn_token_invalid(create_backup, tmp_path):

@@ -154,7 +154,8 @@ def redeem_token(
         used_votes.update(f"{address}/{item.rpartition('-')[2]}" for item in issued_names)
     for barred_name in (item.removesuffix(HOSTED_RELAY_SUFFIX) for item in barred_names):
         barred_host = get_issued_host(authority.directory, barred_name) or _derive_host(barred_name)
-        if barred_name == name or barred_host in (host, address):
+        is_barred = barred_name == name or barred_host in (host, address)
+        if is_barred or authority.has_lost_host(barred_name, address):
             raise InputError(f"host {host} was excluded or revoked as {barred_name}")
         if barred_host.endswith(f".{address_label}"):
             used_votes.add(f"{address}/{barred_name.rpartition('-')[2]}")

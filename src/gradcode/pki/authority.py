@@ -12,6 +12,7 @@ from cryptography import x509
 from cryptography.x509.oid import NameOID
 
 from gradcode.common.atomic_files import replace_directory, write_atomically
+from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
 from gradcode.pki.credentials import (
     AUTHORITY_NAME,
@@ -55,6 +56,11 @@ def check_label(key: str, value: str) -> None:
 def format_token_name(grant_path: Path) -> str:
     """Return the name whose generation is the token's use count, which no merge decreases."""
     return f"gradcode-token-{grant_path.stem[:32]}"
+
+
+def format_host_name(name: str, host: str) -> str:
+    """Return the name whose presence in the cluster shows that name was enrolled for host."""
+    return f"gradcode-host-{compute_digest(f'{name} {host}'.encode())[:32]}"
 
 
 def check_revocable(cluster: ClusterConfig, name: str) -> None:
@@ -111,6 +117,7 @@ class Authority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.cluster = read_cluster_config(directory)
+        self._host_names: dict[str, str | None] = {}  # The results of _find_host_name.
         try:
             self._node_issuer = Issuer(directory, "")
             self._etcd_issuer = Issuer(directory, ETCD_PREFIX)
@@ -258,8 +265,21 @@ class Authority:
     def list_revoked_names(self) -> list[str]:
         return [path.name for path in self.directory.glob("revoked/[!.]*")]
 
+    def has_lost_host(self, name: str, host: str) -> bool:
+        """Return whether a merge has shown that name was enrolled for host after the backup."""
+        return (self.directory / "generations" / format_host_name(name, host)).exists()
+
+    def _find_host_name(self, name: str) -> str | None:
+        """Return format_host_name for the IP address of name, unless name itself contains it."""
+        if name not in self._host_names:
+            host = get_issued_host(self.directory, name) or ""
+            is_needed = is_ip_address(host) and name.partition("-")[2] != host.replace(".", "-")
+            self._host_names[name] = format_host_name(name, host) if is_needed else None
+        return self._host_names[name]
+
     def read_revocations(self) -> Revocations:
-        generations = dict.fromkeys(self.list_issued_names("[!.]"), 0)
+        names = self.list_issued_names("[!.]")
+        generations = dict.fromkeys([*names, *filter(None, map(self._find_host_name, names))], 0)
         for path in self.directory.glob("generations/[!.]*"):
             generations[path.name] = self.get_key_generation(path.name)
         for path in self.directory.glob(f"{CREATED_TOKEN_DIRECTORY}/[!.]*"):
