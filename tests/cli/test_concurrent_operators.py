@@ -181,9 +181,20 @@ def test_wait_for_an_earlier_job_reports_its_events(client, prepare_job, call_ma
     list(client.watch_versions())
     client.submit(prepare_job(ENDLESS))
     options = [f"--job={job_id}", f"--output-dir={tmp_path}", "--notice=a table is late"]
-    call_main("wait", f"--cluster={client.directory}", *options)
+    call_main("wait", f"--cluster={client.directory}", *options, "--notice=m\udce4rz.csv")
+    assert "m\\udce4rz.csv" in (tmp_path / "report.html").read_text()
     assert "a table is late" in str(read_json(tmp_path / "summary.json")["problems"])
     assert "the job is finished" in (tmp_path / "report.html").read_text()
+
+
+def test_resume_needs_no_connected_worker(client, prepare_job, monkeypatch):
+    job = client.submit(prepare_job(ENDLESS))
+    client.stop()
+    monkeypatch.setattr("gradcode.client.submission.READY_STATES", ())
+    resumed = prepare_remote_job(client, job.spec.config, None, resume=True)
+    assert resumed.expected_worker_count == job.expected_worker_count
+    with pytest.raises(InputError, match="no worker is connected"):
+        prepare_remote_job(client, job.spec.config, None)
 
 
 def test_wait_fails_once_its_job_is_deleted(client, wait_arguments, call_main, monkeypatch):

@@ -295,3 +295,23 @@ def test_commands_say_what_they_read(tmp_path, capsys):
         options = ["--data", str(tmp_path / name), "--set", "data.horizon=31"]
         assert main(["train", "--output-dir", str(tmp_path / "run"), *options]) == 2
         assert line in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_table_whose_name_is_not_utf8_is_bad_input(tmp_path, is_directory):
+    (tables := tmp_path / "tables").mkdir()
+    write_table(tables / "a.csv", build_rows(days=range(8)))
+    data = (tables / "a.csv").read_bytes()
+    (tables / ".m\udce4rz.csv").write_bytes(data)
+    prepare_table(tables, tmp_path / "first")
+    (path := tables / "m\udce4rz.csv").write_bytes(data)
+    with pytest.raises(InputError, match="is not UTF-8; rename it"):
+        prepare_table(tables if is_directory else path, tmp_path / "second")
+
+
+def test_encrypted_zip_is_bad_input(tmp_path):
+    with zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        archive.write(write_table(tmp_path / "a.csv", build_rows(days=range(8))), "a.csv")
+        archive.getinfo("a.csv").flag_bits |= 1
+    with pytest.raises(InputError, match="is encrypted"):
+        prepare_table(tmp_path / "a.zip", tmp_path / "out")

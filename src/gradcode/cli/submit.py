@@ -97,7 +97,8 @@ def _follow_job(
     if status is None:
         status = client.read_job_status(job.spec.job_id)  # The next job has started.
     reporter.last_status = status
-    status.events += [Event(time.time(), "notice", 0, text) for text in args.notice]
+    notices = (text.encode(errors="backslashreplace").decode() for text in args.notice)
+    status.events += [Event(time.time(), "notice", 0, text) for text in notices]
     if stored.needs_verdict:
         # The results reuse the leader's validation if it is in time.
         seconds_left = (stored.export_deadline or inf) - time.time()

@@ -193,6 +193,8 @@ def prepare_remote_job(
     worker_count = worker_count or sum(
         node.role == "worker" and node.state in READY_STATES for node in status.nodes
     )
+    if worker_count == 0 and resume:  # The job's shards are fixed, so it can wait for workers.
+        worker_count = client.get_ledger(job_id).get_job().expected_worker_count
     if worker_count == 0:
         raise InputError("no worker is connected; start the workers first or pass --workers")
     with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:

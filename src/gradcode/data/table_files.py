@@ -51,6 +51,7 @@ HTTP_IDLE_TIMEOUT_SECONDS = 300
 HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 _CODECS = {"gz": "gzip", "gzip": "gzip", "bz2": "bz2", "zst": "zstd", "lz4": "lz4"}
 _VERSION_KEYS = ("size", "mtime", "ino", "ETag", "etag")  # Of fsspec's info.
+_ZIP_ENCRYPTION_FLAG = 0x1
 _HIDDEN_NAME = re.compile(r"(^|/)(?!\.\.?/)[._]")
 _DATASET_FILE = re.compile(
     rf"/({re.escape(POINTER_FILE)}|blobs/[0-9a-f]{{64}}({re.escape(PROTECTED_SUFFIX)})?"
@@ -229,8 +230,17 @@ def _is_table_name(relative_path: str) -> bool:
     return not (_HIDDEN_NAME.search(relative_path) or _DOCUMENT_NAME.search(f"/{relative_path}"))
 
 
+def _check_path_encodings(root: str, paths: list[str]) -> None:
+    """Arrow takes only UTF-8 paths. Python represents other bytes of a path by surrogates."""
+    for path in paths:
+        if re.search("[\udc80-\udcff]", path) and not _HIDDEN_NAME.search(path.removeprefix(root)):
+            raise InputError(f"the path {path!a} is not UTF-8; rename it")
+
+
 def _list_members(file: TableFile) -> list[TableFile]:
     with _open_file(file) as stream, zipfile.ZipFile(stream) as archive:
+        if any(item.flag_bits & _ZIP_ENCRYPTION_FLAG for item in archive.infolist()):
+            raise InputError(f"{file.name} is encrypted; extract it with its password")
         # Some Windows tools separate directories by backslashes.
         pairs = [(member.replace("\\", "/"), member) for member in archive.namelist()]
         names, members = sorted(name for name, _ in pairs if not name.endswith("/")), dict(pairs)
@@ -284,6 +294,7 @@ def list_table_files(
                     # isfile would also return False for a failed request.
                     if filesystem.info(checksum_path := get_checksum_path(root))["type"] == "file":
                         all_paths = [root, checksum_path]
+        _check_path_encodings(root, all_paths)
         if is_directory:
             check_transaction_logs(location, all_paths)
             check_databricks_commits(
