@@ -25,6 +25,7 @@ from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError
 from gradcode.history.reader import apply_entry, decode_entry, read_input_blob, restore_checkpoint
 from gradcode.nodes.coordinator.audit_pool import OffloadingJobResources
+from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.nodes.runtime import trim_heap, yield_to_steps
 from gradcode.protocol.owner.core import OwnedStep
@@ -260,6 +261,11 @@ class Standby:
         job = self.led_job or self._job
         return job if job and job.resources.spec.job_id == record.spec.job_id else None
 
+    def _is_load_needed(self) -> bool:
+        """A blocked load from before this coordinator's term would hold _lock for every submit."""
+        control = self._get_control()
+        return self.is_following or bool(control and control.job and not control.job.has_ended)
+
     async def _follow_job(self, record: JobRecord) -> None:
         if self._has_led and self.is_following and self._job:
             await asyncio.to_thread(release_idle_memory, self._job)
@@ -268,7 +274,7 @@ class Standby:
             record.state == "running" or self._find_loaded_job(record)
         ):
             return
-        job = await self.get_job(record.spec)
+        job = await await_while(self._is_load_needed, self.get_job(record.spec), "the job's load")
         check_coordinator("this coordinator", record, job.probe_digest, job.probe_checks)
         while self.is_following:
             head, read_at = self._replica.get_local_head(record.spec.job_id), time.monotonic()
