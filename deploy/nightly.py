@@ -43,6 +43,7 @@ from gradcode.cli.options import (
     parse_positive_integer,
     print_result,
 )
+from gradcode.client.submission import merge_stored_config
 from gradcode.common.atomic_files import sync_directory, write_atomically
 from gradcode.common.deadline import parse_future_time
 from gradcode.data.dataset import find_dataset
@@ -54,10 +55,12 @@ from gradcode.monitoring.report import write_failure_report
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.quality import judge_quality
+from gradcode.schema.records import JobRecord
 from gradcode.storage.run_directory import write_json
 
 # Twice the interval between nights, so that one missed renewal leaves the tokens valid.
 TOKEN_LIFETIME = "48h"
+NAMED_JOB_REVISION = 4  # From this JobSpec.revision on, the job of a night has its name.
 START_FILE = "start.json"
 UNFINISHED_FILE = "unfinished"  # The condition of gradcode-nightly-resume.service.
 CLAIM_DIRECTORY = ".appending"  # In incoming/, which may be a file system of its own.
@@ -137,13 +140,23 @@ def rename_without_replacing(source: Path, destination: Path) -> None:
         source.unlink()
 
 
-def _find_own_job(jobs: list[JobListing], start: dict[str, Any]) -> JobListing | None:
+def _find_own_job(
+    client: Client, jobs: list[JobListing], start: dict[str, Any]
+) -> JobListing | None:
     job = next((job for job in reversed(jobs) if job.name == start["job_name"]), None)
     if job or "previous_job_id" not in start:
         return job
     # Release 0.2.0 began this night. Its jobs have no owner, and it stored the job before its own.
+    previous_id = start["previous_job_id"]
     job = next((job for job in reversed(jobs) if not job.owner), None)
-    return job if job and job.job_id != start["previous_job_id"] else None
+    if job and job.job_id != previous_id:
+        return job
+    # A resume sets the owner, and keeps the revision. An id starts with the time of the submission.
+    for job in sorted(jobs, key=lambda job: job.job_id, reverse=True):
+        is_later = job.job_id > (previous_id or "")
+        if is_later and client.get_ledger(job.job_id).get_job().spec.revision < NAMED_JOB_REVISION:
+            return job
+    return None
 
 
 class JobStopped(Exception):
@@ -342,10 +355,11 @@ class Night:
         try:
             jobs, latest = self._client.list_jobs(), self._client.get_ledger().job
             self._check_job_is_not_deleted()
+            job = _find_own_job(self._client, jobs, start)
         except GradcodeError as error:
             log_message(str(error))
             return ExitStatus.FAILED
-        job, latest_id = _find_own_job(jobs, start), latest and latest.spec.job_id
+        latest_id = latest and latest.spec.job_id
         if job and job.state in ("stopped", "cancelled"):
             raise JobStopped
         arguments = ["--cluster", options.cluster, "--output-dir", self._directory]
@@ -358,8 +372,11 @@ class Night:
         is_current = job and job.state == "running" and job.job_id == self._submitted_job_id
         if job and is_resumable and not is_current and (job.state == "running" or not is_busy):
             status = self._run_submit([*arguments, "--resume", f"--job={job.job_id}"])
+            is_refused = status == ExitStatus.BAD_INPUT
+            if is_refused and job.state == "finished" and latest and self._has_settings(latest):
+                return run_command("wait", f"--job={job.job_id}", *arguments)
             # The leader does not resume a job whose versions may be lost or invalid.
-            if status != ExitStatus.BAD_INPUT or job.state != "failed":
+            if not is_refused or job.state != "failed":
                 return status
         elif job and job.state not in ("failed", "deadline"):
             return run_command("wait", f"--job={job.job_id}", *arguments)
@@ -367,6 +384,14 @@ class Night:
             log_message(f"job {job.job_id} cannot be resumed while another job runs or waits")
             return ExitStatus.FAILED
         return self._run_submit([*arguments, "--queue"])
+
+    def _has_settings(self, job: JobRecord) -> bool:
+        """Return whether job has those of the night's settings that a resume cannot change."""
+        try:
+            merge_stored_config(job, load_job_settings(self._options.job, self._options.set))
+        except GradcodeError:
+            return False
+        return True
 
     def _run_submit(self, arguments: list[object]) -> int:
         options, start = self._options, self._start

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from storage.test_retention_policy import create_job
 
 from gradcode.cli.main import main
 from gradcode.errors import InputError
@@ -267,6 +268,32 @@ def test_failed_job_that_cannot_be_resumed_is_replaced(nights):
     nights.client.get_ledger().job.spec.job_id, nights.refuses_resume = "own", True
     assert nights.run_night(1) == 0
     assert "--resume" in nights.submissions[1] and "--queue" in nights.submissions[2]
+
+
+@pytest.mark.parametrize(("options", "expected_status"), [([], 0), (["--set=training.seed=7"], 2)])
+def test_finished_job_that_cannot_be_resumed_is_published(nights, options, expected_status):
+    nights.run_night(1, decision="hold")
+    (name,) = (item[7:] for item in nights.submissions[0] if item.startswith("--name="))
+    nights.client.list_jobs.return_value = [
+        SimpleNamespace(job_id="own", name=name, state="finished")
+    ]
+    nights.client.get_ledger().job, nights.refuses_resume = create_job("own"), True
+    assert nights.run_night(1, *options) == expected_status
+    assert (nights.state / "current").exists() == (expected_status == 0)
+
+
+@pytest.mark.parametrize(("revision", "expected_option"), [(3, "--job=job-2"), (4, "--queue")])
+def test_night_of_an_earlier_release_finds_its_resumed_job(nights, revision, expected_option):
+    (directory := nights.state / "nights" / "2030-01-01").mkdir(parents=True)
+    (directory / "start.json").write_text('{"previous_job_id": "job-1", "warm_start": null}')
+    nights.client.list_jobs.return_value = [
+        SimpleNamespace(job_id="job-1", name="", owner="", state="finished"),
+        SimpleNamespace(job_id="job-2", name="", owner="operator", state="running"),
+    ]
+    ledger = nights.client.get_ledger()
+    ledger.job.spec.job_id, ledger.get_job().spec.revision = "job-2", revision
+    assert nights.run_night(1) == 0
+    assert expected_option in nights.submissions[0]
 
 
 OPEN_BUG = pytest.mark.xfail(strict=True, reason="a new run may have new settings, so it resumes")
