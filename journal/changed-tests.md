@@ -1,6 +1,6 @@
 # Changed tests and weaker promises
 
-The last commit reviewed is c05149e. The verdicts are those of a model that wrote none of the changes. They come from
+The last commit reviewed is bf9d342. The verdicts are those of a model that wrote none of the changes. They come from
 reading the diffs, except where a row gives a measurement.
 
 ## Tests changed from 17e14fc to 47cc9fb
@@ -115,11 +115,15 @@ and the `Makefile` is unchanged. Nothing had to be restored.
 | `protocol/relay_faults`: only relay | The relay need not get probation. | The assertion of 978acaa; still an expected failure |
 | `deploy/nightly_stages`: early stopping | The scripted job has validations, and a second case is held. | Stricter |
 | `cli/revoked_identities`: replaced key | Waits for the three copies before the kill | It was an expected failure. A follower's copy is documented to lag. |
-| `data/branches`, `protocol/{evidence,host_placement}`, `pytorch/batch_gradient`, `transport/{open_credentials,restored_authority}` | Expected failures pass, with the same inputs and assertions. One moved to `transport/node_authorization`. | Stricter |
-| `transport/sessions` | Mocks answer `read_head`. | As strict |
+| `data/branches`, `protocol/{evidence,host_placement}`, `pytorch/{batch_gradient,same_model}`, `transport/{open_credentials,restored_authority}` | Expected failures pass, with the same inputs and assertions. One moved to `transport/node_authorization`. | Stricter |
+| `storage/compaction`: no dataset | Awaits the restore, which now moves to the background after 5 s | As strict: the same assertion |
+| `testing/injector` | A restart that fails after the stop is no error (ci-12). | As strict: a failure before the stop is still raised. |
+| `cli/{concurrent_operators,revocation}` | More cases or checks | Stricter |
+| `protocol/job_manager`, `transport/sessions` | Mocks | As strict |
 
-The new tests were read for durations, races, ports and order. None has an upper limit on a duration, their servers use
-reserved or ephemeral ports, and their random inputs are seeded.
+The new tests were read for durations, races, ports and order. None asserts an upper limit on a duration, and their
+servers use reserved or ephemeral ports. `pytorch/data_files` needed a dataset scan that a pause of 3 s could cancel, and
+now gives it no timeout. Other PyTorch tests keep the default scan timeout, which a pause of several seconds can reach.
 
 ## Promises that are weaker than at 17e14fc
 

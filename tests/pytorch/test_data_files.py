@@ -7,6 +7,7 @@ import shutil
 import sys
 import tempfile
 from functools import partial
+from math import inf
 
 import pytest
 from pytorch.test_user_code import compute_mean_loss, write_files
@@ -115,7 +116,7 @@ def create():
 
 @pytest.mark.parametrize(
     ("index", "scan_timeout"),
-    [("int(path.read_text())", 60), ("int(path.read_text())", 0), ("path.stat().st_size", 60)],
+    [("int(path.read_text())", inf), ("int(path.read_text())", 0), ("path.stat().st_size", inf)],
 )
 def test_missing_file_that_changes_one_sample_is_refused(
     tmp_path, monkeypatch, index, scan_timeout
