@@ -4,8 +4,8 @@
 - **How it showed:** With weekly sums of standing orders, a month-to-date file exited 2 each Tuesday. Nothing was
   stored wrongly.
 - **Cause:** The fix of clients3-1 compared the new rows of a grown file with sums that include its old rows.
-- **Fix:** The file's whole sums are compared, in the periods of its new rows. Rows after the last time of all
-  earlier files are left out, since they cannot be copies.
+- **Fix:** The file's whole sums are compared, in the periods of its new rows. A file whose new rows all follow
+  the last time of all earlier files is not compared.
 - **Open:** A new file with Tuesday's standing orders is refused if another file has already brought that day. Its
   sums are also those of a copy of rows that the dataset has for that day, because a sum does not record its
   days. Accepting it would add such a copy twice, so `--identical-files add` must decide.

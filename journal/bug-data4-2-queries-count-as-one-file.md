@@ -1,4 +1,4 @@
-# data4-2: URLs that differed only in their query counted as one file
+# data4-2: URLs that differed only in their query counted as one file (open in part)
 
 - **Found by:** independent test of the clients, by reading; reproduced over HTTP.
 - **How it showed:** With `data.duplicates = "sum"`, `export?depot=2` was skipped if it had the rows of
@@ -10,5 +10,7 @@
   `--identical-files` decides.
 - **Test:** `tests/data/test_table_sources.py`: `test_urls_with_other_parameters_are_other_files`,
   `test_url_with_new_credentials_is_the_same_file`, `test_equal_files_of_two_parameter_values_need_a_decision`.
-- **Cost:** A file whose URL has a changing parameter that is no known credential needs
+- **Open:** Nothing tells a changing parameter from one that selects a file
+  (`test_url_with_an_unknown_changing_parameter_is_the_same_file`).
+- **Cost:** Outside a listing, a file whose URL has a changing parameter that is no known credential needs
   `--identical-files skip` if it is appended again. URLs that differ only in `token` are still one file.

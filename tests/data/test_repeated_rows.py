@@ -459,3 +459,22 @@ def test_second_file_of_a_day_may_have_the_volumes_of_the_day_before(tmp_path):
     append_weekly_sums(tmp_path, "history.csv", "abcdef", range(22))
     for ids in ("abc", "def"):
         append_weekly_sums(tmp_path, f"{ids}.csv", ids, [22])
+
+
+def test_files_may_grow_by_a_day_of_zeros(tmp_path):
+    append_weekly_sums(tmp_path, "history.csv", "abcdef", range(21))
+    for stop in (27, 28):
+        for ids in ("abc", "def"):
+            rows = [(s, get_date(d), ord(s) * (d < 27)) for s in ids for d in range(21, stop)]
+            table = write_table(tmp_path / f"{ids}.csv", rows)
+            run_command("prepare", table, tmp_path / "out", "--append")
+    assert read_series(find_dataset(str(tmp_path / "out")))["f"][str(get_date(21))] == 6 * ord("f")
+
+
+def test_two_late_rows_that_equal_their_sums_refuse_no_new_day(tmp_path):
+    append_weekly_sums(tmp_path, "history.csv", "abcdef", range(22))
+    rows = [(name, get_date(21), ord(name)) for name in "ab"]
+    rows += [(name, get_date(27), 1) for name in "abcdef"]
+    run_command("prepare", write_table(tmp_path / "day.csv", rows), tmp_path / "out", "--append")
+    series = read_series(find_dataset(str(tmp_path / "out")))
+    assert series["a"][str(get_date(21))] == 2 * ord("a") + 1

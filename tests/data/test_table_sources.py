@@ -451,3 +451,45 @@ def test_subdirectory_that_redirects_to_a_listed_one_is_read_once(
     serve_redirects(monkeypatch, {"/table/latest/": target})
     (tmp_path / "table/latest").mkdir()
     assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES
+
+
+@pytest.mark.parametrize(
+    ("target", "expected"), [("/table/_temporary/unique_id=b/", 2), ("/table/unique_id=a/", 1)]
+)
+def test_redirected_subdirectory_keeps_its_name(tmp_path, server, monkeypatch, target, expected):
+    serve_redirects(monkeypatch, {"/table/unique_id%3Db/": target, "/table/unique_id=b/": target})
+    series = read_table(tmp_path, f"{server.url}/table/", duplicates="sum")
+    assert series == EXPECTED_SERIES | {"b": {"2024-01-01": expected}}
+
+
+def test_redirect_to_an_ancestor_gives_only_the_files_below_the_link(tmp_path, server, monkeypatch):
+    serve_redirects(monkeypatch, {"/table/removed/": "/", "/table/south/": "/table/?page=2"})
+    write_table(tmp_path / "backup/all.csv", build_rows())
+    (tmp_path / "table/south").mkdir()
+    (tmp_path / "table/unique_id=b").rename(tmp_path / "table/south/unique_id=b")
+    links = ["unique_id=a/", "removed/", "south/"]
+    (tmp_path / "table/index.html").write_text("".join(f'<a href="{link}">' for link in links))
+    (tmp_path / "next.html").write_text('<a href="/table/south/unique_id=b/">')
+    assert read_table(tmp_path, f"{server.url}/table/", duplicates="sum") == EXPECTED_SERIES
+
+
+def test_files_are_requested_from_a_gateway_that_signs_its_redirects(tmp_path, server, monkeypatch):
+    serve_redirects(monkeypatch, {"/gate/": "/table/?sig=1", "/gate/day.csv": "/signed.csv"})
+    (tmp_path / "table/index.html").write_text('<a href="day.csv">')
+    (tmp_path / "signed.csv").write_text("".join(TEXTS))
+    assert read_table(tmp_path, f"{server.url}/gate/") == EXPECTED_SERIES
+
+
+def test_query_of_the_only_link_to_a_file_may_change(tmp_path, server):
+    (tmp_path / "table/day.csv").write_text("".join(TEXTS))
+    command = "prepare", f"{server.url}/table/", tmp_path / "out", "--set=data.duplicates=sum"
+    for night, options in enumerate([[], ["--append"], ["--append", "--identical-files=add"]]):
+        (tmp_path / "table/index.html").write_text(f'<a href="day.csv?t={night}">')
+        run_command(*command, *options)
+        assert read_series(find_dataset(str(tmp_path / "out"))) == EXPECTED_SERIES
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a parameter may select another file")
+def test_url_with_an_unknown_changing_parameter_is_the_same_file(append_export):
+    for night in range(2):
+        assert append_export(f"t={night}", [("a", get_date(60), 1)]) == 1

@@ -95,38 +95,41 @@ async def _read_page(filesystem: Any, page_url: str) -> tuple[list[str], str | N
 
 
 def _read_directory(filesystem: Any, directory_url: str) -> tuple[str, set[str]]:
-    """Return the directory's URL after redirects, and its entries relative to that URL.
+    """Return the URL at which to request the directory's entries, and those relative to it.
 
     A link to the directory with a query may sort the listing or name its next page.
     """
     parent, entries = urljoin(directory_url, "./"), set[str]()
     pages = [(directory_url, set[str]())]  # With the entries of the page that links to it.
-    page_urls = {directory_url}
+    page_urls, listed_parent, is_signed = {directory_url}, parent, False
     for page_url, previous_entries in pages:
         links, final_url = sync(filesystem.loop, _read_page, filesystem, page_url)
         if final_url and page_url == directory_url:
-            parent = apply_redirect(parent, final_url)
+            parent, is_signed = apply_redirect(parent, final_url), bool(urlsplit(final_url).query)
         page_entries, query_urls = parse_links(parent, links)
         if page_entries and page_entries != previous_entries:
             pages += [(url, page_entries) for url in sorted(query_urls - page_urls)]
             page_urls |= query_urls
         entries |= page_entries
-    return parent, entries
+    if get_relative_url(parent, listed_parent):  # An ancestor also lists other directories.
+        urls = (get_relative_url(listed_parent, parent + entry) for entry in entries)
+        return listed_parent, set(filter(None, urls))
+    # Each entry needs its own signature, which only its own redirect has.
+    return listed_parent if is_signed else parent, entries
 
 
 def _find_files(filesystem: Any, root_url: str) -> dict[str, str]:
-    files, visited_keys, final_root = dict[str, str](), set[object](), ""
-    directories = [(root_name := urljoin(root_url, "./"), root_url)]
-    for name, url in directories:
+    files = dict[str, str]()
+    directories = [(urljoin(root_url, "./"), root_url, set[object]())]
+    for name, url, ancestor_keys in directories:
         parent, entries = _read_directory(filesystem, url)
-        if (key := normalize_directory(parent)) in visited_keys:
+        if (key := normalize_directory(parent)) in ancestor_keys:
             continue
-        visited_keys.add(key)
-        final_root = final_root or parent
-        relative_url = get_relative_url(final_root, parent)
-        prefix = name if relative_url is None else root_name + relative_url
-        directories += [(prefix + e, parent + e) for e in sorted(entries) if e.endswith("/")]
-        files |= {prefix + entry: parent + entry for entry in entries if not entry.endswith("/")}
+        for entry in sorted(entries):
+            if entry.endswith("/"):
+                directories.append((name + entry, parent + entry, ancestor_keys | {key}))
+            else:
+                files[name + entry] = parent + entry
     return files
 
 

@@ -23,7 +23,7 @@ from gradcode.data.fingerprints import (
 from gradcode.data.frequency import DAY
 from gradcode.data.row_samples import Cells, SampleMatcher, merge_cells
 from gradcode.data.row_sources import RowSource, SplitKey, SplitParser, map_splits
-from gradcode.data.stored_sums import PeriodSums, StoredSums, merge_period_sums, select_period_sums
+from gradcode.data.stored_sums import PeriodSums, StoredSums, merge_period_sums, select_changed_sums
 from gradcode.data.table_scan import SkippedRows, SplitSummary
 from gradcode.data.timestamps import convert_to_instants
 from gradcode.errors import InputError
@@ -171,7 +171,6 @@ def _check_stored_sums(
     splits: Sequence[SplitSummary],
     paths: dict[int, str],
     base: Dataset,
-    last_instant: float,
 ) -> None:
     """Refuse the files of paths, which is by file index, if one or all restate the sums of base.
 
@@ -179,7 +178,7 @@ def _check_stored_sums(
     """
     if not (selected := {split.key: split for split in splits if split.key[0] in paths}):
         return
-    stored = StoredSums(base, (split.id_range[0] for split in selected.values()), last_instant)
+    stored = StoredSums(base, (split.id_range[0] for split in selected.values()))
 
     def read_split(key: SplitKey, parse: SplitParser) -> tuple[str, list[list[PeriodSums]]]:
         pairs = _iterate_chunk_pairs(selected[key], parse)
@@ -193,7 +192,7 @@ def _check_stored_sums(
         groups[name] = [part for parts in groups.values() for part in parts]
     for name, parts in groups.items():
         sums, kept_sums = map(merge_period_sums, zip(*parts, strict=True))
-        if stored.is_restated(select_period_sums(sums, kept_sums.cells)):
+        if stored.is_restated(select_changed_sums(sums, kept_sums)):
             raise InputError(f"{name} repeats sums that the dataset already has. {_OVERLAP_ADVICE}")
 
 
@@ -454,7 +453,7 @@ def skip_repeated_rows(
     check_groups(_group_targets(new_targets))
     matcher.check_undecided_files()
     new_paths = {index: file.path for index, file in files.items() if file.path in new_targets}
-    _check_stored_sums(source, splits, new_paths, base, last_instant)
+    _check_stored_sums(source, splits, new_paths, base)
     preceding_rows, kept_splits = _sum_preceding_rows(splits), []
     for split in splits:
         if rows := skipped_rows.get(split.key[0]):
@@ -467,7 +466,9 @@ def skip_repeated_rows(
     kept_targets = _read_kept_targets(source, kept_splits, grown_paths)
     if kept_targets:
         check_groups(kept_targets | _group_targets(new_targets | kept_targets))
-        _check_stored_sums(source, kept_splits, grown_paths, base, last_instant)
+        late_paths = {p for p, kept in kept_targets.items() if any(kept.instants <= last_instant)}
+        paths = {index: path for index, path in grown_paths.items() if path in late_paths}
+        _check_stored_sums(source, kept_splits, paths, base)
     _check_row_samples(source, kept_splits, new_paths | grown_paths, earlier_files)
     for indices, message in (
         (repeated, "Skipped the files that the dataset already sums: %d, such as %s."),

@@ -15,7 +15,7 @@ from msgspec import Struct
 from gradcode.data.chunks import Chunk
 from gradcode.data.dataset import BLOCK_LENGTH, PANEL_SIZE, Dataset
 from gradcode.data.frequency import IntegerArray
-from gradcode.data.timestamps import compute_time_indices, convert_to_instants
+from gradcode.data.timestamps import compute_time_indices
 
 MAX_RANGE_COUNT = 4  # Of PANEL_SIZE consecutive series each.
 BLOCK_CACHE_COUNT = 256
@@ -33,20 +33,18 @@ def merge_period_sums(parts: Sequence[PeriodSums]) -> PeriodSums:
     return PeriodSums(cells, np.bincount(codes.ravel(), np.concatenate([p.sums for p in parts])))
 
 
-def select_period_sums(sums: PeriodSums, cells: IntegerArray) -> PeriodSums:
-    """cells is a sorted subset of sums.cells."""
-    codes = np.unique(np.concatenate([cells, sums.cells]), axis=0, return_inverse=True)[1]
-    return PeriodSums(cells, sums.sums[codes.ravel()[: len(cells)]])
+def select_changed_sums(sums: PeriodSums, added: PeriodSums) -> PeriodSums:
+    """Return sums, which include added, in the cells of added, unless it adds 0 to other rows."""
+    codes = np.unique(np.concatenate([added.cells, sums.cells]), axis=0, return_inverse=True)[1]
+    totals = sums.sums[codes.ravel()[: len(added.cells)]]
+    is_selected = (added.sums != 0) | (totals == 0)
+    return PeriodSums(added.cells[is_selected], totals[is_selected])
 
 
 class StoredSums:
-    """The sample consists of the series of dataset that follow some of first_ids.
+    """The sample consists of the series of dataset that follow some of first_ids."""
 
-    A row after last_instant is new, and is left out of the comparison.
-    """
-
-    def __init__(self, dataset: Dataset, first_ids: Iterable[str], last_instant: float) -> None:
-        self._last_instant = last_instant
+    def __init__(self, dataset: Dataset, first_ids: Iterable[str]) -> None:
         self._dataset, ids = dataset, dataset.list_series_ids()
         starts = sorted({bisect_left(ids, series_id) for series_id in first_ids})
         starts = starts[:: -(-len(starts) // MAX_RANGE_COUNT)]
@@ -63,10 +61,7 @@ class StoredSums:
     def sum_chunk(self, chunk: Chunk) -> PeriodSums:
         positions = pc.index_in(chunk.ids, self._ids).fill_null(-1).to_numpy()
         series = self._series[positions].take(chunk.series_codes)
-        is_earlier = (convert_to_instants(chunk.timestamps) <= self._last_instant).take(
-            chunk.time_codes
-        )
-        rows = np.flatnonzero((series >= 0) & is_earlier & ~np.isnan(chunk.values[0]))
+        rows = np.flatnonzero((series >= 0) & ~np.isnan(chunk.values[0]))
         indices = compute_time_indices(chunk.timestamps, self._dataset.manifest.frequency)
         cells = np.column_stack([series[rows], indices.take(chunk.time_codes[rows])])
         return merge_period_sums([PeriodSums(cells, chunk.values[0][rows])])

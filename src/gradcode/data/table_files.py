@@ -9,7 +9,7 @@ import re
 import zipfile
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from lzma import LZMAError
@@ -149,31 +149,50 @@ def _discover_files(filesystem: Any, root: str) -> list[str]:
     return sorted(dataset.files)
 
 
-def _drop_linked_paths(paths: list[str], config: DataConfig) -> list[str]:
-    """Keep one of the paths to each local file, or one for each partition that links to it."""
+def _identify_local_file(path: str) -> tuple[str, object]:
+    info = os.stat(path)  # Without hard links, a file system's inode numbers may repeat.
+    key = (info.st_dev, info.st_ino) if info.st_nlink > 1 else os.path.realpath(path)
+    return os.path.realpath(os.path.dirname(path)), key
 
+
+def _drop_linked_paths(
+    paths: list[str], config: DataConfig, identify_file: Callable[[str], tuple[str, object]]
+) -> list[str]:
+    """Keep one of the paths to each file, or one for each partition that links to it.
+
+    identify_file returns the real directory of a path, and a key of its file.
+    """
     partitions = {path: _parse_partitions(path) for path in paths}
-    directories = {path: os.path.realpath(os.path.dirname(path)) for path in paths}
+    identities = {path: identify_file(path) for path in paths}
 
     def is_other_partition(path: str, other_path: str) -> bool:
         others = partitions[other_path]
         names = [name for name, text in partitions[path].items() if others.get(name, text) != text]
-        if directories[path] == directories[other_path]:
+        if identities[path][0] == identities[other_path][0]:
             # A linked directory, such as version=latest, has other rows only as a column's value.
             return any(find_column(names, name) for _, name in list_columns(config))
         return bool(names)
 
     kept_paths = defaultdict[object, list[str]](list)
     for path in sorted(paths, key=lambda path: -len(partitions[path])):
-        info = os.stat(path)  # Without hard links, a file system's inode numbers may repeat.
-        links = kept_paths[
-            (info.st_dev, info.st_ino) if info.st_nlink > 1 else os.path.realpath(path)
-        ]
+        links = kept_paths[identities[path][1]]
         if same_path := next((link for link in links if not is_other_partition(path, link)), None):
             logger.info("Skipped %s, which is the same file as %s.", path, same_path)
         else:
             links.append(path)
     return sorted(path for links in kept_paths.values() for path in links)
+
+
+def _drop_redirected_urls(
+    urls: list[str], final_urls: dict[str, str], root: str, config: DataConfig
+) -> list[str]:
+    """Like _drop_linked_paths. A URL that names its file directly is preferred."""
+    finals = {url: unquote(final_urls[url]) for url in urls}
+    urls = sorted(urls, key=lambda url: not finals[url].endswith(unquote(url.removeprefix(root))))
+    # _parse_partitions needs a literal "=".
+    originals = {re.sub("%3[Dd]", "=", url): url for url in urls}
+    names = _drop_linked_paths(list(originals), config, lambda name: ("", finals[originals[name]]))
+    return sorted(originals[name] for name in names)
 
 
 def _list_all_files(filesystem: Any, root: str) -> list[str]:
@@ -286,6 +305,7 @@ def list_table_files(
 
                 all_paths = list(final_urls := list_urls(location, HTTP_IDLE_TIMEOUT_SECONDS))
                 paths = [url for url in all_paths if _is_table_name(url.removeprefix(root))]
+                paths = _drop_redirected_urls(paths, final_urls, root, config)
                 all_paths += list_log_paths(location, HTTP_IDLE_TIMEOUT_SECONDS)
             elif is_directory:
                 all_paths = _list_all_files(filesystem, root)
@@ -306,7 +326,7 @@ def list_table_files(
             is_local = getattr(filesystem, "local_file", False)
             _check_symbolic_links(all_paths if is_local else [])
             paths = _list_directory(filesystem, root, output_location)
-            paths = _drop_linked_paths(paths, config) if is_local else paths
+            paths = _drop_linked_paths(paths, config, _identify_local_file) if is_local else paths
     files, known_paths = [], set(all_paths)
     table_name = redact_text(root) if is_http else root
     downloads: dict[str, dict[str, Path]] = {}  # By the URL without its query, and with it.
@@ -331,6 +351,11 @@ def list_table_files(
                 file = replace(file, selector_digest=compute_selector_digest(path))
                 file = replace(file, location=str(copy_path), path=str(copy_path))
             files += _list_members(file) if file.plain_name.lower().endswith(".zip") else [file]
+    if is_directory:  # The query of a listing's only link to a path selects nothing.
+        lone_copies = {
+            str(p) for urls in downloads.values() if len(urls) == 1 for p in urls.values()
+        }
+        files = [replace(f, selector_digest="") if f.path in lone_copies else f for f in files]
     if not files:
         raise InputError(f"{location} contains no CSV file, Parquet file or prepared dataset")
     return files

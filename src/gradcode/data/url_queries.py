@@ -5,9 +5,10 @@ from urllib.parse import parse_qsl
 
 from gradcode.common.hashing import compute_object_digest
 
-# Those of S3, Google Cloud Storage and CloudFront, and common names of secrets.
+# Those of S3, Google Cloud Storage, CloudFront, OSS, Swift and nginx, and common names of secrets.
 _CREDENTIAL_NAME = re.compile(
     r"x-(amz|goog)-.*|awsaccesskeyid|googleaccessid|signature|expires|policy|key-pair-id"
+    r"|x-oss-.*|temp_url_.*|md5|hmac|jwt|hdnts"
     r"|((access|auth|api|private)[-_]?)?token|api[-_]?key|.*(password|secret)",
     re.IGNORECASE,
 )
