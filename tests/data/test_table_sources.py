@@ -12,6 +12,7 @@ from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import quote
 
 import aiohttp
+import msgspec
 import pytest
 from data.data_fixtures import (
     build_rows,
@@ -493,3 +494,33 @@ def test_query_of_the_only_link_to_a_file_may_change(tmp_path, server):
 def test_url_with_an_unknown_changing_parameter_is_the_same_file(append_export):
     for night in range(2):
         assert append_export(f"t={night}", [("a", get_date(60), 1)]) == 1
+
+
+def serve_escaped_partition(tmp_path, server):
+    write_table(tmp_path / "hive/unique_id=a%2Fb/part.csv", [(get_date(1), 2)], ("ds", "y"))
+    (tmp_path / "hive/index.html").write_text('<a href="unique_id=a%252Fb/">')
+    return f"{server.url}/hive/"
+
+
+def test_escaped_partition_value_is_decoded_over_http(tmp_path, server):
+    assert list(read_table(tmp_path, serve_escaped_partition(tmp_path, server))) == ["a/b"]
+
+
+@pytest.mark.parametrize(
+    "stored_id",
+    [
+        "a%2Fb",
+        pytest.param(
+            "a/b",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it reads URLs as its release did"
+            ),
+        ),
+    ],
+)
+def test_dataset_of_an_earlier_release_continues_an_escaped_partition(tmp_path, server, stored_id):
+    prepare_table(write_table(tmp_path / "old.csv", build_rows([stored_id])), tmp_path / "out")
+    pointer = msgspec.json.decode((path := tmp_path / "out/dataset.json").read_bytes())
+    path.write_bytes(msgspec.json.encode(pointer | {"records_time_format": False}))
+    run_command("prepare", serve_escaped_partition(tmp_path, server), path.parent, "--append")
+    assert find_dataset(str(path.parent)).list_series_ids() == [stored_id]

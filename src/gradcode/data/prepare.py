@@ -175,6 +175,8 @@ class Preparation:
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
             encoding = self.old_pointer.encoding
             self.files = [replace(file, other_encoding=encoding) for file in self.files]
+        if self.base and not self.old_pointer.records_time_format:  # An earlier release began it.
+            self.files = [replace(file, keeps_escapes=True) for file in self.files]
         time_format = self._list_earlier_columns()[0].convention
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
         self.source: RowSource = TableSource(self.files, config)

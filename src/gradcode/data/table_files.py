@@ -70,6 +70,7 @@ class TableFile(Struct, frozen=True):
     other_encoding: str | None = None  # Applies if the file is not UTF-8.
     earlier_time_format: str | None = None  # Of the data that the table continues.
     selector_digest: str = ""  # Of the query of an HTTP URL.
+    keeps_escapes: bool = False  # Decode a literal NAME=VALUE of a URL once, as release 0.2.0 did.
 
     @property
     def plain_name(self) -> str:
@@ -77,8 +78,12 @@ class TableFile(Struct, frozen=True):
         name = self.name.replace(f"?{MASK}", "")
         if not is_http_url(name):
             return name
-        # _parse_partitions decodes the value of a literal NAME=VALUE.
-        return "/".join(part if "=" in part else unquote(part) for part in name.split("/"))
+        # _parse_partitions decodes a literal NAME=VALUE; the URL has escaped Hive's "%" again.
+        percent_sign = "%25" if self.keeps_escapes else "%"
+        return "/".join(
+            part.replace("%25", percent_sign) if "=" in part else unquote(part)
+            for part in name.split("/")
+        )
 
     @property
     def absolute_name(self) -> str:
