@@ -173,9 +173,14 @@ Some of these are fixed in part.
 - [A14: a download that ended early gave a shorter table (open in part)](bug-a14-reset-truncates-download.md)
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bug-ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bug-ci-6-probation-kept-a-liar-from-its-exclusion.md)
+- [clients3-7: rows on some days of each month gave a wrong last quarter (open in part)](bug-clients3-7-staggered-rows-misjudge-last-quarter.md)
+- [clients4-5: a file was refused if its new day had the volumes of the week so far (open in part)](bug-clients4-5-equal-volumes-are-refused.md)
+- [clients4-8: one slow validation batch makes the leader resign (open)](bug-clients4-8-slow-validation-deposes-leader.md)
 - [clients-17: a lane that reopened was forecast as zero (open in part)](bug-clients-17-reopened-lane-is-forecast-as-zero.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bug-d1-irregular-calendar.md)
 - [data2-3: lanes with absent rows lost their covariates, also in the previous model (open in part)](bug-data2-3-closed-weekday-hides-covariates.md)
+- [data4-2: URLs that differed only in their query counted as one file (open in part)](bug-data4-2-queries-count-as-one-file.md)
+- [data4-9: an escaped partition value stayed escaped over HTTP (open in part)](bug-data4-9-http-partition-value-stays-escaped.md)
 - [H3: honest workers could be excluded (open in part)](bug-h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bug-h5-lies-without-exclusion.md)
 - [H6: three suspicions about the error bound (open in part)](bug-h6-limits-of-the-bound.md)
@@ -187,22 +192,23 @@ Some of these are fixed in part.
 - [K3: a restored data directory lifted a revocation (open in part)](bug-k3-data-restore-lifts-revocation.md)
 - [K6: one token's holder got a forged version saved (open in part)](bug-k6-token-holder-forges-version.md)
 - [night-1: a night's retry could undo a stop (open in part)](bug-night-1-retry-undoes-a-stop.md)
+- [ops2-1: a restored authority forgot the votes of tokens (open in part)](bug-ops2-1-authority-restore-resets-vote-limits.md)
+- [ops3-1: over 1 MiB of enrolled names ended every leader's term (open in part)](bug-ops3-1-enrolled-names-overflow-key-entry.md)
+- [ops3-4: a preempted machine never rejoined after its address was reused (open in part)](bug-ops3-4-preempted-machine-keeps-replaced-key.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bug-protocol-1-dispute-with-pruned-parent.md)
 - [R7: plan said that the 200M job fits into six hours (open in part)](bug-r7-plan-promises-six-hours.md)
 - [recheck-core-4: a flipped bit in the WAL shortened an offline history (open in part)](bug-recheck-core-4-wal-bit-flip-exports-older-version.md)
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bug-recheck-torch-9-huge-day-in-holdout-disables-gate.md)
-- [review2-1: a shard's first copies can share a host (open)](bug-review2-1-team-shares-a-host.md)
-- [review2-2: a liar is not excluded if its attempt is refused during the trace (open)](bug-review2-2-refusal-ends-trace.md)
 - [security2-1: a restored authority did not reach a leader that had moved (open in part)](bug-security2-1-restored-authority-misses-moved-leader.md)
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bug-torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one (open)](bug-torch2-3-trial-misses-pooled-loss.md)
+- [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bug-torch3-1-uninitialized-memory-blocks-resume.md)
 - [V7: a stopped run showed a version that was on one disk (open in part)](bug-v7-offline-read-shows-unsaved-version.md)
 - [V8: a saved model could not be exported without its dataset (open in part)](bug-v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bug-v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bug-v21-reboot-with-one-down.md)
 - [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict (open)](bug-verdict-1-export-contradicts-old-verdict.md)
 - [W1: saved gradients exceeded their bound (open in part)](bug-w1-gradient-exceeds-bound.md)
-- [W4: each attempt at a version had a new bit budget (open in part)](bug-w4-attempts-renew-budget.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bug-x6-open-faults.md)
 - [X6a: a parameter whose grad is None got a zero gradient (open in part)](bug-x6a-unused-parameter-gets-zero-gradient.md)
 - [Y11: class weights were normalized for each shard (open in part)](bug-y11-class-weights-per-shard.md)
@@ -276,6 +282,7 @@ Some of these are fixed in part.
 - [ci-9: the retention test waited for the deletion of a running job's input](bug-ci-9-retention-test-shared-input.md)
 - [ci-10: the peers' test expected torchrun to name the killed rank](bug-ci-10-torchrun-names-another-rank.md)
 - [ci-11: a fault test expected a saved version to count a correction](bug-ci-11-correction-count-lost-with-the-leader.md)
+- [ci-12: the fault injector restarted a node of a closed cluster](bug-ci-12-restart-overlaps-the-end-of-a-run.md)
 - [CI: an append to a sum dataset raised `OverflowError` with NumPy 2.0.0](bug-ci-append-overflows-in-oldest-numpy.md)
 - [clients2-1: predict used the untrained parameters of the loss module](bug-clients2-1-predict-ignores-trained-loss-module.md)
 - [clients2-2: a prune that stalled for 60 s deleted the blobs of a later append](bug-clients2-2-stalled-prune-deletes-later-blobs.md)
@@ -289,7 +296,17 @@ Some of these are fixed in part.
 - [clients2-10: `train` and `prepare` overwrote another program's dataset.json](bug-clients2-10-train-overwrites-dataset-json.md)
 - [clients2-11: with loss=None, the gate scored a forecast that had seen its targets](bug-clients2-11-gate-gives-targets-to-model.md)
 - [clients3-1: a file that grew by the rows of other appended files was summed twice](bug-clients3-1-grown-file-adds-merged-rows-twice.md)
+- [clients3-2: a large event revived discontinued lanes](bug-clients3-2-large-event-revives-discontinued-lane.md)
+- [clients3-3: hourly lanes without Sunday rows lost their covariates](bug-clients3-3-hourly-closed-weekday-hides-covariate.md)
 - [clients3-4: over HTTP, removed rows were read, and a file with two links was read twice](bug-clients3-4-http-table-is-read-twice.md)
+- [clients3-5: the gate scored the previous model with the new job's effects](bug-clients3-5-gate-scores-previous-model-without-effects.md)
+- [clients3-6: one shipment during a closure made the forecast zero](bug-clients3-6-shipment-during-closure-forecasts-zero.md)
+- [clients4-1: a class-weighted loss of each sample got the dataset's divisor](bug-clients4-1-per-sample-weighted-loss.md)
+- [clients4-2: with class weights, a shard's padding changed its divisor](bug-clients4-2-padding-misweighs-shards.md)
+- [clients4-3: the nodes trained without a file that the factory had read](bug-clients4-3-unshipped-file-changes-samples.md)
+- [clients4-4: an HTTP listing lost its later pages if its URL had a password or redirected](bug-clients4-4-listing-loses-later-pages.md)
+- [clients4-6: a weighted loss of pseudo-labels kept the untrained model's divisor](bug-clients4-6-pseudo-labels-keep-initial-divisor.md)
+- [clients4-7: a resume accepted changed weights that the loss holds](bug-clients4-7-resume-accepts-changed-loss-weights.md)
 - [clients-1: a validation loader got the training loader's collate function](bug-clients-1-validation-gets-training-collate.md)
 - [clients-2: a process did not see new files on S3](bug-clients-2-s3-listing-cache-hides-new-files.md)
 - [clients-3: replaced best weights blocked an election](bug-clients-3-pruned-best-weights-block-election.md)
@@ -307,10 +324,14 @@ Some of these are fixed in part.
 - [clients-15: early stopping turned the gate off](bug-clients-15-early-stopping-disables-gate.md)
 - [clients-16: an export of an earlier job replaced the running job's modules](bug-clients-16-export-replaces-modules.md)
 - [clients-18: series that stay open were forecast near zero in a large table](bug-clients-18-shared-factor-zeroes-open-lanes.md)
+- [closure-1: a lane that stayed open through a long closure was forecast far too high](bug-closure-1-open-lane-is-divided-by-closure-factor.md)
 - [core2-1: the scales after an overflow depended on timing](bug-core2-1-overflow-order-changes-digest.md)
 - [core2-2: after a resume failed to load, no worker could join the running job](bug-core2-2-failed-resume-blocks-joining.md)
 - [core2-3: relays served a key that `enroll` had invalidated](bug-core2-3-relays-serve-replaced-key.md)
 - [core2-4: after enough jobs, no coordinator could start again](bug-core2-4-many-jobs-block-restart.md)
+- [core4-1: a PyTorch job whose shard takes over 30 s could not be loaded](bug-core4-1-slow-first-shard-never-loads.md)
+- [core4-2: a WAL that was cut right after the schema read as an empty history](bug-core4-2-wal-cut-after-schema-reads-as-empty.md)
+- [core4-3: a paused worker catches up more slowly, as a cost of the fix of H11](bug-core4-3-paused-worker-catches-up-slowly.md)
 - [core-2: an exception on the leader alone failed the job](bug-core-2-leader-only-exception-fails-job.md)
 - [core-3: a queued job overflowed the control entry](bug-core-3-queue-overflows-control-entry.md)
 - [core-4: two unreachable relays slowed every step](bug-core-4-two-unreachable-relays-slow-every-step.md)
@@ -331,6 +352,13 @@ Some of these are fixed in part.
 - [data2-5: an absent row counted as an open day of a closed lane](bug-data2-5-absent-row-counts-as-open-day.md)
 - [data2-6: names that start with `http`, and future rows above a header, were dropped](bug-data2-6-readers-drop-rows.md)
 - [data2-7: an incomplete quarter counted as whole if the series reported on consecutive days](bug-data2-7-staggered-rows-hide-incomplete-quarter.md)
+- [data4-1: a paged SeaweedFS listing ended early if a name had `&`, `+`, `#`, `;` or `%20`](bug-data4-1-unescaped-page-link-drops-files.md)
+- [data4-3: a grown file was refused on a day of zeros](bug-data4-3-zero-day-is-refused.md)
+- [data4-4: two late rows refused a whole file](bug-data4-4-late-rows-refuse-the-night.md)
+- [data4-5: a redirected subdirectory of a listing lost its rows](bug-data4-5-redirected-subdirectory-loses-rows.md)
+- [data4-6: a listing with changing queries was refused, or summed again](bug-data4-6-signed-listing-is-summed-again.md)
+- [data4-7: files behind a gateway that signs its redirects got 403](bug-data4-7-signing-redirect-is-bypassed.md)
+- [data4-8: a subdirectory that redirected to an ancestor gave wrong rows](bug-data4-8-redirect-to-ancestor.md)
 - [A coordinator deleted a user's files in its new data directory](bug-data-directory-deletes-user-files.md)
 - [final-1: a `ds=` directory replaced the `timestamp` column of its files](bug-final-1-date-partition-hides-timestamp-column.md)
 - [final-2: the next day's append to a sum dataset of 0.1.0 was refused east of UTC](bug-final-2-format-1-append-ignores-utc-offset.md)
@@ -387,6 +415,8 @@ Some of these are fixed in part.
 - [last-1: two extreme days around a closed weekend are taken for a new level](bug-last-1-two-outliers-are-a-new-level.md)
 - [last-2: the validation fails for a PyTorch forecaster that needs a target](bug-last-2-level-check-has-no-targets.md)
 - [last-3: an HTTP listing with a sort link or a link to itself could not be read](bug-last-3-http-sort-links.md)
+- [Two answers of the API raised the wrong exception](bug-lead-api-errors-have-wrong-type.md)
+- [A compacted job lost the inputs of its deferred verdict](bug-lead-deferred-verdict-loses-inputs.md)
 - [M1: slow saves were shown as the optimizer](bug-m1-slow-saves-shown-as-optimizer.md)
 - [M2: a slow dataset was shown as fingerprints and audits](bug-m2-slow-dataset-shown-as-audit.md)
 - [M3: a slow site looked healthy](bug-m3-slow-site-looks-healthy.md)
@@ -396,7 +426,9 @@ Some of these are fixed in part.
 - [M7: a stall removed the deadline warning](bug-m7-deadline-warning-disappears.md)
 - [M8: a hung worker was active, and downtime was a step](bug-m8-hung-worker-shown-as-active.md)
 - [M9: no alert fired while all coordinators were down](bug-m9-alerts-are-silent.md)
-- [ops2-1: a restored authority forgot the votes of tokens](bug-ops2-1-authority-restore-resets-vote-limits.md)
+- [night-2: the cleanup deleted the warm start of its own night](bug-night-2-cleanup-deletes-warm-start.md)
+- [night-3: a night published after its deadline](bug-night-3-publishes-after-deadline.md)
+- [night-4: the summary said `ship` for a model that the night held](bug-night-4-summary-says-ship-for-held-model.md)
 - [ops2-2: a night trained again after an operator had stopped and deleted its job](bug-ops2-2-night-resubmits-deleted-job.md)
 - [ops2-3: after a recovery with `--accept-data-loss`, every run of the interrupted night exited 2](bug-ops2-3-night-cannot-train-after-restore.md)
 - [ops2-4: a job that had lost versions was finished, and shipped](bug-ops2-4-restored-job-ships-truncated.md)
@@ -406,7 +438,14 @@ Some of these are fixed in part.
 - [ops2-old: a coordinator of 0.2.0 could lead two upgraded ones](bug-ops2-old-coordinator-leads.md)
 - [ops3-2: a night with early stopping published a job that another operator had shortened](bug-ops3-2-night-publishes-shortened-job.md)
 - [ops3-3: a refused enrollment invalidated the valid key](bug-ops3-3-refused-enrollment-invalidates-key.md)
-- [ops3-4: a preempted machine never rejoined after its address was reused](bug-ops3-4-preempted-machine-keeps-replaced-key.md)
+- [ops3-5: `revoke` with a restored authority did not reach a leader that had moved](bug-ops3-5-revoke-misses-moved-leader.md)
+- [ops3-6: the blocked factory of a job without a snapshot stopped all retention](bug-ops3-6-compaction-blocks-retention.md)
+- [ops3-6b: a load that blocked on a follower blocked every submission in its term](bug-ops3-6b-followers-load-blocks-submissions.md)
+- [ops4-1: an enrollment in progress undid the withdrawal of its token](bug-ops4-1-enrollment-restores-withdrawn-token.md)
+- [ops4-2: a table with a Latin-1 name, or an encrypted zip, blocked every later night](bug-ops4-2-bad-table-blocks-later-nights.md)
+- [ops4-3: after the upgrade's resume, the interrupted night trained a second job](bug-ops4-3-upgrade-step-makes-night-train-twice.md)
+- [ops4-4: a repeated night did not publish its finished job if the resume was refused](bug-ops4-4-night-drops-finished-job.md)
+- [ops4-5: after a restore of the authority, a revoked fixed machine enrolled with a token](bug-ops4-5-restored-authority-admits-revoked-address.md)
 - [ops-1: a queued job kept all coordinators in a crash loop](bug-ops-1-queued-job-crash-loop.md)
 - [ops-3: a resumed earlier job lost the versions that it saved afterwards](bug-ops-3-resumed-job-loses-new-payloads.md)
 - [ops-4: a revoked operator's queued job ran](bug-ops-4-revoked-operator-queued-job-runs.md)
@@ -419,6 +458,10 @@ Some of these are fixed in part.
 - [ops-11: a rerun of an earlier night moved `current` back](bug-ops-11-night-moves-current-back.md)
 - [ops-12: a rerun of a night started a second job](bug-ops-12-night-restarts-instead-of-resuming.md)
 - [ops-14: stored LSTM and GRU jobs neither resumed nor replayed](bug-ops-14-stored-lstm-jobs-differ.md)
+- [protocol-2: a verdict on an unsaved attempt invalidated a right version](bug-protocol-2-verdict-invalidates-another-attempt.md)
+- [protocol-3: a first attempt tried every worker for a message that fitted in no budget](bug-protocol-3-spent-budgets-stall-first-attempt.md)
+- [protocol-4: a failover lost the verdict that a saved version is wrong](bug-protocol-4-failover-loses-invalid-version.md)
+- [protocol-5: a stop or a deadline hid a failure for hidden state](bug-protocol-5-stop-hides-hidden-state.md)
 - [Q1: unscaled inputs trained a worse model](bug-q1-unscaled-inputs.md)
 - [Q2: the tower with the smaller loss was not learned](bug-q2-two-towers.md)
 - [Q3: unused embedding rows moved](bug-q3-unused-rows-move.md)
@@ -466,6 +509,8 @@ Some of these are fixed in part.
 - [recheck-torch-8: a warm start ignored random non-persistent buffers](bug-recheck-torch-8-warm-start-drops-random-buffers.md)
 - [recheck-torch-10: a random mask was saved as the shards' rounded mean](bug-recheck-torch-10-random-mask-is-rounded-mean.md)
 - [A backup from before the first term could not be restored](bug-restore-before-first-term.md)
+- [review2-1: a shard's first copies could share a host](bug-review2-1-team-shares-a-host.md)
+- [review2-2: a liar was not excluded if its attempt was refused during the trace](bug-review2-2-refusal-ends-trace.md)
 - [security2-2: a replacement revoked an earlier certificate](bug-security2-2-replacement-revokes-stale-certificate.md)
 - [security2-3: a resume built on a result that the leader could not repeat](bug-security2-3-irreproducible-version-stays-valid.md)
 - [security2-4: a restored authority lacked the names of the last `enroll`](bug-security2-4-restored-authority-lacks-last-fixed-name.md)
@@ -485,6 +530,8 @@ Some of these are fixed in part.
 - [torch2-4: one kill of the leader's model process failed the job](bug-torch2-4-replaced-model-process-fails-job.md)
 - [torch2-5: a dataset read that blocked on the leader stalled the job](bug-torch2-5-blocked-read-on-leader-stalls-job.md)
 - [torch2-6: mixup that starts after a warm-up was still pooled](bug-torch2-6-late-mixup-is-still-pooled.md)
+- [torch3-2: a warm start refused a loss module with a new shape](bug-torch3-2-warm-start-refuses-resized-loss.md)
+- [torch3-3: a paused process blocked every model load on its host](bug-torch3-3-paused-process-holds-copy-lock.md)
 - [torch-1: a paused task process on the leader stalled the job](bug-torch-1-paused-task-process-stalls-job.md)
 - [U1: an upgrade kept the old code](bug-u1-pip-keeps-old-code.md)
 - [U2: a running job cost the night](bug-u2-night-lost-to-running-job.md)
@@ -512,6 +559,7 @@ Some of these are fixed in part.
 - [V20: a rebooted coordinator restored a deleted job's inputs](bug-v20-deleted-inputs-return.md)
 - [W2: an accepted job could not send its messages](bug-w2-padding-exceeds-budget.md)
 - [W3: two hung workers stalled a small group](bug-w3-stall-beside-probation.md)
+- [W4: each attempt at a version had a new bit budget](bug-w4-attempts-renew-budget.md)
 - [W5: two slow workers of twelve delayed every step](bug-w5-slow-signers.md)
 - [W6: the join test failed a valid job](bug-w6-join-test-overflow.md)
 - [wal-1: a truncated WAL shortened an offline history](bug-wal-1-truncated-wal-shortens-history.md)
