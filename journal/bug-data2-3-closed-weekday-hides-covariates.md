@@ -21,5 +21,6 @@
   `test_series_without_rows_on_most_days_stays_zero_in_a_promotion`. `tests/data/test_previous_model.py`:
   `test_previous_model_is_scored_with_the_covariates_that_it_reads`,
   `test_sparse_covariate_is_an_input_of_a_new_model`, and the expected failure
-  `test_sparse_covariate_has_an_effect_on_the_next_day`. `tests/pytorch/test_previous_model_inputs.py`.
+  `test_sparse_covariate_has_an_effect_on_the_next_day`. `tests/pytorch/test_previous_model_inputs.py`,
+  with the expected failure `test_new_model_reads_a_sparse_covariate`.
 - **Cost:** One more fit for a table with a sparse column, whose digests of revision 4 change.

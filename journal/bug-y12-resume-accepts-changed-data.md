@@ -9,14 +9,16 @@
   The submission also reads every sample, unless the projected time exceeds 60 s. If it did, a resume reads
   them all without a timeout, so the check does not depend on that machine's speed.
   **Still open:** in a slower dataset, a change of a string or a file that affects none of the 4,096 samples;
-  and a string that the model gets as it is, since it may be a path. Reading every sample
+  and a string or a single number that the model uses as it is, since it may be a path or a time.
+  Reading every sample
   before a job can take hours, and a digest of all opened files would include caches and logs. A job of
   0.2.0 or earlier stored nothing to compare with.
 - **Test:** `test_resume_accepts_a_renamed_factory_file_and_refuses_a_changed_data_file`,
   `test_resume_refuses_a_changed_array_inside_an_object`,
   `test_resume_refuses_a_changed_file_that_only_samples_read`,
-  `test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset`, and the expected failure
-  `test_resume_refuses_one_changed_sample_of_a_slow_dataset`, in
+  `test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset`, and the expected failures
+  `test_resume_refuses_one_changed_sample_of_a_slow_dataset` and
+  `test_resume_refuses_a_changed_scalar_that_the_loss_reads`, in
   `tests/pytorch/test_same_model.py`.
 - **Cost:** Each submission reads up to 4,096 more samples, and then all of them for up to 60 s, or for 3 s if
   they are far too many. One of them that blocks now blocks the

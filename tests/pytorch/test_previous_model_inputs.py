@@ -1,10 +1,14 @@
 """The gate scores a warm start's model with the covariates that predict gives it."""
 
+import numpy as np
 import pytest
 from data.data_fixtures import create_spec, get_date, open_task, write_csv
 from data.test_previous_model import create_sparse_spec
 
 from gradcode.client.submission import create_job_record
+from gradcode.data.blobs import open_input_reader
+from gradcode.tasks.forecast_features import build_batch
+from gradcode.tasks.pytorch_manifest import read_manifest
 from gradcode.tasks.validation import compute_validation_metrics
 
 pytest.importorskip("torch")
@@ -32,6 +36,22 @@ def test_previous_model_reads_a_sparse_covariate(tmp_path):
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     metrics = compute_validation_metrics(job, task, task.create_weights())
     assert metrics["previous_model_wape"] < 0.95 * metrics["validation_wape"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: the column is hidden")
+def test_new_model_reads_a_sparse_covariate(tmp_path):
+    (tmp_path / "model.py").write_text(FACTORY)
+    model = {"factory": f"{tmp_path}/model.py:create_model"}
+    spec = create_sparse_spec(tmp_path / "pytorch", model=model)
+    features = read_manifest(spec.inputs, open_input_reader(spec.inputs)).features
+    forecaster = open_task(create_sparse_spec(tmp_path / "forecaster"))
+    _, windows, _ = next(forecaster.iterate_validation_forecasts(forecaster.create_weights()))
+    inputs = []
+    for flag in (0, 1):
+        windows.covariates[:, :, windows.history.shape[1] :] = flag
+        batch = build_batch(features, windows)
+        inputs.append(np.hstack([batch.features, batch.centers]))
+    assert not np.array_equal(*inputs)
 
 
 @pytest.mark.long

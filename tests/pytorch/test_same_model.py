@@ -209,6 +209,16 @@ def create_projecting_forecaster(history, scale):
     model.register_buffer("scale", torch.tensor(scale), persistent=False)
     return model, loss, windows
 
+def create_scalar_model(path, kind):
+    model, text = nn.Linear(1, 1), open(path).read()
+    model.scale = float(text) if kind == "number" else 1
+    names = [text if kind == "string" else "1"] * 10
+
+    def compute_loss(outputs, names):
+        return outputs.mean() * model.scale * float(names[0])
+
+    return model, compute_loss, [(torch.ones(1), name) for name in names]
+
 def create_file_model(path):
     rows = torch.from_numpy(np.load(path))
     return nn.Linear(1, 1), nn.MSELoss(), list(zip(rows[:, :1], rows[:, 1:]))
@@ -469,6 +479,20 @@ def test_resume_refuses_changed_weights_outside_the_dataset(tmp_path, holder):
     resume_job(spec, tmp_path / "resumed")
     weights[500] = 20
     np.save(path, weights)
+    with pytest.raises(InputError, match="the content of its inputs has changed"):
+        resume_job(spec, tmp_path / "resumed")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Y12: it has no digest")
+@pytest.mark.parametrize("kind", ["number", "string"])
+def test_resume_refuses_a_changed_scalar_that_the_loss_reads(tmp_path, kind):
+    (path := tmp_path / "scale.txt").write_text("1")
+    spec = prepare_model(tmp_path, "create_scalar_model", {"path": str(path), "kind": kind})
+    resume_job(spec, tmp_path / "resumed")
+    task = load_task(spec)
+    gradient = compute_gradient(task, weights := task.create_weights())[1]
+    path.write_text("2")
+    assert np.array_equal(compute_gradient(load_task(spec), weights)[1], 2 * gradient)
     with pytest.raises(InputError, match="the content of its inputs has changed"):
         resume_job(spec, tmp_path / "resumed")
 

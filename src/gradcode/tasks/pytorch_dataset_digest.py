@@ -87,18 +87,26 @@ def _compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str |
 
 
 def _compute_scan_digest(source: BatchSource, policy: OperatorPolicy, timeout: float) -> str | None:
-    """Return a digest of all samples, or None if a read raises or they take longer than timeout."""
+    """Return a digest of all samples, or None if a read raises or they take longer than timeout.
+
+    The process may be paused, so this omits the longest read and projects from the median read.
+    """
     if (sample_count := source.count_samples()) is None or not timeout:
         return None
-    started_at, digest = time.monotonic(), ""
+    starts = range(0, sample_count, READ_BATCH_SIZE)
+    digest, elapsed, max_duration, slow_read_count = "", 0.0, 0.0, 0
     with suppress(Exception, SystemExit):
-        for start in range(0, sample_count, READ_BATCH_SIZE):
-            fraction = max(start / sample_count, MIN_SCAN_FRACTION)
-            if time.monotonic() - started_at > fraction * timeout:
+        for read_count, start in enumerate(starts):
+            fraction = MIN_SCAN_FRACTION if 2 * slow_read_count > read_count else 1
+            if elapsed - max_duration > fraction * timeout:
                 return None
+            started_at = time.monotonic()
             indices = list(range(start, min(start + READ_BATCH_SIZE, sample_count)))
             batch = source.read_batch(indices, start, policy)
             digest = compute_object_digest([digest, *list_memory_digests(batch)])
+            duration = time.monotonic() - started_at
+            elapsed, max_duration = elapsed + duration, max(max_duration, duration)
+            slow_read_count += duration * len(starts) > timeout
         return digest
     return None
 
