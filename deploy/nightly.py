@@ -288,7 +288,8 @@ class Night:
         if not (report := self._directory / "report.html").exists():
             is_late = status == ExitStatus.MISSED
             cause = "the deadline had passed" if is_late else "the cluster did not answer"
-            write_failure_report(report, f"No job was submitted: {cause}.")
+            problems = self._list_table_problems()
+            write_failure_report(report, f"No job was submitted: {cause}.", problems=problems)
         return status or self._retry_on_failure("publish", self._publish_model)
 
     def _publish_model(self) -> int:
@@ -300,9 +301,10 @@ class Night:
             return ExitStatus.FAILED
         if reason:
             log_message(reason)
-            summary |= {"decision": "hold", "problems": [reason, *summary["problems"]]}
+            problems = summary["problems"]
+            summary |= {"decision": "hold", "problems": [reason, *problems]}
             write_json(path, summary)
-            write_failure_report(self._directory / "report.html", reason)
+            write_failure_report(self._directory / "report.html", reason, problems=problems)
         if (decision := summary["decision"]) != "ship":
             log_message(f"current is unchanged, because the decision is {decision!r}, not 'ship'")
             return ExitStatus.MISSED

@@ -9,4 +9,4 @@
   Their lowest tenth is ignored, because a closure can have a few shipments.
 - **Test:** `tests/data/test_covariate_effects.py`:
   `test_large_factor_in_the_horizon_does_not_reopen_a_discontinued_series`.
-- **Cost:** None.
+- **Cost:** It caused [forecast4-1](bug-forecast4-1-small-shipments-hide-closure.md).

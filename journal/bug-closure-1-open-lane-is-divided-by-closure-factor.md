@@ -10,4 +10,4 @@
 - **Test:** `tests/data/test_covariate_effects.py`:
   `test_series_that_is_nonzero_throughout_a_shared_closure_keeps_its_level`.
 - **Cost:** Before a factor over 5 times those of the context, `predict` and the validation read 8 contexts of
-  each series.
+  each series. The fix caused [forecast4-2](bug-forecast4-2-peak-season-replaces-context-of-grown-lane.md).

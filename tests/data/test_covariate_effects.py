@@ -311,6 +311,30 @@ def test_nonzero_target_does_not_end_a_closure(tmp_path, age):
     assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
 
 
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("days", "target"),
+    [(slice(6, 410, 7), 3), (slice(200, 260), 3), (slice(365, 410), 5)],
+    ids=["weekday", "earlier_closure", "start_of_closure"],
+)
+def test_small_targets_on_earlier_closed_days_do_not_prevent_a_reopening(tmp_path, days, target):
+    flags = 1 - FLAGS
+    flags[0, days] = flags[0, 410:500] = 0
+    targets = DEMAND * flags
+    targets[0, days] = target
+    spec = create_table_spec(tmp_path, flags, targets)
+    assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
+
+
+def test_series_that_has_grown_keeps_its_level_in_a_peak_season(tmp_path):
+    flags = np.tile(1 * ((np.arange(SHAPE[1]) - 500) % 365 < 45), (8, 1))
+    targets = DEMAND * (1 + 5 * flags)
+    targets[0, :300] *= 0.15
+    spec = create_table_spec(tmp_path, flags, targets)
+    assert open_task(spec).features.covariate_effects.form == "factor"
+    assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
+
+
 @pytest.mark.parametrize("event_length", [2, 300], ids=["event", "high_season"])
 def test_large_factor_in_the_horizon_does_not_reopen_a_discontinued_series(tmp_path, event_length):
     days, period = np.arange(SHAPE[1]), event_length + 80
@@ -349,6 +373,41 @@ def test_series_without_rows_on_most_days_stays_zero_in_a_promotion(tmp_path):
     forecasts = compute_forecasts(spec, tmp_path)[0]
     assert forecasts[:2].mean() < 20
     assert compute_wape(forecasts[2:], 100 + 200 * flags[2:]) < 0.15
+
+
+def compute_sparse_promotion_ratios(directory, noise, is_affected, absent_fractions):
+    """Return [series]: the ratio of a large table's forecasts with and without a promotion."""
+    generator, shape = np.random.default_rng(0), (len(is_affected), SHAPE[1])
+    flags = 1 * (generator.random(shape) < 0.2)
+    flags[:, -HORIZON:] = np.arange(HORIZON) < 7
+    targets = 100 * (1 + 2 * flags * is_affected[:, None]) * generator.lognormal(0, noise, shape)
+    is_absent = generator.random(shape) < absent_fractions[:, None]
+    rows = [
+        (f"{series:03}", get_date(day), round(y) if day < 500 else "", flags[series, day])
+        for (series, day), y in np.ndenumerate(targets)
+        if day >= 500 or not is_absent[series, day]
+    ]
+    table = write_csv(directory / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    spec = create_spec(directory, table, future_columns=("x",), missing="zero")
+    if open_task(spec).features.has_seasonal_baseline:
+        pytest.fail("the table must be large")
+    means = compute_forecasts(spec, directory)[0].reshape(-1, 2, 7).mean(axis=2)
+    return means[:, 0] / means[:, 1]
+
+
+@pytest.mark.long
+def test_large_table_applies_no_sparse_factor_to_unaffected_series(tmp_path):
+    is_affected = np.arange(416) % 4 > 0
+    ratios = compute_sparse_promotion_ratios(tmp_path, 0.3, is_affected, 0.25 * ~is_affected)
+    assert np.median(ratios[~is_affected]) == pytest.approx(1, abs=0.25)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: a large table has no term")
+def test_large_table_applies_a_sparse_factor_to_affected_series(tmp_path):
+    is_affected = np.arange(416) % 4 > 0
+    ratios = compute_sparse_promotion_ratios(tmp_path, 0.05, is_affected, np.full(416, 0.15))
+    assert np.median(ratios[is_affected]) == pytest.approx(3, rel=0.25)
 
 
 def test_hourly_series_without_rows_on_a_weekend_keeps_its_covariate(tmp_path):

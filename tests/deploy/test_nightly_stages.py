@@ -240,6 +240,23 @@ def test_summary_and_report_say_why_the_night_holds_a_model(nights):
     assert "ended at version 10 of" in (directory / "report.html").read_text()
 
 
+def test_report_of_a_held_model_keeps_the_problems_of_its_summary(nights):
+    problems = ["Not in the dataset: malformed.csv", "Excluded for lying: worker-1"]
+    nights.metrics = {"saved_version": 10, "job_id": "own", "problems": problems}
+    assert nights.run_night(1) == 3
+    report = (nights.state / "nights" / "2030-01-01" / "report.html").read_text()
+    assert all(f"<li>{problem}</li>" in report for problem in problems)
+
+
+def test_report_of_a_night_without_a_job_names_its_rejected_tables(nights):
+    (rejected := nights.state / "rejected" / "2030-01-01").mkdir(parents=True)
+    (rejected / "malformed.csv").touch()
+    nights.client.list_jobs.side_effect = InputError("no coordinator answers")
+    assert nights.run_night(1, "--attempts=1") != 0
+    report = (nights.state / "nights" / "2030-01-01" / "report.html").read_text()
+    assert "No job was submitted" in report and "malformed.csv" in report
+
+
 def test_cleanup_keeps_the_warm_start_that_a_rerun_needs(nights):
     for day in (1, 2, 3):
         nights.run_night(day, "--keep-nights=1")

@@ -87,11 +87,12 @@ def render_page(
     coordinators: Sequence[CoordinatorStatus] = (),
     status_urls: Mapping[str, str] | None = None,
     last_status: ClusterStatus | None = None,
+    problems: Sequence[str] = (),
 ) -> str:
     """Return a self-contained HTML page, which refreshes itself if served_by is given.
 
     outcome and coordinators default to those of status. status_urls has the pages of the other
-    coordinators by name. last_status is shown in brief if status is None.
+    coordinators by name. last_status, in brief, and problems are shown if status is None.
     """
     job = status.job if status else None
     nodes = sorted(status.nodes, key=_compute_sort_key) if status else []
@@ -124,7 +125,7 @@ def render_page(
         error=error,
         summary=summary,
         outcome=outcome or (status and assess_outcome(status)),
-        problems=list_problems(status, history) if status else [],
+        problems=list_problems(status, history) if status else problems,
         coordinators=coordinators or (status.coordinators if status else ()),
         now=time.time(),
         bit_budget=bit_budget,
@@ -156,8 +157,10 @@ def write_failure_report(
     reason: str,
     status: ClusterStatus | None = None,
     records: Sequence[VersionRecord] = (),
+    problems: Sequence[str] = (),
 ) -> None:
-    """Write the HTML report of a run that has exported no model."""
+    """Write the HTML report of a run that has no model to ship. problems replace a status."""
     history = History(records, list_resume_times(status) if status else ())
-    page = render_page(status, history, outcome=Outcome("hold", redact_text(reason)))
+    outcome, problems = Outcome("hold", redact_text(reason)), list(map(redact_text, problems))
+    page = render_page(status, history, outcome=outcome, problems=problems)
     write_atomically(path, page.encode(errors="backslashreplace"))

@@ -15,6 +15,8 @@ from gradcode.tasks.forecast_features import FeatureSpec
 
 LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
 ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
+# Of the mean factor of the nonzero targets. A smaller factor is a closure even if it has many.
+NEGLIGIBLE_RELATIVE_FACTOR = 0.1
 
 
 def _find_open_steps(windows: Windows, factors: Float64Array, limits: Float64Array) -> np.ndarray:
@@ -69,12 +71,16 @@ def _exceeds_open_level(
     return 0 < _compute_level(targets[steps], factors[steps], is_open) < MIN_RELATIVE_FACTOR * level
 
 
-def _compute_active_factors(windows: Windows, factors: Float64Array) -> Float64Array:
-    """Return [sample]: a low quantile of the factors of the nonzero targets, or inf without any."""
-    is_active = np.abs(windows.history) > 0
-    ordered = np.sort(np.where(is_active, factors[:, : is_active.shape[1]], np.inf), axis=1)
-    ranks = (ACTIVE_FACTOR_QUANTILE * is_active.sum(axis=1)).astype(np.intp)
-    return np.asarray(ordered[np.arange(len(ordered)), ranks])
+def _compute_active_limits(
+    windows: Windows, factors: Float64Array, quantile: float
+) -> Float64Array:
+    """Return [sample]: the least factor of an open step, from the quantile and the mean of the
+    factors of the nonzero targets, or inf without any."""
+    is_active, factors = np.abs(windows.history) > 0, factors[:, : windows.history.shape[1]]
+    counts, ordered = is_active.sum(axis=1), np.sort(np.where(is_active, factors, np.inf), axis=1)
+    quantiles = ordered[np.arange(len(ordered)), (quantile * counts).astype(np.intp)]
+    means = np.where(is_active, factors, 0).sum(axis=1) / np.maximum(counts, 1)
+    return np.maximum(MIN_RELATIVE_FACTOR * quantiles, NEGLIGIBLE_RELATIVE_FACTOR * means)
 
 
 def add_earlier_evidence(
@@ -116,9 +122,14 @@ def add_earlier_evidence(
         history[samples[row]] = earlier.history[row, steps]
         covariates[samples[row], :, :length] = earlier.covariates[row, :, steps]
 
-    is_open = _find_open_steps(earlier, earlier_factors, open_limits[samples])
-    for row in np.flatnonzero(is_closed[samples]).tolist():
-        steps, limit = _locate_open_context(features, is_open[row]), open_limits[samples[row]]
+    # A large event in the horizon does not make the series' ordinary time steps closures. A series
+    # that has not closed has nonzero targets throughout the closure, so the median applies to it.
+    limits = open_limits.copy()
+    median_limits = _compute_active_limits(earlier, earlier_factors, 0.5)
+    limits[samples] = np.minimum(limits[samples], median_limits)
+    is_open = _find_open_steps(earlier, earlier_factors, limits[samples])
+    for row in np.flatnonzero(_find_closed_contexts(windows, factors, limits)[samples]).tolist():
+        steps, limit = _locate_open_context(features, is_open[row]), limits[samples[row]]
         if _exceeds_open_level(
             earlier.history[row], earlier_factors[row], is_open[row], steps, limit
         ):
@@ -127,8 +138,7 @@ def add_earlier_evidence(
     has_value = np.asarray(~np.isnan(windows.covariates[:, :, :length]).all(axis=1))
     has_covariates = _find_majorities(windows, has_value)
     while True:
-        # A large event in the horizon does not make the series' ordinary time steps closures.
-        active_limits = MIN_RELATIVE_FACTOR * _compute_active_factors(earlier, earlier_factors)
+        active_limits = _compute_active_limits(earlier, earlier_factors, ACTIVE_FACTOR_QUANTILE)
         open_limits[samples] = np.minimum(open_limits[samples], active_limits)
         reopens &= _find_closed_contexts(windows, factors, open_limits)
         is_open = _find_open_steps(earlier, earlier_factors, open_limits[samples])

@@ -301,7 +301,11 @@ def _add_sparse_terms(
     """Return effects with factors of the sparse columns, fitted without the zeros that lack them.
 
     An offset would change those zeros, and another lag would read whether a neighbor is one.
+    A large table gets none: its series share a term, and a network without the column as an input
+    cannot correct it for the series that differ.
     """
+    if not features.has_seasonal_baseline:
+        return effects
     is_sparse = _find_sparse_columns(windows)
     if not is_sparse.any() or (effects.terms and effects.form == "offset"):
         return effects
