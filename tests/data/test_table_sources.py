@@ -24,6 +24,7 @@ from data.data_fixtures import (
 )
 
 from gradcode.data.dataset import find_dataset
+from gradcode.data.http_links import apply_redirect
 from gradcode.errors import InputError, StoreUnavailable
 
 TEXTS = ["unique_id,ds,y\n", "a,2024-01-01,1\n", "b,2024-01-01,2\n"]
@@ -524,3 +525,113 @@ def test_dataset_of_an_earlier_release_continues_an_escaped_partition(tmp_path, 
     path.write_bytes(msgspec.json.encode(pointer | {"records_time_format": False}))
     run_command("prepare", serve_escaped_partition(tmp_path, server), path.parent, "--append")
     assert find_dataset(str(path.parent)).list_series_ids() == [stored_id]
+
+
+@pytest.fixture
+def append_listing(tmp_path, server, monkeypatch):
+    """Return a function that lists export.csv?depot=N for each key of targets, and appends that."""
+    prepare_table(
+        write_table(tmp_path / "old.csv", build_rows()), tmp_path / "out", duplicates="sum"
+    )
+
+    def append_depots(targets, *options):
+        for depot, target in targets.items():
+            write_table(tmp_path / f"depots/{depot}.csv", [("a", get_date(60), target)])
+            redirects[f"/table/export.csv?depot={depot}"] = f"/depots/{depot}.csv"
+        links = "".join(f'<a href="export.csv?depot={depot}">' for depot in targets)
+        (tmp_path / "table/index.html").write_text(links)
+        run_command("prepare", f"{server.url}/table/", tmp_path / "out", "--append", *options)
+        return read_series(find_dataset(str(tmp_path / "out")))["a"][str(get_date(60))]
+
+    serve_redirects(monkeypatch, redirects := {})
+    return append_depots
+
+
+def test_only_link_to_a_path_is_the_same_file_beside_a_second_link(append_listing):
+    assert append_listing({1: 1}) == 1
+    assert append_listing({1: 1, 2: 20}, "--identical-files=add") == 21
+    assert append_listing({1: 1, 2: 20}) == 21
+
+
+def test_link_is_the_same_file_when_it_becomes_the_only_one(append_listing):
+    assert append_listing({1: 1, 2: 20}) == 21
+    assert append_listing({2: 20}, "--identical-files=add") == 21
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query may be a cache buster")
+def test_only_link_to_a_path_may_select_another_file(append_listing):
+    for depot in (1, 2):
+        assert append_listing({depot: 1}, "--identical-files=add") == depot
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="token may be a renewed credential")
+def test_token_may_select_another_file(append_export):
+    for count in (1, 2):
+        rows = [("a", get_date(60), 1)]
+        assert append_export(f"token={count}", rows, "--identical-files=add") == count
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "pwd",
+        "user_passwd",
+        pytest.param(
+            "pin",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the parameter may select a file"
+            ),
+        ),
+    ],
+)
+def test_dataset_stores_no_digest_of_a_secret_in_a_query(tmp_path, append_export, name):
+    append_export(f"{name}=1234", [("a", get_date(60), 1)])
+    blobs = b"".join(path.read_bytes() for path in (tmp_path / "out/blobs").iterdir())
+    assert b"/table/export.csv" in blobs
+    assert b"/table/export.csv#" not in blobs
+
+
+def test_table_may_have_moved_to_an_ancestor(tmp_path, server, monkeypatch):
+    (tmp_path / "table/day.csv").write_text("".join(TEXTS))
+    (tmp_path / "table/index.html").write_text('<a href="day.csv">')
+    serve_redirects(monkeypatch, {"/table/v1/": "/table/", "/table/v1/day.csv": "/table/day.csv"})
+    assert read_table(tmp_path, f"{server.url}/table/v1/") == EXPECTED_SERIES
+
+
+def test_removed_table_is_not_replaced_by_the_home_page(tmp_path, server, monkeypatch):
+    (tmp_path / "index.html").write_text('<a href="table/">')
+    serve_redirects(monkeypatch, {"/removed/": "/", "/removed/table/": "/"})
+    with pytest.raises(InputError):
+        read_table(tmp_path, f"{server.url}/removed/")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the query may be a gateway's signature")
+def test_listing_alone_may_redirect_to_a_url_with_a_query(tmp_path, server, monkeypatch):
+    serve_redirects(monkeypatch, {"/latest/": "/table/?sort=name"})
+    assert read_table(tmp_path, f"{server.url}/latest/") == EXPECTED_SERIES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query may select a directory")
+def test_two_signed_redirects_to_one_directory_are_read_once(tmp_path, server, monkeypatch):
+    (tmp_path / "table/day.csv").write_text("".join(TEXTS))
+    (tmp_path / "table/index.html").write_text('<a href="day.csv">')
+    (tmp_path / "index.html").write_text('<a href="latest/"><a href="v7/">')
+    paths = [(name, entry) for name in ("latest", "v7") for entry in ("", "day.csv")]
+    serve_redirects(monkeypatch, {f"/{n}/{entry}": f"/table/{entry}?sig=1" for n, entry in paths})
+    assert read_table(tmp_path, f"{server.url}/", duplicates="sum") == EXPECTED_SERIES
+
+
+@pytest.mark.parametrize(
+    ("typed_origin", "final_origin", "has_password"),
+    [
+        ("http://user:made-up@store.example:80", "http://store.example", True),
+        ("https://user:made-up@store.example:443", "https://store.example", True),
+        ("https://user:made-up@Store.example", "https://store.example:443", True),
+        ("https://user:made-up@store.example:80", "https://store.example", False),
+        ("https://user:made-up@store.example:443", "http://store.example:443", False),
+        ("https://user:made-up@store.example", "https://other.example", False),
+    ],
+)
+def test_redirect_keeps_the_password_only_for_its_origin(typed_origin, final_origin, has_password):
+    expected = f"{typed_origin if has_password else final_origin}/table/"
+    assert apply_redirect(f"{typed_origin}/latest/", f"{final_origin}/table/") == expected

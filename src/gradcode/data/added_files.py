@@ -29,6 +29,7 @@ class AddedFile(Struct, frozen=True, array_like=True):
     instant_range: tuple[int, int] | None = None  # Of all rows.
     target_bounds: TargetBounds | None = None
     row_sample: bytes = b""
+    is_only_link: bool = False  # TableFile.is_only_link
 
     @property
     def base_name(self) -> str:
@@ -47,9 +48,15 @@ class AddedFile(Struct, frozen=True, array_like=True):
 UNKNOWN_FILES = AddedFile("", 0, 0)
 
 
+def has_same_path(earlier: AddedFile, file: AddedFile) -> bool:
+    """The query of a listing's only link to a path may change. An equal query always matches."""
+    paths = {item.plain_path if item.is_only_link else item.path for item in (earlier, file)}
+    return earlier.path == file.path or len(paths) == 1
+
+
 def is_same_file(earlier: AddedFile, file: AddedFile) -> bool:
     """Return whether file has the path of earlier, or else its name while that path is gone."""
-    if earlier.path == file.path:
+    if has_same_path(earlier, file):
         return True
     has_name = file.plain_path.endswith(f"/{earlier.name}") or earlier.path.endswith(
         f"/{file.name}"
@@ -76,6 +83,7 @@ def list_added_files(
             (min(instants), max(instants)),
             merge_target_bounds([part.target_bounds for part in parts]),
             sample if can_identify_copy(sample) else b"",
+            file.is_only_link,
         )
     return files
 

@@ -8,11 +8,17 @@ from urllib.parse import quote, unquote, urldefrag, urljoin, urlsplit
 
 _SEAWEEDFS_NEXT_PAGE = re.compile(r"\?limit=\d+&lastFileName=")
 _DEFAULT_PORT = re.compile(r":(80|443)$")
+_SCHEME_PORTS = {"http": 80, "https": 443}
 
 
 def _get_host(url: str) -> str:
     """A server behind a proxy may link to itself with another scheme."""
     return _DEFAULT_PORT.sub("", urlsplit(url).netloc.rpartition("@")[2].lower())
+
+
+def _get_origin(url: str) -> tuple[str, str | None, int | None]:
+    parts = urlsplit(url)
+    return parts.scheme, parts.hostname, parts.port or _SCHEME_PORTS.get(parts.scheme)
 
 
 def _decode_path(url: str) -> tuple[str, ...]:
@@ -37,8 +43,7 @@ def apply_redirect(directory: str, final_url: str) -> str:
     parts, final_parts = urlsplit(directory), urlsplit(final_url)
     if not final_parts.path.endswith("/"):
         return directory
-    host = parts.netloc.rpartition("@")[2].lower()
-    is_same_origin = (parts.scheme, host) == (final_parts.scheme, final_parts.netloc)
+    is_same_origin = _get_origin(directory) == _get_origin(final_url)
     netloc = parts.netloc if is_same_origin else final_parts.netloc
     return f"{final_parts.scheme}://{netloc}{final_parts.path}"
 

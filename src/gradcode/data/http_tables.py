@@ -94,7 +94,7 @@ async def _read_page(filesystem: Any, page_url: str) -> tuple[list[str], str | N
     return parser.links, str(response.url) if response.history else None
 
 
-def _read_directory(filesystem: Any, directory_url: str) -> tuple[str, set[str]]:
+def _read_directory(filesystem: Any, directory_url: str, is_root: bool) -> tuple[str, set[str]]:
     """Return the URL at which to request the directory's entries, and those relative to it.
 
     A link to the directory with a query may sort the listing or name its next page.
@@ -113,7 +113,8 @@ def _read_directory(filesystem: Any, directory_url: str) -> tuple[str, set[str]]
         entries |= page_entries
     if get_relative_url(parent, listed_parent):  # An ancestor also lists other directories.
         urls = (get_relative_url(listed_parent, parent + entry) for entry in entries)
-        return listed_parent, set(filter(None, urls))
+        # If the table has moved to the ancestor, the URL of each entry redirects too.
+        return listed_parent, set(filter(None, urls)) or (entries if is_root else set())
     # Each entry needs its own signature, which only its own redirect has.
     return listed_parent if is_signed else parent, entries
 
@@ -122,7 +123,7 @@ def _find_files(filesystem: Any, root_url: str) -> dict[str, str]:
     files = dict[str, str]()
     directories = [(urljoin(root_url, "./"), root_url, set[object]())]
     for name, url, ancestor_keys in directories:
-        parent, entries = _read_directory(filesystem, url)
+        parent, entries = _read_directory(filesystem, url, is_root=not ancestor_keys)
         if (key := normalize_directory(parent)) in ancestor_keys:
             continue
         for entry in sorted(entries):

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.data.added_files import UNKNOWN_FILES, AddedFile, is_same_file
+from gradcode.data.added_files import UNKNOWN_FILES, AddedFile, has_same_path, is_same_file
 from gradcode.data.chunks import Chunk, hash_ids
 from gradcode.data.dataset import Dataset
 from gradcode.data.fingerprints import (
@@ -305,7 +305,8 @@ class _FileMatcher:
         """Refuse targets within the times of an earlier version whose rows file does not repeat."""
         repeated_ranges: list[tuple[int, int]] = []
         versions = self._by_name[file.base_name]
-        is_undecided = self._identical_files != "add" and all(v.path != file.path for v in versions)
+        is_known_path = any(has_same_path(version, file) for version in versions)
+        is_undecided = self._identical_files != "add" and not is_known_path
         for version in reversed(versions):
             if not version.target_bounds:
                 continue

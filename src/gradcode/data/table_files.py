@@ -70,6 +70,7 @@ class TableFile(Struct, frozen=True):
     other_encoding: str | None = None  # Applies if the file is not UTF-8.
     earlier_time_format: str | None = None  # Of the data that the table continues.
     selector_digest: str = ""  # Of the query of an HTTP URL.
+    is_only_link: bool = False  # Of an HTTP listing to this path.
     keeps_escapes: bool = False  # Decode a literal NAME=VALUE of a URL once, as release 0.2.0 did.
 
     @property
@@ -356,11 +357,11 @@ def list_table_files(
                 file = replace(file, selector_digest=compute_selector_digest(path))
                 file = replace(file, location=str(copy_path), path=str(copy_path))
             files += _list_members(file) if file.plain_name.lower().endswith(".zip") else [file]
-    if is_directory:  # The query of a listing's only link to a path selects nothing.
+    if is_directory:
         lone_copies = {
             str(p) for urls in downloads.values() if len(urls) == 1 for p in urls.values()
         }
-        files = [replace(f, selector_digest="") if f.path in lone_copies else f for f in files]
+        files = [replace(file, is_only_link=file.path in lone_copies) for file in files]
     if not files:
         raise InputError(f"{location} contains no CSV file, Parquet file or prepared dataset")
     return files

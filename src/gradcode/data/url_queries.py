@@ -9,7 +9,7 @@ from gradcode.common.hashing import compute_object_digest
 _CREDENTIAL_NAME = re.compile(
     r"x-(amz|goog)-.*|awsaccesskeyid|googleaccessid|signature|expires|policy|key-pair-id"
     r"|x-oss-.*|temp_url_.*|md5|hmac|jwt|hdnts"
-    r"|((access|auth|api|private)[-_]?)?token|api[-_]?key|.*(password|secret)",
+    r"|((access|auth|api|private)[-_]?)?token|api[-_]?key|.*(pass(word|wd|code|phrase)|pwd|secret)",
     re.IGNORECASE,
 )
 _AZURE_SIGNATURE_NAME = re.compile(r"sig|s[eiprstv]|s(ip|pr|rt|es|dd)|sk(oid|tid|[estv])")
