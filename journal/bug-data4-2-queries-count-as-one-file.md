@@ -13,4 +13,5 @@
 - **Open:** Nothing tells a changing parameter from one that selects a file
   (`test_url_with_an_unknown_changing_parameter_is_the_same_file`).
 - **Cost:** Outside a listing, a file whose URL has a changing parameter that is no known credential needs
-  `--identical-files skip` if it is appended again. URLs that differ only in `token` are still one file.
+  `--identical-files skip` if it is appended again. URLs that differ only in `token` are still one file
+  (data4-12).

@@ -5,4 +5,4 @@
 - **Cause:** The fix of clients4-4 requested files below the listing's final URL, without a signature.
 - **Fix:** If that URL has a query, files are requested below the typed one.
 - **Test:** `tests/data/test_table_sources.py::test_files_are_requested_from_a_gateway_that_signs_its_redirects`.
-- **Cost:** None.
+- **Cost:** The server must redirect the files too (data4-15).

@@ -16,6 +16,7 @@ import msgspec
 import pytest
 from data.data_fixtures import (
     build_rows,
+    create_spec,
     get_date,
     prepare_table,
     read_series,
@@ -23,9 +24,11 @@ from data.data_fixtures import (
     write_table,
 )
 
+from gradcode.data.blobs import open_input_reader
 from gradcode.data.dataset import find_dataset
 from gradcode.data.http_links import apply_redirect
 from gradcode.errors import InputError, StoreUnavailable
+from gradcode.tasks.resume import prepare_resumed_inputs
 
 TEXTS = ["unique_id,ds,y\n", "a,2024-01-01,1\n", "b,2024-01-01,2\n"]
 EXPECTED_SERIES = {"a": {"2024-01-01": 1}, "b": {"2024-01-01": 2}}
@@ -635,3 +638,15 @@ def test_two_signed_redirects_to_one_directory_are_read_once(tmp_path, server, m
 def test_redirect_keeps_the_password_only_for_its_origin(typed_origin, final_origin, has_password):
     expected = f"{typed_origin if has_password else final_origin}/table/"
     assert apply_redirect(f"{typed_origin}/latest/", f"{final_origin}/table/") == expected
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_job_of_an_earlier_release_resumes_on_an_escaped_partition(tmp_path, server, is_changed):
+    rows = [(get_date(day), day) for day in range(60)]
+    table = write_table(tmp_path / "old.csv", [("a%2Fb", *row) for row in rows])
+    spec = create_spec(tmp_path / "run", table, revision=3, horizon=2)
+    data = msgspec.structs.replace(spec.config.data, path=serve_escaped_partition(tmp_path, server))
+    write_table(tmp_path / "hive/unique_id=a%2Fb/part.csv", rows[is_changed:], ("ds", "y"))
+    config = msgspec.structs.replace(spec.config, data=data)
+    inputs = prepare_resumed_inputs(spec, config, tmp_path / "work", open_input_reader(spec.inputs))
+    assert (inputs.manifest != spec.inputs.manifest) == is_changed

@@ -75,6 +75,7 @@ class PrepareOptions(Struct, frozen=True):
     explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
+    keeps_escapes: bool = False  # As in TableFile.
 
     def choose_memory_limit(self) -> int:
         available_size = int(MEMORY_FRACTION * get_available_memory())
@@ -175,7 +176,8 @@ class Preparation:
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
             encoding = self.old_pointer.encoding
             self.files = [replace(file, other_encoding=encoding) for file in self.files]
-        if self.base and not self.old_pointer.records_time_format:  # An earlier release began it.
+        # Without records_time_format, an earlier release began the dataset.
+        if options.keeps_escapes or (self.base and not self.old_pointer.records_time_format):
             self.files = [replace(file, keeps_escapes=True) for file in self.files]
         time_format = self._list_earlier_columns()[0].convention
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]

@@ -8,10 +8,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.data.blobs import write_blob
+from gradcode.data.blobs import is_http_url, write_blob
 from gradcode.data.dataset import Dataset, find_dataset, split_state
 from gradcode.errors import InputError, StoreUnavailable, UnsupportedTableError
-from gradcode.schema.config import JobConfig
+from gradcode.schema.config import DataConfig, JobConfig
 from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader
 from gradcode.tasks.pytorch_manifest import choose_scan_timeout, keep_factory_file_name
@@ -32,6 +32,17 @@ def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: 
         return False
     copy = copy_dataset(dataset, dataset.manifest.frequency, str(work_directory))
     return copy.digest == expected.digest
+
+
+def _reproduce_escaped_dataset(expected: Dataset, config: DataConfig, work_directory: Path) -> bool:
+    """Return whether the HTTP table gives expected with the partition values of release 0.2.0."""
+    from gradcode.data.prepare import PrepareOptions, prepare_dataset
+
+    if config.path is None or not is_http_url(config.path):
+        return False
+    options = PrepareOptions(expects_appends=False, keeps_escapes=True)
+    prepared = prepare_dataset(config.path, str(work_directory), config, options)
+    return prepared.dataset.digest == expected.digest
 
 
 def _has_other_calendar(stored: Dataset, dataset: Dataset | None) -> bool:
@@ -95,8 +106,12 @@ def prepare_resumed_inputs(
     if dataset.manifest.format_version > 1:
         with suppress(UnsupportedTableError):
             inputs = prepare(config)
-            if not _has_other_calendar(dataset, find_dataset(str(work_directory))):
+            current = find_dataset(str(work_directory))
+            if current is None or current.digest == digest:
                 return inputs
+            if not _has_other_calendar(dataset, current):
+                is_reproduced = _reproduce_escaped_dataset(dataset, config.data, work_directory)
+                return prepare_copy() if is_reproduced else inputs
     # No table gives a dataset of format 1, or one that an earlier release misread. The job's own
     # copy stands in for the table.
     for blob_digest in dataset.list_blobs():
