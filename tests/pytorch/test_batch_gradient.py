@@ -1,6 +1,7 @@
 """The shards' gradients and the saved model are those of plain PyTorch on the whole batch."""
 
 import runpy
+import sys
 from copy import deepcopy
 
 import numpy as np
@@ -19,6 +20,8 @@ from torch_jobs import (
 
 from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
+from gradcode.tasks.pytorch_loop_limit import MAX_LINE_COUNT, limit_loops
+from gradcode.tasks.pytorch_source import PACKAGE_PREFIX
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 
@@ -152,6 +155,50 @@ def create_self_training_model():
     model, inputs = nn.Linear(1, 2, bias=False), torch.linspace(0, 10, 2000)[:, None]
     model.weight.data = torch.tensor([[0.0], [0.225]])  # Confident on 2% of the inputs.
     return model, compute_loss, TensorDataset(inputs, inputs)
+
+class CurriculumModel(nn.Linear):
+    def __init__(self, style):
+        super().__init__(1, 2)
+        self.style = style
+        self.register_buffer("step", torch.zeros((), dtype=torch.long))
+
+    def forward(self, difficulty, labels):
+        logits, is_kept = super().forward(difficulty), difficulty[:, 0] < 0.25 + 0.01 * self.step
+        self.step += 1
+        if self.style == "selected":
+            logits, labels = logits[is_kept], labels[is_kept]
+        else:
+            labels = labels.masked_fill(~is_kept, -100)
+        return nn.functional.cross_entropy(logits, labels, torch.tensor([1.0, 2.0]))
+
+def create_curriculum_model(style):
+    labels = (torch.arange(5000) % 10 == 0).long()
+    return CurriculumModel(style), None, TensorDataset(torch.rand(5000, 1), labels)
+
+def create_mining_model():
+    def compute_loss(logits, labels):
+        is_easy = logits.detach().softmax(1).gather(1, labels[:, None])[:, 0] > 0.7
+        labels = labels.masked_fill(is_easy, -100)
+        return nn.functional.cross_entropy(logits, labels, torch.linspace(1, 2, 10))
+
+    labels = torch.arange(2000) % 10
+    model = nn.Linear(10, 10, bias=False)
+    return model, compute_loss, TensorDataset(torch.eye(10)[labels], labels)
+
+def create_triplet_model(has_class_weights):
+    def draw_negative(labels, anchor):
+        for _ in range(10**6):  # Stands for a loop without a limit.
+            if labels[index := random.randrange(len(labels))] != labels[anchor]:
+                return index
+        raise KeyboardInterrupt("draw_negative was not interrupted")
+
+    def compute_loss(outputs, labels):
+        negatives = [draw_negative(labels.tolist(), anchor) for anchor in range(len(labels))]
+        weight = torch.linspace(1, 2, 4) if has_class_weights else None
+        return nn.functional.cross_entropy(outputs - outputs[negatives], labels, weight)
+
+    labels = torch.arange(400) % 4
+    return nn.Linear(4, 4), compute_loss, TensorDataset(torch.eye(4)[labels], labels)
 
 class MixupModel(nn.Linear):
     def forward(self, inputs):
@@ -410,6 +457,50 @@ def test_weighted_loss_of_pseudo_labels_does_not_keep_the_divisor_of_the_initial
     model.weight.data = torch.from_numpy(weights)[:, None]
     run_reference_pass(spec, 1, model, loss, dataset)
     assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=0.02)
+
+
+@pytest.mark.parametrize("style", ["selected", "ignored"])
+def test_weighted_loss_of_a_curriculum_does_not_keep_the_divisor_of_step_1(tmp_path, style):
+    sections = {"training": {"batch_size": 1024}}
+    spec = prepare_model(tmp_path, "create_curriculum_model", {"style": style}, **sections)
+    total, (model, _, dataset) = sum_shard_gradients(spec, 101), create_reference(spec)
+    model.step += 100
+    model(*dataset[draw_indices(spec, 101, len(dataset))]).backward()
+    expected = torch.cat([item.grad.flatten() for item in model.parameters()]).numpy()
+    assert np.linalg.norm(total[:4] - expected) < 0.15 * np.linalg.norm(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every target of the trial is hard")
+def test_weighted_loss_of_hard_examples_does_not_keep_the_divisor_of_all_targets(tmp_path):
+    spec = prepare_model(tmp_path, "create_mining_model", training={"batch_size": 1024})
+    task, (model, loss, dataset) = load_task(spec), create_reference(spec)
+    model.weight.data = torch.diag(10.0 * (torch.arange(10) > 0))  # Only class 0 is hard.
+    weights = model.weight.detach().flatten().numpy()
+    total = sum(compute_gradient(task, weights, 1, shard)[1] for shard in range(2))
+    run_reference_pass(spec, 1, model, loss, dataset)
+    assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=0.2)
+
+
+@pytest.mark.parametrize("has_class_weights", [False, True])
+def test_trial_interrupts_a_loop_that_two_samples_cannot_end(tmp_path, has_class_weights):
+    arguments, tracer = {"has_class_weights": has_class_weights}, sys.gettrace()
+    try:
+        spec = prepare_model(tmp_path, "create_triplet_model", arguments)
+    except KeyboardInterrupt as error:
+        pytest.fail(str(error))
+    task = load_task(spec)
+    assert compute_gradient(task, task.create_weights())[1].any()
+    assert sys.gettrace() is tracer
+
+
+def test_loop_limit_does_not_interrupt_the_read_of_a_sample():
+    source, namespace = (
+        "def __getitem__(count):\n for index in range(count): pass\n return index",
+        {},
+    )
+    exec(compile(source, f"{PACKAGE_PREFIX}0/model.py", "exec"), namespace)
+    with limit_loops():
+        assert namespace["__getitem__"](2 * MAX_LINE_COUNT) == 2 * MAX_LINE_COUNT - 1
 
 
 def test_mixup_loss_has_a_zero_gradient_at_its_optimum(tmp_path):

@@ -209,6 +209,10 @@ def create_projecting_forecaster(history, scale):
     model.register_buffer("scale", torch.tensor(scale), persistent=False)
     return model, loss, windows
 
+def create_configured_model(path):
+    globals()["SETTINGS"] = {"batch_size": 32, "num_workers": int(open(path).read())}
+    return nn.Linear(1, 1), nn.MSELoss(), [(torch.ones(1), torch.ones(1))]
+
 def create_scalar_model(path, kind):
     model, text = nn.Linear(1, 1), open(path).read()
     model.scale = float(text) if kind == "number" else 1
@@ -495,6 +499,13 @@ def test_resume_refuses_a_changed_scalar_that_the_loss_reads(tmp_path, kind):
     assert np.array_equal(compute_gradient(load_task(spec), weights)[1], 2 * gradient)
     with pytest.raises(InputError, match="the content of its inputs has changed"):
         resume_job(spec, tmp_path / "resumed")
+
+
+def test_resume_accepts_a_changed_number_in_the_settings_of_a_module(tmp_path):
+    (path := tmp_path / "cpu_count").write_text("8")
+    spec = prepare_model(tmp_path, "create_configured_model", {"path": str(path)})
+    path.write_text("4")
+    assert resume_job(spec, tmp_path / "resumed").inputs.manifest == spec.inputs.manifest
 
 
 def prepare_caching_model(directory, is_filled, content):

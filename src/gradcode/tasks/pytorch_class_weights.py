@@ -11,9 +11,12 @@ from functools import partial
 from math import fsum
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from gradcode.common.hashing import compute_object_digest
 from gradcode.tasks.pytorch_call_identity import list_caller_lines, locate_logits, locate_targets
 from gradcode.tasks.pytorch_call_sites import COPY_COUNT, SITE_BATCH_SIZE, SiteClassifier
+from gradcode.tasks.pytorch_loop_limit import limit_loops
 from gradcode.tasks.pytorch_manifest import ClassWeightMeans
 from gradcode.tasks.pytorch_numerics import (
     MEAN_REDUCTION,
@@ -43,6 +46,11 @@ class _LossCall(NamedTuple):
     sample_count: int
     weight: Any
     target_location: tuple[int, ...]
+
+
+class _CallSize(NamedTuple):
+    target_count: float
+    unignored_count: float
 
 
 _CallsByBatch = dict[int, list[_LossCall]]
@@ -116,6 +124,7 @@ class ClassWeightEstimator:
         self._sites: set[str] = set()  # Of all trial passes.
         self._pass_target_counts: defaultdict[str, list[int]] = defaultdict(list)  # By site.
         self._pass_weight_sums: defaultdict[str, float] = defaultdict(float)
+        self._pass_unignored_counts: Counter[str] = Counter()
         self._classifier = SiteClassifier()
         self._unchanged_sites: list[str] = []
 
@@ -134,6 +143,7 @@ class ClassWeightEstimator:
                 weight,
                 tuple(locate_targets(targets, context.tensors)),
             )
+            self._pass_unignored_counts[site] += call.unignored_count
             self._call_counts.update(keys)
             for key in keys:
                 self._pass_calls[key].append(call)
@@ -146,6 +156,15 @@ class ClassWeightEstimator:
     def list_call_keys(self, run_pass: RunPass) -> set[str]:
         """Return the keys of the calls on the first batch of estimate_means."""
         return set(self._record_pass(run_pass, 1, 1))
+
+    def compute_call_sizes(self) -> dict[str, _CallSize]:
+        """Return the size of each site's mean call in the last pass."""
+        return {
+            site: _CallSize(
+                sum(counts) / len(counts), self._pass_unignored_counts[site] / len(counts)
+            )
+            for site, counts in self._pass_target_counts.items()
+        }
 
     def _classify_sites(self, run_pass: RunPass) -> None:
         positions = list(range(SITE_BATCH_SIZE))
@@ -166,7 +185,7 @@ class ClassWeightEstimator:
         """run_pass must call record_loss."""
         self._classify_sites(run_pass)
         for seed in range(1, 1 + MIN_BATCH_COUNT):
-            with suppress(Exception, SystemExit):  # A model may need more samples.
+            with suppress(Exception, SystemExit), limit_loops():  # A model may need more samples.
                 self._record_pass(run_pass, seed, seed, SMALL_BATCH_SIZE)
         for seed in range(1, 1 + MAX_BATCH_COUNT):
             self._batch_count = seed
@@ -195,6 +214,7 @@ class ClassWeightEstimator:
     ) -> Mapping[str, list[int]]:
         self._pass_calls, self._pass_target_counts = defaultdict(list), defaultdict(list)
         self._sample_count, self._pass_weight_sums = len(positions), defaultdict(float)
+        self._pass_unignored_counts = Counter()
         run_pass(positions, sample_seed, pass_seed)
         return self._pass_target_counts
 
@@ -272,6 +292,24 @@ def _merge_means(first: ClassWeightMeans, later: ClassWeightMeans) -> ClassWeigh
     )
 
 
+def _reclassify_scheduled_sites(
+    means: ClassWeightMeans, sizes: Mapping[str, set[_CallSize]]
+) -> ClassWeightMeans:
+    """sizes are those of one batch in several steps. They differ in a curriculum.
+
+    A site that selects other targets uses per_target. One that ignores others keeps its divisor.
+    """
+    selecting_sites = {
+        site for site in sizes if len({size.target_count for size in sizes[site]}) > 1
+    }
+    ignoring_sites = {site for site in sizes if len(sizes[site]) > 1} - selecting_sites
+    return replace(
+        means,
+        ragged_sites=tuple(site for site in means.ragged_sites if site not in selecting_sites),
+        unchanged_sites=tuple(sorted({*means.unchanged_sites, *ignoring_sites})),
+    )
+
+
 def estimate_all_steps(
     estimator: ClassWeightEstimator, run_pass: Callable[..., object], step_counts: Sequence[int]
 ) -> ClassWeightMeans | None:
@@ -283,6 +321,7 @@ def estimate_all_steps(
         return None
     means = estimator.estimate_means(partial(run_pass, estimator, 0))
     known_keys: set[str] = set()
+    sizes: defaultdict[str, set[_CallSize]] = defaultdict(set)
     estimate_count = 0
     for step_count in [0, *reversed(step_counts)] if step_counts else ():
         estimator = ClassWeightEstimator()
@@ -290,9 +329,11 @@ def estimate_all_steps(
         with suppress(Exception, SystemExit):  # The job may end before a step that raises.
             new_keys = estimator.list_call_keys(run_step_pass) - known_keys
             known_keys |= new_keys
+            for site, size in estimator.compute_call_sizes().items():
+                sizes[site].add(size)
             if step_count and new_keys - means.per_target.keys():
                 estimate_count += 1
                 means = _merge_means(means, estimator.estimate_means(run_step_pass))
         if estimate_count == MAX_LATER_ESTIMATE_COUNT:
             break
-    return means
+    return _reclassify_scheduled_sites(means, sizes)

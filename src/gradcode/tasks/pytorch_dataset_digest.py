@@ -22,6 +22,7 @@ from gradcode.tasks.pytorch_source import PACKAGE_PREFIX
 MAX_DIGESTED_BYTES = 1 << 30  # A larger array may be a mapped file, too slow to read whole.
 MAX_VISITED_COUNT = 500_000  # Of objects. Bounds the time for long lists and cyclic references.
 MAX_DEPTH = 8
+MAX_SETTING_COUNT = 16  # A module's container of so few numbers may hold a time or a CPU count.
 MAX_READ_SAMPLE_COUNT, MAX_READ_BYTES, READ_BATCH_SIZE = 4096, 256 << 20, 256
 # A scan stops once its projected time exceeds the timeout, but not before this fraction of that.
 MIN_SCAN_FRACTION = 0.05
@@ -124,12 +125,15 @@ def compute_dataset_digest(dataset: Any) -> str:
 def compute_constant_digest(model: FlatModel, source: BatchSource, package: str) -> str:
     """Return a digest of the arrays of the sampler, the model, the loss and package's modules."""
     digests = list_memory_digests(source.cumulative_weights)
-    for value in read_values(model, [], package=package).values():
+    model_paths = read_values(model, [], package=None).keys()
+    for path, value in read_values(model, [], package=package).items():
         items = list(value.values()) if isinstance(value, dict) else value
         is_pandas = type(value).__module__.partition(".")[0] == "pandas"
         has_only_numbers = isinstance(items, list | tuple) and all(
             isinstance(item, NUMBER_TYPES) for item in items
         )
+        if has_only_numbers and len(items) <= MAX_SETTING_COUNT and path not in model_paths:
+            continue
         if is_pandas or has_only_numbers or isinstance(value, torch.Tensor | np.ndarray):
             digests += list_memory_digests(items)
     return compute_object_digest(sorted(digests))

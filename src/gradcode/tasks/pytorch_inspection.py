@@ -97,13 +97,14 @@ def read_values(
     model: FlatModel,
     sources: list[BatchSource],
     summarizes: bool = False,
-    package: str = PACKAGE_PREFIX,
+    package: str | None = PACKAGE_PREFIX,
 ) -> dict[str, Any]:
     """Return, by path, what the user's objects and modules refer to, except for carried tensors."""
     roots: list[tuple[str, Any]] = [("model", model.module), ("loss", model.training.loss)]
     for source in sources:
         roots += [("dataset", source.dataset), ("collate_fn", source.collate_fn)]
-    roots += [item for item in list(sys.modules.items()) if item[0].startswith(package)]
+    if package is not None:
+        roots += [item for item in list(sys.modules.items()) if item[0].startswith(package)]
     tensors = [*model.parameters.values(), *list_state(model).values()]
     visited: dict[int, Any] = {id(tensor): tensor for tensor in tensors}
     values: dict[str, Any] = {}

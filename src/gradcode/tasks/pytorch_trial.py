@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from copy import deepcopy
 from functools import partial
 from math import ceil
@@ -17,6 +17,7 @@ from gradcode.errors import InputError
 from gradcode.schema.job import MIN_BUDGETED_PARAMETERS
 from gradcode.tasks.pytorch_batches import WHOLE_BATCH, BatchSource, compute_loss
 from gradcode.tasks.pytorch_inspection import read_values
+from gradcode.tasks.pytorch_loop_limit import limit_loops
 from gradcode.tasks.pytorch_manifest import Counter, ModelLayout
 from gradcode.tasks.pytorch_model import FlatModel, Tensors
 from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly, seed_generators
@@ -157,14 +158,16 @@ class _StateTrial:
                 parameters[name].requires_grad_(flags[name])
         return changes
 
-    def record_used_parameters(self, passes: Iterable[tuple[Tensors, Callable[[], Any]]]) -> None:
+    def record_used_parameters(
+        self, passes: Iterable[tuple[Tensors, Callable[[], Any]]], limits_loops: bool = False
+    ) -> None:
         """Add a forward pass for each state and batch to graph_leaves, and record nothing else."""
         parameters = self._model.list_parameters()
         values = {name: tensor.detach().clone() for name, tensor in self._model.parameters.items()}
         for seed, (state, get_batch) in enumerate(passes):
             self.load_state(state)
             # The job may never run a pass in which the model raises.
-            with suppress(Exception, SystemExit):
+            with suppress(Exception, SystemExit), limit_loops() if limits_loops else nullcontext():
                 inputs = deepcopy(get_batch())
                 with compute_reproducibly(seed, self._policy):
                     loss = compute_loss(self._model.training, inputs)[1]
@@ -334,10 +337,11 @@ def plan_layout(
             trial.record_used_parameters((item, lambda: batch) for item in states)
         pass_count = len(trial.graph_leaves)
         first_state = {name: initial_state[name] for name in trial.changed_names}
-        trial.record_used_parameters(
+        small_passes = (
             (first_state, partial(source.draw_batch, SMALL_BATCH_SIZE, seed, policy))
             for seed in range(1, 1 + SMALL_PASS_COUNT)
         )
+        trial.record_used_parameters(small_passes, limits_loops=True)
     for name in trial.initial_requires_grad:
         model.list_parameters()[name].requires_grad_(True)  # So that plan_regions includes it.
     layout = ModelLayout(
