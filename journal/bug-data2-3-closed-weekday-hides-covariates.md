@@ -14,13 +14,15 @@
   90%, where it exceeds 1 either way, it rose in three of four tables, by up to 11%. An irrelevant column got
   no term in 10 of 10 tables.
 - **Open:** Such a column has no lagged effect, which would read whether a neighbor is absent, and no offset,
-  which would raise the zeros. A PyTorch model gets no factor, and neither does a large table
+  which would raise the zeros. It gets no term if the other terms are offsets: a WAPE of 0.26, against 0.03
+  with its values on those days. A PyTorch model gets no factor, and neither does a large table
   ([forecast4-4](bug-forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)). Filling values for training was rejected in
   clients2-5, whose bug was worse: a WAPE of 2.45, against 0.38 here.
 - **Test:** `tests/data/test_covariate_effects.py`:
   `test_absent_covariate_does_not_reveal_a_zero_target_to_the_network`,
-  `test_sparse_covariate_gets_a_factor_beside_that_of_a_closure` and
-  `test_series_without_rows_on_most_days_stays_zero_in_a_promotion`. `tests/data/test_previous_model.py`:
+  `test_sparse_covariate_gets_a_factor_beside_that_of_a_closure`,
+  `test_series_without_rows_on_most_days_stays_zero_in_a_promotion`, and the expected failure
+  `test_sparse_covariate_has_an_effect_beside_an_offset`. `tests/data/test_previous_model.py`:
   `test_previous_model_is_scored_with_the_covariates_that_it_reads`,
   `test_sparse_covariate_is_an_input_of_a_new_model`, and the expected failure
   `test_sparse_covariate_has_an_effect_on_the_next_day`. `tests/pytorch/test_previous_model_inputs.py`,

@@ -335,6 +335,35 @@ def test_series_that_has_grown_keeps_its_level_in_a_peak_season(tmp_path):
     assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closure-2: no open level exists")
+@pytest.mark.parametrize(
+    ("first_day", "is_in_training"),
+    [(0, False), (410, False), (0, True)],
+    ids=["always_closed", "launched_in_closure", "always_closed_in_training"],
+)
+def test_series_that_is_nonzero_only_in_closures_keeps_its_level(
+    tmp_path, first_day, is_in_training
+):
+    flags, targets = 1 - FLAGS, DEMAND * (1 - FLAGS)
+    spec = create_table_spec(tmp_path / "training", flags, targets)
+    flags[0], targets[0, :first_day], targets[0, first_day:] = 1, 0, 1000
+    flags[0, first_day:-HORIZON] = 0
+    forecast_spec = create_table_spec(tmp_path, flags, targets)
+    forecasts, _ = compute_forecasts(forecast_spec if is_in_training else spec, tmp_path)
+    assert compute_wape(forecasts[:1], targets[:1]) < 0.15
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="effect-1: leading zeros are fitted")
+@pytest.mark.parametrize("first_day", [174, 200], ids=["end_of_season", "after_season"])
+def test_zeros_before_a_launch_do_not_lower_the_factor_of_a_peak_season(tmp_path, first_day):
+    """The earlier season covers days 135 to 179."""
+    flags = np.tile(1 * ((np.arange(SHAPE[1]) - 500) % 365 < 45), (8, 1))
+    targets = DEMAND * (1 + 5 * flags)
+    targets[0, :first_day] = 0
+    spec = create_table_spec(tmp_path, flags, targets)
+    assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
+
+
 @pytest.mark.parametrize("event_length", [2, 300], ids=["event", "high_season"])
 def test_large_factor_in_the_horizon_does_not_reopen_a_discontinued_series(tmp_path, event_length):
     days, period = np.arange(SHAPE[1]), event_length + 80
@@ -358,6 +387,22 @@ def test_sparse_covariate_gets_a_factor_beside_that_of_a_closure(tmp_path):
     table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "closed", "price"))
     spec = create_spec(tmp_path, table, shard_count=2, future_columns=("closed", "price"))
     assert compute_wape(compute_forecasts(spec, tmp_path)[0], targets) < 0.07
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: no term beside offsets")
+def test_sparse_covariate_has_an_effect_beside_an_offset(tmp_path):
+    targets = DEMAND / 4 + 400 * FLAGS + 100 * (CODES % 2)
+    is_absent = (PRICES < 2.2) & (np.arange(SHAPE[1]) < 500)
+    codes = np.where(is_absent, "", (CODES % 2).astype(str))
+    rows = [
+        (series, get_date(day), y if day < 500 else "", FLAGS[series, day], codes[series, day])
+        for (series, day), y in np.ndenumerate(targets * ~is_absent)
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "event", "code"))
+    spec = create_spec(tmp_path, table, shard_count=2, future_columns=("event", "code"))
+    if open_task(spec).features.covariate_effects.form != "offset":
+        pytest.fail("the effects must be offsets")
+    assert compute_wape(compute_forecasts(spec, tmp_path)[0], targets) < 0.15
 
 
 def test_series_without_rows_on_most_days_stays_zero_in_a_promotion(tmp_path):
