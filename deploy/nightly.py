@@ -43,7 +43,7 @@ from gradcode.cli.options import (
     parse_positive_integer,
     print_result,
 )
-from gradcode.client.submission import merge_stored_config
+from gradcode.client.submission import format_job_id_prefix
 from gradcode.common.atomic_files import sync_directory, write_atomically
 from gradcode.common.deadline import parse_future_time
 from gradcode.data.dataset import find_dataset
@@ -55,7 +55,6 @@ from gradcode.monitoring.report import write_failure_report
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.quality import judge_quality
-from gradcode.schema.records import JobRecord
 from gradcode.storage.run_directory import write_json
 
 # Twice the interval between nights, so that one missed renewal leaves the tokens valid.
@@ -146,14 +145,11 @@ def _find_own_job(
     job = next((job for job in reversed(jobs) if job.name == start["job_name"]), None)
     if job or "previous_job_id" not in start:
         return job
-    # Release 0.2.0 began this night. Its jobs have no owner, and it stored the job before its own.
-    previous_id = start["previous_job_id"]
-    job = next((job for job in reversed(jobs) if not job.owner), None)
-    if job and job.job_id != previous_id:
-        return job
-    # A resume sets the owner, and keeps the revision. An id starts with the time of the submission.
-    for job in sorted(jobs, key=lambda job: job.job_id, reverse=True):
-        is_later = job.job_id > (previous_id or "")
+    # Release 0.2.0 began this night, whose job is the first after previous_job_id. An id starts
+    # with the time of the submission, and a resume keeps the id and the revision.
+    lower_bound = start["previous_job_id"] or format_job_id_prefix(start["started_at"])
+    for job in sorted(jobs, key=lambda job: job.job_id):
+        is_later = job.job_id > lower_bound
         if is_later and client.get_ledger(job.job_id).get_job().spec.revision < NAMED_JOB_REVISION:
             return job
     return None
@@ -375,25 +371,25 @@ class Night:
         if job and is_resumable and not is_current and (job.state == "running" or not is_busy):
             status = self._run_submit([*arguments, "--resume", f"--job={job.job_id}"])
             is_refused = status == ExitStatus.BAD_INPUT
-            if is_refused and job.state == "finished" and latest and self._has_settings(latest):
-                return run_command("wait", f"--job={job.job_id}", *arguments)
+            if is_refused and job.state == "finished":
+                return self._wait_for_job(job.job_id, arguments)
             # The leader does not resume a job whose versions may be lost or invalid.
             if not is_refused or job.state != "failed":
                 return status
         elif job and job.state not in ("failed", "deadline"):
-            return run_command("wait", f"--job={job.job_id}", *arguments)
+            return self._wait_for_job(job.job_id, arguments)
         elif job and job.state == "deadline" and job.saved_version:
             log_message(f"job {job.job_id} cannot be resumed while another job runs or waits")
             return ExitStatus.FAILED
         return self._run_submit([*arguments, "--queue"])
 
-    def _has_settings(self, job: JobRecord) -> bool:
-        """Return whether job has those of the night's settings that a resume cannot change."""
-        try:
-            merge_stored_config(job, load_job_settings(self._options.job, self._options.set))
-        except GradcodeError:
-            return False
-        return True
+    def _wait_for_job(self, job_id: str, arguments: list[object]) -> int:
+        """Export job_id, unless its inputs or immutable settings differ from those of this run."""
+        if job_id != self._submitted_job_id:
+            options = ["--cluster", self._options.cluster, "--resume", "--verify-only"]
+            if status := self._run_submit([*options, f"--job={job_id}"]):
+                return status
+        return run_command("wait", f"--job={job_id}", *arguments)
 
     def _run_submit(self, arguments: list[object]) -> int:
         options, start = self._options, self._start
@@ -438,6 +434,8 @@ class Night:
         state = {
             "job_name": f"nightly-{self._options.night}-{secrets.token_hex(3)}",
             "warm_start": str(model.resolve()) if model.exists() else None,
+            # Release 0.2.0 wrote START_FILE once, before its submission, and without this key.
+            "started_at": path.stat().st_mtime if path.exists() else time.time(),
         } | (json.loads(path.read_text()) if path.exists() else {})
         text = self._options.deadline or self._training.deadline
         if "deadline" not in state or state["deadline_text"] != text:

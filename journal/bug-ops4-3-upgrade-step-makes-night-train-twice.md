@@ -6,7 +6,7 @@
 
 **Cause.** It recognized its job by the empty owner, which a resume sets.
 
-**Fix.** It otherwise takes the newest job of an earlier revision that was submitted after the job that it had stored.
+**Fix.** It takes the first job of an earlier revision that was submitted after the job that it had stored.
 
 **Test.** `deploy/test_nightly_stages.py::test_night_of_an_earlier_release_finds_its_resumed_job`.
 

@@ -8,7 +8,7 @@
 required connected workers, though its shards are fixed.
 
 **Fix.** A resume needs no connected worker. After a refusal the night exports its finished job with `wait`, unless its
-settings contradict the job's. The night's own limits then decide, as before, whether the model is published.
+settings or inputs contradict the job's. The night's own limits then decide, as before, whether the model is published.
 
 **Test.** `deploy/test_nightly_stages.py::test_finished_job_that_cannot_be_resumed_is_published` and
 `cli/test_concurrent_operators.py::test_resume_needs_no_connected_worker`.

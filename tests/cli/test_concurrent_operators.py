@@ -5,6 +5,7 @@ import os
 import subprocess
 import threading
 import time
+from datetime import date, timedelta
 from importlib.util import find_spec
 from unittest.mock import Mock
 
@@ -195,6 +196,21 @@ def test_resume_needs_no_connected_worker(client, prepare_job, monkeypatch):
     assert resumed.expected_worker_count == job.expected_worker_count
     with pytest.raises(InputError, match="no worker is connected"):
         prepare_remote_job(client, job.spec.config, None)
+
+
+def test_verification_compares_the_inputs_and_resumes_nothing(
+    client, prepare_job, job_file, call_main, tmp_path
+):
+    job = client.submit(prepare_job(ENDLESS))
+    client.stop()
+    rows = [f"a,{date(2024, 1, 1) + timedelta(index)},{index}" for index in range(200)]
+    (table := tmp_path / "other.csv").write_text("\n".join(["unique_id,ds,y", *rows]))
+    arguments = ["submit", job_file, f"--cluster={client.directory}", "--resume", "--verify-only"]
+    arguments.append(f"--job={job.spec.job_id}")
+    call_main(*arguments)
+    assert "has changed" in call_main(*arguments, f"--data={table}", expected_status=2).err
+    assert "seed was" in call_main(*arguments, "--set=seed=77", expected_status=2).err
+    assert client.get_ledger().get_job().state == "stopped"
 
 
 def test_wait_fails_once_its_job_is_deleted(client, wait_arguments, call_main, monkeypatch):

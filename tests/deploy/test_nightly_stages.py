@@ -29,6 +29,7 @@ class ScriptedNights:
         self.job_file.touch()
         self.appended, self.submissions, self.on_append = [], [], lambda: 0
         self.metrics, self.refuses_resume, self.export_time = {}, False, None
+        self.verifications, self.verification_status = [], 0
         self.client = Mock(**{"list_jobs.return_value": []})
         self.module.Client, self.module.run_command = lambda _: self.client, self._run_command
 
@@ -41,6 +42,9 @@ class ScriptedNights:
         if command == "predict":
             shutil.copy(arguments[0] / "weights", arguments[arguments.index("--output") + 1])
             return 0
+        if "--verify-only" in arguments:
+            self.verifications.append(list(map(str, arguments)))
+            return self.verification_status
         self.submissions.append(list(map(str, arguments)))
         if self.refuses_resume and "--resume" in arguments:
             return 2
@@ -287,7 +291,7 @@ def test_failed_job_that_cannot_be_resumed_is_replaced(nights):
     assert "--resume" in nights.submissions[1] and "--queue" in nights.submissions[2]
 
 
-@pytest.mark.parametrize(("options", "expected_status"), [([], 0), (["--set=training.seed=7"], 2)])
+@pytest.mark.parametrize(("options", "expected_status"), [([], 0), (["--set=seed=7"], 2)])
 def test_finished_job_that_cannot_be_resumed_is_published(nights, options, expected_status):
     nights.run_night(1, decision="hold")
     (name,) = (item[7:] for item in nights.submissions[0] if item.startswith("--name="))
@@ -295,8 +299,44 @@ def test_finished_job_that_cannot_be_resumed_is_published(nights, options, expec
         SimpleNamespace(job_id="own", name=name, state="finished")
     ]
     nights.client.get_ledger().job, nights.refuses_resume = create_job("own"), True
+    nights.verification_status = expected_status
     assert nights.run_night(1, *options) == expected_status
     assert (nights.state / "current").exists() == (expected_status == 0)
+    assert {*options, "--job=own"} <= set(nights.verifications[0])
+
+
+@pytest.mark.parametrize("expected_status", [0, 1, 2])
+@pytest.mark.parametrize(
+    ("state", "latest_id"), [("finished", "own"), ("finished", "other"), ("queued", "other")]
+)
+def test_night_exports_only_a_job_with_its_inputs(nights, state, latest_id, expected_status):
+    nights.run_night(1, decision="hold")
+    (name,) = (item[7:] for item in nights.submissions[0] if item.startswith("--name="))
+    nights.client.list_jobs.return_value = [SimpleNamespace(job_id="own", name=name, state=state)]
+    nights.client.get_ledger().job, nights.refuses_resume = create_job(latest_id), True
+    nights.verification_status = expected_status
+    assert nights.run_night(1, "--dataset=corrected") == expected_status
+    assert (nights.state / "current").exists() == (expected_status == 0)
+    assert {"corrected", "--job=own"} <= set(nights.verifications[0])
+
+
+@pytest.mark.parametrize("previous_id", [None, "job-20300101-120000-0"])
+@pytest.mark.parametrize("has_own_job", [False, True])
+def test_night_of_an_earlier_release_ignores_other_jobs(nights, previous_id, has_own_job):
+    """The job before the night's own has been deleted."""
+    (directory := nights.state / "nights" / "2030-01-02").mkdir(parents=True)
+    (path := directory / "start.json").write_text(json.dumps({"previous_job_id": previous_id}))
+    os.utime(path, (1893542400.5,) * 2)  # 2030-01-02T00:00:00.5Z
+    own_id = "job-20300102-000000-0"
+    owners = {"job-20300101-000000-0": "", own_id: "operator", "job-20300103-000000-0": ""}
+    nights.client.list_jobs.return_value = [
+        SimpleNamespace(job_id=job_id, name="", owner=owner, state="finished")
+        for job_id, owner in list(owners.items())[: 3 if has_own_job else 1]
+    ]
+    nights.client.get_ledger().get_job().spec.revision = 3
+    assert [nights.run_night(2) for _ in range(2)] == [0, 0]
+    expected_option = f"--job={own_id}" if has_own_job else "--queue"
+    assert [expected_option in arguments for arguments in nights.submissions] == [True, True]
 
 
 @pytest.mark.parametrize(("revision", "expected_option"), [(3, "--job=job-2"), (4, "--queue")])

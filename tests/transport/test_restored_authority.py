@@ -1,5 +1,6 @@
 """A restored authority/ and what has happened since its backup."""
 
+import json
 import shutil
 from argparse import Namespace
 from unittest.mock import Mock
@@ -83,6 +84,17 @@ def test_restore_keeps_the_count_of_an_unexpired_token(create_backup):
     with pytest.raises(InputError, match="already admitted"):
         enroll_worker(2)
     assert enroll_worker(1) == 1
+
+
+def test_restore_keeps_the_count_of_a_token_of_an_earlier_release(create_backup, tmp_path):
+    enroll_worker, restore_backup = create_backup(count=2)
+    (path,) = (tmp_path / "cluster/authority/tokens").iterdir()
+    grant = json.loads(path.read_text()) | {"addresses": ["127.0.0.1", "127.0.0.2"]}
+    path.write_text(json.dumps(grant))
+    path.with_name("malformed.json").write_text("[")
+    restore_backup()
+    with pytest.raises(InputError, match="already admitted"):
+        enroll_worker(3)
 
 
 def test_restore_keeps_the_remaining_uses_of_a_token(create_backup):

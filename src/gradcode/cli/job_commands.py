@@ -71,6 +71,8 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--queue", action="store_true", help="start after the running and the queued jobs"
     )
+    # For deploy/nightly.py, which exports a job without a resume only if it has the night's inputs.
+    parser.add_argument("--verify-only", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--name", metavar="TEXT", default="", help="a name for `jobs` to list")
     parser.add_argument("--wait", action="store_true", help="show progress until the job ends")
     _add_result_options(parser)
@@ -129,10 +131,10 @@ def run_submit(args: argparse.Namespace) -> int:
         raise InputError("--resume cannot take --queue; resume the job once no other runs or waits")
     if args.job_id is not None and not args.resume:
         raise InputError("--job requires --resume")
-    from gradcode.cli.submit import submit_job
+    from gradcode.cli.submit import submit_job, verify_job_inputs
 
     use_all_cores()
-    return submit_job(args)
+    return verify_job_inputs(args) if args.verify_only else submit_job(args)
 
 
 def run_wait(args: argparse.Namespace) -> int:

@@ -1,6 +1,7 @@
 """The `submit` and `wait` commands: one job on a running cluster."""
 
 import argparse
+import tempfile
 import time
 from collections.abc import Iterable
 from contextlib import ExitStack
@@ -25,7 +26,7 @@ from gradcode.cli.verdict import (
 )
 from gradcode.client import Client, ClusterUnavailable
 from gradcode.client.export_directory import check_export_directory
-from gradcode.client.submission import merge_stored_config, prepare_remote_job
+from gradcode.client.submission import merge_stored_config, prepare_remote_job, prepare_resumed_spec
 from gradcode.history.queue import check_job_name
 from gradcode.schema.records import JobRecord
 from gradcode.schema.status import Event
@@ -60,6 +61,16 @@ def submit_job(args: argparse.Namespace) -> int:
             return ExitStatus.DONE
         results = _follow_job(args, job, output, reporter, earlier_status.events, first_version)
     return print_results(*results, output)
+
+
+def verify_job_inputs(args: argparse.Namespace) -> int:
+    """Compare the settings and inputs with those of args.job_id as a resume does, read-only."""
+    settings, client = load_settings(args, may_resume=True), Client(args.cluster)
+    stored = client.get_ledger(args.job_id).get_job()
+    config = merge_stored_config(stored, settings)
+    with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:
+        prepare_resumed_spec(client, stored.spec, config, Path(work_directory))
+    return ExitStatus.DONE
 
 
 def wait_for_submitted_job(args: argparse.Namespace) -> int:

@@ -55,8 +55,12 @@ MUTABLE_KEYS = (
 READY_STATES = ("joining", "syncing", "active", "slow", "probation", "hung")
 
 
+def format_job_id_prefix(unix_time: float) -> str:
+    return time.strftime("job-%Y%m%d-%H%M%S-", time.gmtime(unix_time))
+
+
 def create_job_id() -> str:
-    return time.strftime("job-%Y%m%d-%H%M%S-", time.gmtime()) + secrets.token_hex(3)
+    return format_job_id_prefix(time.time()) + secrets.token_hex(3)
 
 
 def resolve_deadline(config: JobConfig) -> float | None:
@@ -134,6 +138,15 @@ def resume_job_spec(stored: JobSpec, config: JobConfig, inputs: JobInputs) -> Jo
     return replace(stored, config=config, inputs=inputs)
 
 
+def prepare_resumed_spec(
+    client: "Client", stored: JobSpec, config: JobConfig, work_directory: Path
+) -> JobSpec:
+    """Raise InputError if the inputs of config differ from those of stored. Nothing is uploaded."""
+    read_blob = client.open_input_reader(stored)
+    inputs = prepare_resumed_inputs(stored, config, work_directory, read_blob)
+    return resume_job_spec(stored, config, inputs)
+
+
 def read_warm_start_provenance(config: JobConfig) -> Provenance | None:
     """Return the provenance beside the model, which a run directory has in model/."""
     if (location := config.model.warm_start) is None:
@@ -203,10 +216,8 @@ def prepare_remote_job(
             inputs = call_with_fixed_hash_seed(prepare) if config.model.factory else prepare()
             spec = create_job_spec(create_job_id(), config, inputs, worker_count)
         else:
-            read_blob = client.open_input_reader(stored)
-            inputs = prepare_resumed_inputs(stored, config, Path(work_directory), read_blob)
-            spec = resume_job_spec(stored, config, inputs)
-        if has_remote_dataset(inputs):
+            spec = prepare_resumed_spec(client, stored, config, Path(work_directory))
+        if has_remote_dataset(spec.inputs):
             spec = add_export_archive(spec, Path(work_directory))
         _upload_inputs(client, create_job_record(spec, worker_count, deadline, provenance))
     upload_evidence(client, provenance)

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
+import msgspec
 from cryptography import x509
 from cryptography.x509.oid import NameOID
 
@@ -43,6 +44,10 @@ WITHDRAWN_TOKEN_USE_COUNT = 2**62
 OPERATOR_NAME = "operator"
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _SERVER_ROLES = ("coordinator", "relay")
+
+
+class _GrantUsage(msgspec.Struct):
+    addresses: list[str] = []  # Only releases up to 0.2.0 recorded a token's uses in its grant.
 
 
 def check_label(key: str, value: str) -> None:
@@ -282,6 +287,12 @@ class Authority:
         generations = dict.fromkeys([*names, *filter(None, map(self._find_host_name, names))], 0)
         for path in self.directory.glob("generations/[!.]*"):
             generations[path.name] = self.get_key_generation(path.name)
+        for path in self.directory.glob("tokens/[!.]*.json"):
+            # A grant that was just deleted, or is malformed, admits no machine.
+            with suppress(FileNotFoundError, msgspec.DecodeError):
+                usage = msgspec.json.decode(path.read_bytes(), type=_GrantUsage)
+                if len(usage.addresses) > generations.get(name := format_token_name(path), 0):
+                    generations[name] = len(usage.addresses)
         for path in self.directory.glob(f"{CREATED_TOKEN_DIRECTORY}/[!.]*"):
             if not (self.directory / "tokens" / path.name).exists():
                 generations[format_token_name(path)] = WITHDRAWN_TOKEN_USE_COUNT
