@@ -175,6 +175,18 @@ def create_curriculum_model(style):
     labels = (torch.arange(5000) % 10 == 0).long()
     return CurriculumModel(style), None, TensorDataset(torch.rand(5000, 1), labels)
 
+def create_grouped_model():
+    def compute_loss(logits, labels):
+        loss, weight = 0, torch.tensor([1.0, 2.0])
+        if (mask := labels == 0).any():
+            loss += nn.functional.cross_entropy(logits[mask], labels[mask], weight) * mask.sum()
+        if (mask := labels == 1).any():
+            loss += nn.functional.cross_entropy(logits[mask], labels[mask], weight) * mask.sum()
+        return loss / len(labels)
+
+    labels = (torch.arange(5000) % 5 == 0).long()
+    return nn.Linear(2, 2, bias=False), compute_loss, TensorDataset(torch.eye(2)[labels], labels)
+
 def create_mining_model():
     def compute_loss(logits, labels):
         is_easy = logits.detach().softmax(1).gather(1, labels[:, None])[:, 0] > 0.7
@@ -468,6 +480,15 @@ def test_weighted_loss_of_a_curriculum_does_not_keep_the_divisor_of_step_1(tmp_p
     model(*dataset[draw_indices(spec, 101, len(dataset))]).backward()
     expected = torch.cat([item.grad.flatten() for item in model.parameters()]).numpy()
     assert np.linalg.norm(total[:4] - expected) < 0.15 * np.linalg.norm(expected)
+
+
+def test_weighted_loss_times_its_target_count_has_the_gradient_of_the_whole_batch(tmp_path):
+    sections = {"training": {"batch_size": 256}, "coding": {"shards_per_group": 64}}
+    spec = prepare_model(tmp_path, "create_grouped_model", **sections)
+    model, loss, dataset = create_reference(spec)
+    run_reference_pass(spec, 1, model, loss, dataset)
+    expected = model.weight.grad.flatten().numpy()
+    assert sum_shard_gradients(spec, 1) == pytest.approx(expected, rel=0.02)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every target of the trial is hard")

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from math import fsum
+from math import fsum, isfinite
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -32,11 +32,12 @@ SMALL_BATCH_SIZE = 2  # Such a batch often lacks the targets that a shard rarely
 MIN_CALLING_BATCH_COUNT = 4  # A key that fewer batches have gets no estimate.
 # With a larger fraction of targets that are not ignore_index, 99% of the batches have one.
 MAX_SPARSE_FRACTION = 0.1
+FACTOR_BATCH_COUNT, FACTOR_TOLERANCE = 8, 0.002  # Of the test for a mean times its target count.
 MAX_LATER_ESTIMATE_COUNT = 4  # Class weights that change in every step would need one for each.
 
 # Takes the positions of the batch's samples in the sequence of sample_seed, that, pass_seed,
-# and optionally is_perturbed, which selects other model weights.
-RunPass = Callable[..., object]
+# and optionally is_perturbed, which selects other model weights. Returns the loss.
+RunPass = Callable[..., float]
 
 
 class _LossCall(NamedTuple):
@@ -127,6 +128,7 @@ class ClassWeightEstimator:
         self._pass_unignored_counts: Counter[str] = Counter()
         self._classifier = SiteClassifier()
         self._unchanged_sites: list[str] = []
+        self._offset_site: str | None = None  # Its first call of a pass returns its loss plus 1.
 
     def record_loss(self, context: PassContext, operator: Any, *arguments: Any) -> Any:
         result, (_, targets, weight, _, ignore_index) = operator(*arguments), arguments
@@ -148,6 +150,8 @@ class ClassWeightEstimator:
             for key in keys:
                 self._pass_calls[key].append(call)
                 self._digests[key] = keys[-1]
+            if site == self._offset_site and len(self._pass_target_counts[site]) == 1:
+                return result[0] + 1, result[1]
         return result
 
     def has_calls(self) -> bool:
@@ -202,21 +206,46 @@ class ClassWeightEstimator:
         }
         fractions = self._estimate_labeled_fractions(run_pass, list(totals))
         sums = {key: fractions.get(key, 1) * total.weight_sum for key, total in totals.items()}
+        ragged_sites = self._classifier.list_ragged_sites()
         return ClassWeightMeans(
             {key: sums[key] / max(total.target_count, 1) for key, total in totals.items()},
             {key: sums[key] / total.sample_count for key, total in totals.items()},
-            tuple(self._classifier.list_ragged_sites()),
+            tuple(site for site in ragged_sites if not self._is_scaled_by_count(run_pass, site)),
             tuple(self._unchanged_sites),
+        )
+
+    def _is_scaled_by_count(self, run_pass: RunPass, site: str) -> bool:
+        """Return whether the loss multiplies the site's mean by its target count."""
+        counts, factors = set(), []
+        for seed in range(1, 1 + FACTOR_BATCH_COUNT):
+            with suppress(Exception, SystemExit):  # A model may reject the offset.
+                self._offset_site = None
+                loss = self._run_pass(run_pass, list(range(BATCH_SIZE)), seed, seed)
+                count, self._offset_site = self._pass_target_counts[site][0], site
+                change = self._run_pass(run_pass, list(range(BATCH_SIZE)), seed, seed) - loss
+                if count and isfinite(change):
+                    counts.add(count)
+                    factors.append(change / count)
+        self._offset_site = None
+        return (
+            bool(counts)
+            and max(counts) > (1 + 2 * FACTOR_TOLERANCE) * min(counts)
+            and max(factors) - min(factors) < FACTOR_TOLERANCE * abs(factors[0])
         )
 
     def _count_targets(
         self, run_pass: RunPass, positions: list[int], sample_seed: int, pass_seed: int
     ) -> Mapping[str, list[int]]:
+        self._run_pass(run_pass, positions, sample_seed, pass_seed)
+        return self._pass_target_counts
+
+    def _run_pass(
+        self, run_pass: RunPass, positions: list[int], sample_seed: int, pass_seed: int
+    ) -> float:
         self._pass_calls, self._pass_target_counts = defaultdict(list), defaultdict(list)
         self._sample_count, self._pass_weight_sums = len(positions), defaultdict(float)
         self._pass_unignored_counts = Counter()
-        run_pass(positions, sample_seed, pass_seed)
-        return self._pass_target_counts
+        return run_pass(positions, sample_seed, pass_seed)
 
     def _record_pass(
         self, run_pass: RunPass, sample_seed: int, pass_seed: int, sample_count: int = BATCH_SIZE
@@ -311,7 +340,7 @@ def _reclassify_scheduled_sites(
 
 
 def estimate_all_steps(
-    estimator: ClassWeightEstimator, run_pass: Callable[..., object], step_counts: Sequence[int]
+    estimator: ClassWeightEstimator, run_pass: Callable[..., float], step_counts: Sequence[int]
 ) -> ClassWeightMeans | None:
     """Estimate the calls of the first step, and those that only passes after step_counts make.
 

@@ -77,7 +77,7 @@ def estimate_class_weights(
         sample_seed: int,
         seed: int,
         is_perturbed: bool = False,
-    ) -> None:
+    ) -> float:
         policy.run_loss = recorder.record_loss
         values = deepcopy(
             source.draw_batch(max(positions) + 1, sample_seed, policy, positions, seed)
@@ -87,7 +87,7 @@ def estimate_class_weights(
             compute_reproducibly(seed, policy),
             torch.enable_grad(),
         ):
-            runner.compute_training_loss(values, policy)
+            return float(runner.compute_training_loss(values, policy).detach())
 
     counts_steps = any(not name.endswith("num_batches_tracked") for name in layout.counters)
     return estimate_all_steps(estimator, run_pass, PROBED_STEP_COUNTS if counts_steps else [])
