@@ -66,3 +66,25 @@ def test_previous_model_that_keeps_outliers_is_scored_with_them(tmp_path):
     spec = create_spec(tmp_path / "new", table, model=model | {"warm_start": str(export)})
     wape = open_task(spec).evaluate_previous_model()["validation_wape"]
     assert wape == pytest.approx(old_task.evaluate(weights)["validation_wape"])
+
+
+@pytest.mark.parametrize("context_length", [21, 140])
+def test_previous_model_is_scored_with_the_context_length_of_its_factory(tmp_path, context_length):
+    (tmp_path / "model.py").write_text(f"""
+import torch
+from gradcode.torch import mask_loss
+
+def create_model(history):
+    model = torch.nn.Linear({context_length}, history.horizon)
+    loss = mask_loss(torch.nn.L1Loss(reduction="none"))
+    return model, loss, history.create_windows({context_length})
+""")
+    model = {"factory": f"{tmp_path}/model.py:create_model"}
+    rows = [("a", get_date(day), 100 + 10 * (day % 7)) for day in range(400)]
+    table = write_csv(tmp_path / "table.csv", rows)
+    old_task = open_task(create_spec(tmp_path / "old", table, model=model))
+    (export := tmp_path / "export").mkdir()
+    old_task.export(weights := old_task.create_weights(), export)
+    spec = create_spec(tmp_path / "new", table, model=model | {"warm_start": str(export)})
+    wape = open_task(spec).evaluate_previous_model()["validation_wape"]
+    assert wape == pytest.approx(old_task.evaluate(weights)["validation_wape"])

@@ -28,6 +28,7 @@ from gradcode.tasks.forecast_features import (
     ForecastBatch,
     build_batch,
     fill_sparse_covariates,
+    restore_input_filters,
 )
 from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
 from gradcode.tasks.pytorch_batches import compute_loss, open_batch_sources
@@ -304,6 +305,9 @@ class TorchTask:
         policy, median_index = self._validation_policy, get_quantiles(self._training).index(0.5)
         is_signed = dataset.reader.dataset.manifest.has_negative_target
         total_loss, sample_count, validation = 0.0, 0, ForecastValidation(features)
+
+        if previous_features:  # The manifest lacks the context_length that the factory chose.
+            previous_features = restore_input_filters(features, previous_features)
 
         def build_inputs(windows: Windows) -> ForecastBatch:
             if previous_features and not previous_features.hides_sparse_covariates:
