@@ -177,10 +177,16 @@ Some of these are fixed in part.
 - [clients4-5: a file was refused if its new day had the volumes of the week so far (open in part)](bug-clients4-5-equal-volumes-are-refused.md)
 - [clients4-8: one slow validation batch makes the leader resign (open)](bug-clients4-8-slow-validation-deposes-leader.md)
 - [clients-17: a lane that reopened was forecast as zero (open in part)](bug-clients-17-reopened-lane-is-forecast-as-zero.md)
+- [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level (open)](bug-closure-2-lane-ships-only-on-closed-days.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bug-d1-irregular-calendar.md)
 - [data2-3: lanes with absent rows lost their covariates, also in the previous model (open in part)](bug-data2-3-closed-weekday-hides-covariates.md)
 - [data4-2: URLs that differed only in their query counted as one file (open in part)](bug-data4-2-queries-count-as-one-file.md)
 - [data4-9: an escaped partition value stayed escaped over HTTP (open in part)](bug-data4-9-http-partition-value-stays-escaped.md)
+- [data4-12: a file that a token or an only link's query selects counts as an earlier one (open)](bug-data4-12-token-or-only-link-selects-a-file.md)
+- [data4-13: the digest of a query could confirm a guess of a password (open in part)](bug-data4-13-query-digest-confirms-a-secret.md)
+- [data4-15: a listing that redirects to a URL with a query can fail or be read twice (open)](bug-data4-15-redirect-with-a-query.md)
+- [effect-1: zeros before a lane's launch lower its factor for a peak season (open)](bug-effect-1-zeros-before-launch-lower-seasonal-factor.md)
+- [forecast4-4: a large table applied a sparse column's factor to unaffected lanes (open in part)](bug-forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
 - [H3: honest workers could be excluded (open in part)](bug-h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bug-h5-lies-without-exclusion.md)
 - [H6: three suspicions about the error bound (open in part)](bug-h6-limits-of-the-bound.md)
@@ -203,6 +209,7 @@ Some of these are fixed in part.
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bug-torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one (open)](bug-torch2-3-trial-misses-pooled-loss.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bug-torch3-1-uninitialized-memory-blocks-resume.md)
+- [torch4-5: hard-example mining with class weights keeps the untrained model's divisor (open)](bug-torch4-5-hard-example-mining-keeps-initial-divisor.md)
 - [V7: a stopped run showed a version that was on one disk (open in part)](bug-v7-offline-read-shows-unsaved-version.md)
 - [V8: a saved model could not be exported without its dataset (open in part)](bug-v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bug-v18-kept-versions-not-exportable.md)
@@ -359,6 +366,10 @@ Some of these are fixed in part.
 - [data4-6: a listing with changing queries was refused, or summed again](bug-data4-6-signed-listing-is-summed-again.md)
 - [data4-7: files behind a gateway that signs its redirects got 403](bug-data4-7-signing-redirect-is-bypassed.md)
 - [data4-8: a subdirectory that redirected to an ancestor gave wrong rows](bug-data4-8-redirect-to-ancestor.md)
+- [data4-10: a file was refused or summed again when its listing gained or lost a link](bug-data4-10-second-link-renames-the-first.md)
+- [data4-11: a table that had moved to an ancestor directory was refused](bug-data4-11-table-moved-to-an-ancestor.md)
+- [data4-14: a redirect dropped the password of a URL that names its default port](bug-data4-14-default-port-drops-the-password.md)
+- [data4-16: a job of 0.2.0 on an escaped partition over HTTP could not resume](bug-data4-16-resume-on-an-escaped-partition.md)
 - [A coordinator deleted a user's files in its new data directory](bug-data-directory-deletes-user-files.md)
 - [final-1: a `ds=` directory replaced the `timestamp` column of its files](bug-final-1-date-partition-hides-timestamp-column.md)
 - [final-2: the next day's append to a sum dataset of 0.1.0 was refused east of UTC](bug-final-2-format-1-append-ignores-utc-offset.md)
@@ -367,6 +378,9 @@ Some of these are fixed in part.
 - [final-5: what 0.1.0 summed was doubled after an append by 0.2.0](bug-final-5-history-of-format-1-is-summed-again.md)
 - [final-6: a late row ended the protection of the last period of format 1](bug-final-6-late-row-ends-protection-of-last-period.md)
 - [final-7: a restated `10.01.2025` overwrote 10 January in a dataset of an earlier release](bug-final-7-restated-dotted-date-overwrites-january.md)
+- [forecast4-1: small shipments on earlier closed days hid a closure](bug-forecast4-1-small-shipments-hide-closure.md)
+- [forecast4-2: before a peak season, a lane that had grown got last year's level](bug-forecast4-2-peak-season-replaces-context-of-grown-lane.md)
+- [forecast4-3: the report of a held night omitted its rejected tables](bug-forecast4-3-held-report-omits-problems.md)
 - [G1: the night published an unchecked model](bug-g1-night-publishes-unchecked-model.md)
 - [G2: the gate shipped a model far worse than seasonal naive](bug-g2-gate-ships-worse-model.md)
 - [G3: a warm start from a run directory lost the gate and the exclusions](bug-g3-warm-start-from-run-directory.md)
@@ -387,6 +401,7 @@ Some of these are fixed in part.
 - [G18: a series with one row was forecast 13% above that row (refuted)](bug-g18-one-row-series.md)
 - [G19: the gate judged the network, and the export was a blend](bug-g19-export-is-not-judged-model.md)
 - [G20: a series one horizon behind was not reported](bug-g20-ended-series-is-not-reported.md)
+- [gate-1: the gate scored a previous PyTorch model with the default context length](bug-gate-1-previous-pytorch-model-gets-default-context.md)
 - [gate-1: untrained weights were reported as the previous model](bug-gate-1-unused-warm-start-is-previous-model.md)
 - [gate-2: one earlier day in a wrong unit made later outliers count as usual peaks](bug-gate-2-earlier-outlier-raises-the-limit.md)
 - [gate-3: another operator's resume relaxed the gate of a waiting `submit`](bug-gate-3-resume-relaxes-the-gate-of-a-wait.md)
@@ -511,12 +526,16 @@ Some of these are fixed in part.
 - [A backup from before the first term could not be restored](bug-restore-before-first-term.md)
 - [review2-1: a shard's first copies could share a host](bug-review2-1-team-shares-a-host.md)
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bug-review2-2-refusal-ends-trace.md)
+- [scan1: a pause of a submission cancelled its dataset scan](bug-scan1-pause-cancels-dataset-scan.md)
 - [security2-2: a replacement revoked an earlier certificate](bug-security2-2-replacement-revokes-stale-certificate.md)
 - [security2-3: a resume built on a result that the leader could not repeat](bug-security2-3-irreproducible-version-stays-valid.md)
 - [security2-4: a restored authority lacked the names of the last `enroll`](bug-security2-4-restored-authority-lacks-last-fixed-name.md)
 - [security2-5: after a restore, all workers of an address stayed idle](bug-security2-5-restored-ranks-idle-honest-workers.md)
 - [security2-6: a restore revives a replaced worker key](bug-security2-6-data-restore-revives-replaced-key.md)
 - [security2-7: stragglers put a site's only relay on probation](bug-security2-7-stragglers-put-only-relay-on-probation.md)
+- [security4-1: a repeated night published a job that had other inputs](bug-security4-1-night-publishes-job-of-other-inputs.md)
+- [security4-2: after the upgrade, a night of 0.2.0 published the model of an earlier night](bug-security4-2-upgraded-night-publishes-earlier-job.md)
+- [security4-3: a restored authority gave a used-up token of 0.2.0 its `--count` again](bug-security4-3-restore-resets-count-of-old-token.md)
 - [storage2-1: an export of the latest version raced with pruning](bug-storage2-1-export-races-with-pruning.md)
 - [storage2-2: a wait shipped a job that another operator's early stopping had shortened](bug-storage2-2-resume-adds-early-stopping.md)
 - [storage2-3: a silent store delayed the export past the deadline](bug-storage2-3-silent-store-delays-export.md)
@@ -532,6 +551,10 @@ Some of these are fixed in part.
 - [torch2-6: mixup that starts after a warm-up was still pooled](bug-torch2-6-late-mixup-is-still-pooled.md)
 - [torch3-2: a warm start refused a loss module with a new shape](bug-torch3-2-warm-start-refuses-resized-loss.md)
 - [torch3-3: a paused process blocked every model load on its host](bug-torch3-3-paused-process-holds-copy-lock.md)
+- [torch4-1: a weighted mean times its target count overweighed a rare group](bug-torch4-1-count-weighted-selection-overweighs-rare-group.md)
+- [torch4-2: a weighted loss of a curriculum kept the divisor of step 1](bug-torch4-2-curriculum-keeps-first-steps-divisor.md)
+- [torch4-3: a trial pass of two samples hung the submission](bug-torch4-3-two-sample-trial-hangs-submission.md)
+- [torch4-4: a resume was refused because of a CPU count in a module's settings](bug-torch4-4-resume-refused-for-unused-setting.md)
 - [torch-1: a paused task process on the leader stalled the job](bug-torch-1-paused-task-process-stalls-job.md)
 - [U1: an upgrade kept the old code](bug-u1-pip-keeps-old-code.md)
 - [U2: a running job cost the night](bug-u2-night-lost-to-running-job.md)
