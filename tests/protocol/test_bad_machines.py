@@ -251,3 +251,21 @@ def test_an_exception_in_a_trusted_audit_fails_the_job_only_if_workers_have_it(
     simulation.run_until()
     assert simulation.record.state == state
     assert list_refusals(simulation) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cached batch refutes the report")
+def test_an_outage_penalizes_no_worker_if_the_leader_has_cached_one_batch():
+    simulation = Simulation(replace(ONE_GROUP, group_size=7, shards_per_group=2))
+    simulation.run_until_saved(1)
+    compute_shard, failure = simulation.job.compute_shard, ShardFailure("unavailable", "503")
+
+    def compute_cached_shard(weights, version, shard, scales):
+        return compute_shard(weights, version, shard, scales) if shard == 0 else failure
+
+    simulation.job.compute_shard = compute_cached_shard  # Only the leader calls it from here on.
+    for name in simulation.schedule.worker_names:
+        simulation.clients[name].core.compute_shard = lambda *_: failure
+    simulation.run_for_seconds(5)
+    if "store" not in describe_wait(simulation):
+        pytest.fail("the leader must have the outage too")
+    assert list_probation_names(simulation) == []

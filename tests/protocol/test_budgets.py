@@ -19,6 +19,7 @@ from protocol.protocol_fixtures import (
     select_frames,
 )
 from simulation.cluster import Simulation
+from simulation.promises import list_violations
 
 from gradcode.protocol.messages import (
     LEADER,
@@ -237,3 +238,15 @@ def test_a_spent_budget_does_not_excuse_the_first_message_of_a_version():
     simulation.run_until(lambda: upload.senders)
     senders.exhaust_budget(name := next(iter(upload.senders)))
     assert name in upload.senders
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader ignores BudgetSpent")
+def test_a_wide_first_message_over_its_budget_penalizes_no_sender():
+    amplitudes = {(4, segment): 40.0 for segment in range(4)}
+    schedule = replace(ONE_GROUP, segment_count=4, amplitudes=amplitudes, step_count=5)
+    simulation = Simulation(replace(schedule, compression=CompressionConfig(4.5)))
+    frames, offenses = record_frames(simulation), record_offenses(simulation)
+    simulation.run_until()
+    if list_violations(simulation) or not select_frames(frames, BudgetSpent):
+        pytest.fail("the schedule must keep all promises and exceed part_byte_budget")
+    assert not offenses

@@ -5,7 +5,6 @@ of a team computes the whole bundle, so any stripe_count of their messages decod
 fractional repetition code. The bundles of a site form a lane, whose relays share the slices.
 """
 
-from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from math import ceil
@@ -90,39 +89,17 @@ def _draw_order(seed: int, member: Member) -> tuple[int, str]:
     return member.host_draw, member.name
 
 
-def _get_team_size(spec: JobSpec) -> int:
-    is_static = spec.config.coding.schedule == "static"
-    return spec.code.holder_count if is_static else spec.contributor_count
-
-
-def _select_team_members(spec: JobSpec, members: Sequence[Member]) -> Sequence[Member]:
-    """Return members with at most one worker of each host for each team. The others audit.
-
-    If there are fewer hosts than one team needs, return all members.
-    """
-    if len({member.identity.host for member in members}) < _get_team_size(spec):
-        return members
-    while True:
-        team_count, host_counts, selected = count_bundles(spec, len(members)), Counter[str](), []
-        for member in members:
-            host_counts[member.identity.host] += 1
-            if host_counts[member.identity.host] <= team_count:
-                selected.append(member)
-        if len(selected) == len(members):
-            return members
-        members = selected
-
-
 def count_bundles(spec: JobSpec, member_count: int) -> int:
     """Return how many bundles a group has: the smallest with enough members in each team."""
     if spec.config.compression.reference == "diana":  # A reference belongs to a whole group.
         return 1
-    size = ceil(spec.shards_per_group / max(member_count // _get_team_size(spec), 1))
+    is_static = spec.config.coding.schedule == "static"
+    team_size = spec.code.holder_count if is_static else spec.contributor_count
+    size = ceil(spec.shards_per_group / max(member_count // team_size, 1))
     return ceil(spec.shards_per_group / size)
 
 
 def form_bundles(spec: JobSpec, group: int, members: Sequence[Member]) -> list[Bundle]:
-    members = _select_team_members(spec, members)
     shards, count = spec.get_group_shards(group), count_bundles(spec, len(members))
     bounds = [len(shards) * index // count for index in range(count + 1)]
     return [

@@ -147,9 +147,6 @@ class Scheduler:
                 queues.append(queue := self._queues.setdefault(member.name, Queue(member)))
                 for shard in bundle.shards if member.name in names else ():
                     self._add_task(queue, step, shard, is_audit=False)
-        team_members = {queue.member for queue in queues}
-        for member in (m for group in placement.groups for m in group if m not in team_members):
-            queues.append(self._queues.setdefault(member.name, Queue(member)))
         for queue in queues:  # First the audits that each had before, which others would take.
             self._fill_queue(queue, max(QUEUE_LENGTH, int(step.share)), only_recent=True)
         for queue in queues:
