@@ -1,6 +1,6 @@
 # Changed tests and weaker promises
 
-The last commit reviewed is bf9d342. The verdicts are those of a model that wrote none of the changes. They come from
+The last commit reviewed is 8cdc534. The verdicts are those of a model that wrote none of the changes. They come from
 reading the diffs, except where a row gives a measurement.
 
 ## Tests changed from 17e14fc to 47cc9fb
@@ -13,7 +13,7 @@ them. Other changes are as strict or stricter.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `numerics/placement`: distinct hosts | Deleted without a record | **Restored** in `protocol/host_placement`. One of its three cases is an **expected failure**: a host with more workers than there are teams. |
+| `numerics/placement`: distinct hosts | Deleted without a record | **Restored** in `protocol/host_placement`. One case is an **expected failure**: a host with more workers than there are teams. |
 | `protocol/evidence`: refusal during a trace | Only a part that a spare part contradicts | **Restored** as an **expected failure**: a refusal ends the trace. |
 | `transport/openssl` | Deleted | **Restored** unchanged |
 | `protocol/stalls`: reconnecting worker | At most one recomputation. There was none: the leader ignored every report. | **Restored**: an assigned shard, and exactly one |
@@ -97,7 +97,7 @@ repeats a race 100 times, and can miss its bug but not fail without it. Only the
 `test_recomputation_whose_read_blocks_returns` asserts a duration, 15 s, and load cannot change its outcome. Every new
 expected failure has a known issue.
 
-## Tests changed since 50abf7c
+## Tests changed from 50abf7c to bf9d342
 
 No test that passed at 50abf7c got an `xfail` or `skip` mark. No fault test has another seed, limit, timing or workload,
 and the `Makefile` is unchanged. Nothing had to be restored.
@@ -115,7 +115,7 @@ and the `Makefile` is unchanged. Nothing had to be restored.
 | `protocol/relay_faults`: only relay | The relay need not get probation. | The assertion of 978acaa; still an expected failure |
 | `deploy/nightly_stages`: early stopping | The scripted job has validations, and a second case is held. | Stricter |
 | `cli/revoked_identities`: replaced key | Waits for the three copies before the kill | It was an expected failure. A follower's copy is documented to lag. |
-| `data/branches`, `protocol/{evidence,host_placement}`, `pytorch/{batch_gradient,same_model}`, `transport/{open_credentials,restored_authority}` | Expected failures pass, with the same inputs and assertions. One moved to `transport/node_authorization`. | Stricter |
+| `data/branches`, `protocol/{evidence,host_placement}`, `pytorch/{batch_gradient,same_model}`, `transport/{open_credentials,restored_authority}` | Expected failures pass, with the same inputs and assertions. One moved to `transport/node_authorization`. | Stricter. That of `host_placement` is an expected failure again; see below. |
 | `storage/compaction`: no dataset | Awaits the restore, which now moves to the background after 5 s | As strict: the same assertion |
 | `testing/injector` | A restart that fails after the stop is no error (ci-12). | As strict: a failure before the stop is still raised. |
 | `cli/{concurrent_operators,revocation}` | More cases or checks | Stricter |
@@ -123,7 +123,26 @@ and the `Makefile` is unchanged. Nothing had to be restored.
 
 The new tests were read for durations, races, ports and order. None asserts an upper limit on a duration, and their
 servers use reserved or ephemeral ports. `pytorch/data_files` needed a dataset scan that a pause of 3 s could cancel, and
-now gives it no timeout. Other PyTorch tests keep the default scan timeout, which a pause of several seconds can reach.
+now gives it no timeout. Other PyTorch tests keep the default scan timeout; since de8cb1d, one pause cannot cancel a scan.
+
+## Tests changed since bf9d342
+
+Two cases that passed at bf9d342 became expected failures. No test was deleted or skipped, no fault test has another
+seed, limit, timing or workload, and `.ci` and the `Makefile` are unchanged.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `protocol/host_placement`: nine of 16 workers on one host | The case of distinct hosts and the `trusted` case of the host's loss passed with a fix that was undone ([protocol4-1](bug-protocol4-1-group-shrinks-to-one-team.md)). | **Weaker**, because the product is: strict **expected failures** with the same inputs and assertions ([review2-1](bug-review2-1-team-shares-a-host.md)). The `audits` case has no mark, and two new tests cover the fix's regression. |
+| `deploy/nightly_stages`: finished job that cannot be resumed | The comparison of settings moved to `submit --verify-only`, whose status the test scripts. `seed` replaces `training.seed`. | The test was wrong: it passed because that key is unknown. **Weaker** in that it runs no real comparison, and stricter for the arguments. `cli/concurrent_operators` runs the real one on a stopped job, with a changed seed and changed data. |
+| `deploy/nightly_stages`: `ScriptedNights` | Records verifications apart from submissions; they succeed by default. | As strict: the same assertions on submissions |
+| `pytorch/data_files`: missing file | The scan timeout is infinite, not 60 s. | As strict for the refusal, and the case with 0 remains. `pytorch/dataset_scan` tests the timeout with a simulated clock. |
+| Others | New tests, and the imports and models that they need | Stricter |
+
+The new tests were read for durations, races, ports and order. The only upper limits on a duration, in
+`protocol/host_placement` and `pytorch/dataset_scan`, use simulated time. Every new expected failure is strict and names
+its exception. Those of `protocol/bad_machines` and `protocol/budgets` are the open bugs
+[H12a](bug-h12a-outage-penalizes-workers.md) and [protocol4-2](bug-protocol4-2-wide-first-message-penalizes-senders.md),
+and those in `data/` and `pytorch/` each have a known issue.
 
 ## Promises that are weaker than at 17e14fc
 
@@ -138,7 +157,7 @@ The comparison covers `guarantees.md`, `security.md`, `storage.md` and `retentio
 | Delays within timeouts cost at most 1.35 times, or 1.8 at 4.5 bits; no known attack exceeds 1.5. | The first two figures are gone. The third holds only at the default budget (H8). | 47cc9fb; the third after it |
 | A relay that signs a wrong sum is excluded. | No relay is excluded. It costs each leader one correction every 10 minutes, and an honest root can be penalized for its child. | 47cc9fb |
 | A wrong statement that reaches a check excludes its signer, even after a refusal or failover. | Not a wrong part or false error report whose attempt ends before its check | 47cc9fb |
-| Up to `s` stragglers never stall a step. | More than `coding.spare_senders` (1) of a bundle, in mid-upload, cost one hedge. Spent budgets make the leader compute. | 47cc9fb |
+| Up to `s` stragglers never stall a step. | More than `coding.spare_senders` (1) of a bundle, in mid-upload, cost one hedge. Spent budgets make the leader compute, and a budget below two messages can get honest senders probation (protocol4-2). | 47cc9fb; the probation stated after bf9d342 |
 | A site's only relay can slow steps. | It can also get honest workers probation (H8). | After 47cc9fb |
 | A handover for steal time uses a window of 5 s. | 60 s | 47cc9fb |
 | The times in `storage.md` describe the release. | They describe builds before 47cc9fb. | After 47cc9fb |
