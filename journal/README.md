@@ -151,7 +151,7 @@ the search for slow schedules has not run at 200M ([X6](bug-x6-open-faults.md)).
 - [Fault runs on separate machines](real-machine-faults.md)
 - [The history check](history-check.md)
 - [The final check of every promise](final-check.md)
-- [A verdict for each promise at 47cc9fb](promise-verdicts.md)
+- [A verdict for each promise at a27a86e](promise-verdicts.md)
 - [Contradictions in the documents](contradictions.md)
 - [Changed tests and weaker promises](changed-tests.md)
 
@@ -193,6 +193,7 @@ Some of these are fixed in part.
 - [H8: faults that slow every step (open in part)](bug-h8-suspected-slowdowns.md)
 - [H11: suspicions about credentials (open in part)](bug-h11-credential-suspicions.md)
 - [H12: suspected faults of tables; the digest of converted sums (open)](bug-h12-suspected-table-faults.md)
+- [H12a: an outage penalizes workers if the leader has cached their batch (open)](bug-h12a-outage-penalizes-workers.md)
 - [H13: suspicions about the gate and the forecasts (open in part)](bug-h13-forecast-suspicions.md)
 - [H15: suspicions about PyTorch jobs (open in part)](bug-h15-pytorch-suspicions.md)
 - [K3: a restored data directory lifted a revocation (open in part)](bug-k3-data-restore-lifts-revocation.md)
@@ -201,10 +202,12 @@ Some of these are fixed in part.
 - [ops2-1: a restored authority forgot the votes of tokens (open in part)](bug-ops2-1-authority-restore-resets-vote-limits.md)
 - [ops3-1: over 1 MiB of enrolled names ended every leader's term (open in part)](bug-ops3-1-enrolled-names-overflow-key-entry.md)
 - [ops3-4: a preempted machine never rejoined after its address was reused (open in part)](bug-ops3-4-preempted-machine-keeps-replaced-key.md)
+- [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bug-protocol4-2-wide-first-message-penalizes-senders.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bug-protocol-1-dispute-with-pruned-parent.md)
 - [R7: plan said that the 200M job fits into six hours (open in part)](bug-r7-plan-promises-six-hours.md)
 - [recheck-core-4: a flipped bit in the WAL shortened an offline history (open in part)](bug-recheck-core-4-wal-bit-flip-exports-older-version.md)
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bug-recheck-torch-9-huge-day-in-holdout-disables-gate.md)
+- [review2-1: a shard's first copies can share a host (open in part)](bug-review2-1-team-shares-a-host.md)
 - [security2-1: a restored authority did not reach a leader that had moved (open in part)](bug-security2-1-restored-authority-misses-moved-leader.md)
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bug-torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one (open)](bug-torch2-3-trial-misses-pooled-loss.md)
@@ -339,6 +342,7 @@ Some of these are fixed in part.
 - [core4-1: a PyTorch job whose shard takes over 30 s could not be loaded](bug-core4-1-slow-first-shard-never-loads.md)
 - [core4-2: a WAL that was cut right after the schema read as an empty history](bug-core4-2-wal-cut-after-schema-reads-as-empty.md)
 - [core4-3: a paused worker catches up more slowly, as a cost of the fix of H11](bug-core4-3-paused-worker-catches-up-slowly.md)
+- [core4-4: a revoked worker got blobs just after a restore of all disks](bug-core4-4-revoked-worker-served-after-restore.md)
 - [core-2: an exception on the leader alone failed the job](bug-core-2-leader-only-exception-fails-job.md)
 - [core-3: a queued job overflowed the control entry](bug-core-3-queue-overflows-control-entry.md)
 - [core-4: two unreachable relays slowed every step](bug-core-4-two-unreachable-relays-slow-every-step.md)
@@ -473,6 +477,7 @@ Some of these are fixed in part.
 - [ops-11: a rerun of an earlier night moved `current` back](bug-ops-11-night-moves-current-back.md)
 - [ops-12: a rerun of a night started a second job](bug-ops-12-night-restarts-instead-of-resuming.md)
 - [ops-14: stored LSTM and GRU jobs neither resumed nor replayed](bug-ops-14-stored-lstm-jobs-differ.md)
+- [protocol4-1: on three hosts, a group shrank to one team that two stragglers stalled](bug-protocol4-1-group-shrinks-to-one-team.md)
 - [protocol-2: a verdict on an unsaved attempt invalidated a right version](bug-protocol-2-verdict-invalidates-another-attempt.md)
 - [protocol-3: a first attempt tried every worker for a message that fitted in no budget](bug-protocol-3-spent-budgets-stall-first-attempt.md)
 - [protocol-4: a failover lost the verdict that a saved version is wrong](bug-protocol-4-failover-loses-invalid-version.md)
@@ -524,7 +529,6 @@ Some of these are fixed in part.
 - [recheck-torch-8: a warm start ignored random non-persistent buffers](bug-recheck-torch-8-warm-start-drops-random-buffers.md)
 - [recheck-torch-10: a random mask was saved as the shards' rounded mean](bug-recheck-torch-10-random-mask-is-rounded-mean.md)
 - [A backup from before the first term could not be restored](bug-restore-before-first-term.md)
-- [review2-1: a shard's first copies could share a host](bug-review2-1-team-shares-a-host.md)
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bug-review2-2-refusal-ends-trace.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bug-scan1-pause-cancels-dataset-scan.md)
 - [security2-2: a replacement revoked an earlier certificate](bug-security2-2-replacement-revokes-stale-certificate.md)

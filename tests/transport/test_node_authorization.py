@@ -10,7 +10,9 @@ from transport.endpoints import Recorder, run_on_uvloop
 from transport.test_sessions import open_session
 
 from gradcode.nodes.coordinator.control_log import KeyEntry
+from gradcode.nodes.coordinator.node import Coordinator
 from gradcode.nodes.coordinator.node_authorization import NodeAuthorizer
+from gradcode.pki.revocation_copy import RevocationCopy
 from gradcode.protocol.messages import PROTOCOL_VERSION, BlobRequest, Hello
 from gradcode.schema.records import CONTROL_STREAM, KEY_STREAM, ControlState
 from gradcode.storage.entry import Unavailable
@@ -80,3 +82,14 @@ async def test_requests_share_only_a_read_that_starts_after_their_arrival():
     may_finish.set()
     assert await asyncio.gather(*requests) == [True, True, False, False]
     assert authorizer.started_read_count == 2
+
+
+@pytest.mark.parametrize("revoked_name", ["worker", "worker/relay", "other"])
+@run_on_uvloop
+async def test_revocation_that_a_restored_log_lacks_denies_a_session(
+    credentials, tmp_path, monkeypatch, revoked_name
+):
+    monkeypatch.setattr("gradcode.nodes.coordinator.node.Replica", Mock())
+    RevocationCopy(credentials["coordinator"]).add_names([revoked_name])
+    sessions = Coordinator(credentials["coordinator"], tmp_path / "data")._sessions
+    assert sessions._find_denial("worker") == (None if revoked_name == "other" else "revoked")

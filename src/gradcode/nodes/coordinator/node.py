@@ -112,6 +112,7 @@ class Coordinator:
         self._keys = KeyGenerations(self.replica)
         self.revocation_copy = RevocationCopy(credentials)
         self._sessions.get_copied_generation = self.revocation_copy.get_key_generation
+        self._sessions.has_copied_revocation = lambda name: name in self.revocation_copy.names
         self._status_replies: list[asyncio.Future[Buffer]] = []
 
     @property

@@ -134,6 +134,7 @@ class Sessions(Network):
         self._lost_names: frozenset[str] = frozenset()  # Their heartbeats have stopped.
         self.is_uploaded_input: Callable[[str], bool] = lambda _: False
         self.get_copied_generation: Callable[[str], int] = lambda _: 0  # See RevocationCopy.
+        self.has_copied_revocation: Callable[[str], bool] = lambda _: False
         self.handler: SessionHandler | None = None
         self.leader_term = 0  # Nonzero while this coordinator leads.
         self.access = AccessControl(self._find_dismissal)
@@ -282,7 +283,7 @@ class Sessions(Network):
                 subject = "it" if alias == name else alias
                 exclusion = control.exclusions[alias]
                 return f"{exclusion.state}: {subject} {exclusion.reason}"
-            if control and alias in control.revoked:
+            if (control and alias in control.revoked) or self.has_copied_revocation(alias):
                 return "revoked"
         return None
 
