@@ -89,7 +89,8 @@ async def test_requests_share_only_a_read_that_starts_after_their_arrival():
 async def test_revocation_that_a_restored_log_lacks_denies_a_session(
     credentials, tmp_path, monkeypatch, revoked_name
 ):
-    monkeypatch.setattr("gradcode.nodes.coordinator.node.Replica", Mock())
+    replica = Mock(get_local_head=lambda _: None)
+    monkeypatch.setattr("gradcode.nodes.coordinator.node.Replica", Mock(return_value=replica))
     RevocationCopy(credentials["coordinator"]).add_names([revoked_name])
     sessions = Coordinator(credentials["coordinator"], tmp_path / "data")._sessions
     assert sessions._find_denial("worker") == (None if revoked_name == "other" else "revoked")
