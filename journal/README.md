@@ -293,6 +293,7 @@ Some of these are fixed in part.
 - [ci-10: the peers' test expected torchrun to name the killed rank](bug-ci-10-torchrun-names-another-rank.md)
 - [ci-11: a fault test expected a saved version to count a correction](bug-ci-11-correction-count-lost-with-the-leader.md)
 - [ci-12: the fault injector restarted a node of a closed cluster](bug-ci-12-restart-overlaps-the-end-of-a-run.md)
+- [ci-13: a test read a snapshot that the repair had just deleted](bug-ci-13-test-reads-a-snapshot-that-a-repair-deletes.md)
 - [CI: an append to a sum dataset raised `OverflowError` with NumPy 2.0.0](bug-ci-append-overflows-in-oldest-numpy.md)
 - [clients2-1: predict used the untrained parameters of the loss module](bug-clients2-1-predict-ignores-trained-loss-module.md)
 - [clients2-2: a prune that stalled for 60 s deleted the blobs of a later append](bug-clients2-2-stalled-prune-deletes-later-blobs.md)

@@ -1,6 +1,7 @@
 """A voting replica can restore its log's last entry from its own snapshots and blobs."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from storage.replica_cluster import ALL, STREAM, create_payload, flip_byte, wait_until
@@ -20,7 +21,10 @@ def list_snapshot_paths(cluster, index):
 
 def list_restorable_indices(cluster, index):
     """Return the entries that the files of one data directory restore."""
-    states = {path.read_bytes() for path in list_snapshot_paths(cluster, index)}
+    states = set()
+    for path in list_snapshot_paths(cluster, index):
+        with suppress(FileNotFoundError):  # A repair has deleted it since the listing.
+            states.add(path.read_bytes())
     indices = [0]
     for entry in cluster.saved:
         has_blob = cluster.get_blob_path(index, entry.blobs[0]).exists()
