@@ -15,9 +15,9 @@ import numpy as np
 from dataset_store import serve_dataset
 from msgspec.structs import replace
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import JobSpec, choose_code
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 
 SHARD_COUNT, BATCH_SIZE, SHARDS_PER_WORKER = 120, 32_768, 3

@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 
 from gradcode.common.parallel import set_thread_count
-from gradcode.data.blobs import open_input_reader
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.tasks.validation import WINDOW_PREFIX
 from gradcode.training import chain

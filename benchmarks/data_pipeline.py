@@ -17,10 +17,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
-from gradcode.data.blobs import open_input_reader
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.schema.config import DataConfig, JobConfig
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 
 # VmHWM, unlike ru_maxrss, excludes the memory that the parent had when it forked.

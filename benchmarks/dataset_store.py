@@ -23,7 +23,7 @@ import uvloop
 from aiohttp import web
 
 from gradcode.common.parallel import get_core_count
-from gradcode.data.synthetic import BATCH_ROW_COUNT, generate_batch, write_history
+from gradcode.ingest.synthetic import BATCH_ROW_COUNT, generate_batch, write_history
 
 BATCHES_PER_FILE = 16
 

@@ -36,12 +36,12 @@ from typing import Any, get_args
 from msgspec.structs import replace
 
 from gradcode.common.parallel import get_core_count, set_thread_count
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.planning.fleet import choose_relay_count
 from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.schema.records import VersionRecord
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.testing.faults import Phase, parse_faults
 from gradcode.testing.leader_faults import LEADER_FAULTS, PRELOAD_MODULE

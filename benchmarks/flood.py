@@ -24,7 +24,7 @@ import psutil
 import uvloop
 from msgspec import Raw, inspect
 
-from gradcode.data.synthetic import generate_history, write_history
+from gradcode.ingest.synthetic import generate_history, write_history
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.nodes.ports import LOOPBACK, reserve_ports

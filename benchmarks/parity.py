@@ -29,12 +29,12 @@ from pathlib import Path
 import numpy as np
 import torch
 
-import gradcode.tasks.pytorch  # noqa: F401  Selects PyTorch's kernels before the first operator.
+import gradcode.tasks.pytorch.inputs  # noqa: F401  Selects PyTorch's kernels before the first operator.
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import set_thread_count
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_local_task, prepare_inputs
 from gradcode.torch import read_state_dict
 from gradcode.training import chain

@@ -18,11 +18,11 @@ from public_data.baselines import forecast_lightgbm, forecast_seasonal_naive
 from public_data.covariate_tables import COVARIATE_LOADERS
 from public_data.tables import LOADERS
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
 from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import JobRecord
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.forecast_predict import predict_table
 from gradcode.tasks.registry import create_task, prepare_inputs

@@ -21,7 +21,7 @@ import uvloop
 
 from gradcode.common.parallel import run_in_ranges, set_thread_count
 from gradcode.compression.packing import pack_integers
-from gradcode.history.reader import apply_entry
+from gradcode.jobs.reader import apply_entry
 from gradcode.nodes.coordinator import staging
 from gradcode.nodes.ports import reserve_ports
 from gradcode.nodes.runtime import run_node

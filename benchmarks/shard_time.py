@@ -15,9 +15,9 @@ from msgspec.structs import replace
 from gradcode._native import get_instruction_set
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import set_thread_count
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training import chain
 from gradcode.training.shard import JobResources

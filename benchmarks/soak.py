@@ -20,8 +20,7 @@ from random import Random
 
 import psutil
 
-from gradcode.data.blobs import open_input_reader
-from gradcode.data.synthetic import generate_history, write_history
+from gradcode.ingest.synthetic import generate_history, write_history
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
@@ -30,6 +29,7 @@ from gradcode.schema.records import JobRecord
 from gradcode.storage.database import DATABASE_FILE
 from gradcode.storage.etcd_process import ETCD_DIRECTORY
 from gradcode.storage.run_directory import COORDINATOR_NAMES
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.testing.local_job import iterate_clean_digests
 

@@ -9,9 +9,9 @@ from pathlib import Path
 import numpy as np
 
 from gradcode.common.hashing import compute_digest
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_local_task, prepare_inputs
 
 SHARD_COUNT = 8

@@ -103,7 +103,7 @@ def time_gradient(name, sample_count, revision):
     configure_allocator()
     context = nullcontext()
     if revision is not None:
-        from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
+        from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 
         context = compute_reproducibly(0, OperatorPolicy(revision, "refuse"))
     torch.set_num_threads(1)

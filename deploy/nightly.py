@@ -46,11 +46,11 @@ from gradcode.cli.options import (
 from gradcode.client.submission import format_job_id_prefix
 from gradcode.common.atomic_files import sync_directory, write_atomically
 from gradcode.common.deadline import parse_future_time
-from gradcode.data.dataset import find_dataset
-from gradcode.data.sources import merge_dataset_config
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.validation import decide_early_stop
+from gradcode.ingest.sources import merge_dataset_config
 from gradcode.job_file import load_job_config, load_job_settings
+from gradcode.jobs.validation import decide_early_stop
 from gradcode.monitoring.report import write_failure_report
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.ledger import JobListing

@@ -1,6 +1,6 @@
 import pytest
 
-from gradcode.data.disk_cache import DIRECTORY_VARIABLE
+from gradcode.stores.disk_cache import DIRECTORY_VARIABLE
 
 
 @pytest.fixture(scope="module", autouse=True)

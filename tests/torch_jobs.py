@@ -9,9 +9,9 @@ import numpy as np
 
 from gradcode.common.hashing import compute_digest, derive_seed
 from gradcode.common.parallel import set_thread_count
-from gradcode.data.blobs import open_input_reader
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobSpec, create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_local_task, list_blobs, prepare_inputs
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics

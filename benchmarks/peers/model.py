@@ -3,8 +3,8 @@
 import torch
 
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecast_features import ForecastBatch
-from gradcode.tasks.forecast_network import EMBEDDING_MULTIPLIER, Network
+from gradcode.tasks.forecaster.features import ForecastBatch
+from gradcode.tasks.forecaster.network import EMBEDDING_MULTIPLIER, Network
 
 
 class Forecaster(torch.nn.Module):

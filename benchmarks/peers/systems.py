@@ -1,4 +1,4 @@
-"""The peers' training steps. journal/peer-tuning.md has the measurements behind each setting."""
+"""The peers' training steps. journal/design/peer-tuning.md measures each setting."""
 
 import argparse
 import socket

@@ -16,7 +16,7 @@ from argparse import ArgumentTypeError
 from typing import NamedTuple
 
 # One bucket for a gradient of 4M parameters. Buckets of 3 MiB overlap the allreduce with the
-# backward pass, but were slower on one machine (journal/peer-tuning.md); try them on a network.
+# backward pass, but were slower on one machine (journal/design/peer-tuning.md); try a network.
 DEFAULT_BUCKET_MEGABYTES = 100.0
 _OPTIONS_BY_BASE = {
     "ddp-kernel": {"fp16"},

@@ -6,11 +6,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.schema.config import JobConfig, ModelConfig, TrainingConfig
 from gradcode.schema.job import JobSpec, create_job_spec
-from gradcode.tasks.forecast_features import ForecastBatch
-from gradcode.tasks.forecaster import ForecastTask
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks.forecaster.features import ForecastBatch
+from gradcode.tasks.forecaster.task import ForecastTask
 from gradcode.tasks.registry import prepare_inputs
 
 DEFAULT_PARAMETER_COUNT = 4_000_000

@@ -10,9 +10,9 @@ import torch
 from msgspec.structs import replace
 
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
-from gradcode.data.dataset import Dataset
-from gradcode.data.windows import WindowReader
-from gradcode.tasks.forecast_features import FeatureSpec, ForecastBatch
+from gradcode.dataset.reader import Dataset
+from gradcode.dataset.windows import WindowReader
+from gradcode.tasks.forecaster.features import FeatureSpec, ForecastBatch
 
 __all__ = [
     "History",
@@ -135,7 +135,7 @@ class History:
 
 def read_state_dict(model_directory: str | Path) -> dict[str, Any]:
     """Return the tensors and the extra state of an export, for load_state_dict. Runs no code."""
-    from gradcode.tasks.pytorch_export import read_export
+    from gradcode.tasks.pytorch.export import read_export
 
     return read_export(str(model_directory)).state
 
@@ -145,7 +145,7 @@ def write_forecasts(model_directory: str | Path, table: str | Path, output: str 
 
     This runs the Python files in model_directory.
     """
-    from gradcode.tasks.pytorch_predict import write_torch_forecasts
+    from gradcode.tasks.pytorch.predict import write_torch_forecasts
 
     call_with_fixed_hash_seed(
         partial(write_torch_forecasts, str(model_directory), str(table), Path(output))

@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
-from gradcode.history.retention import RESERVED_BYTES
+from gradcode.jobs.retention import RESERVED_BYTES
 
 SPARE_BYTES = 3 * 10**6
 

@@ -5,8 +5,8 @@ from contextlib import contextmanager
 from cli.cli_fixtures import SMALL_JOB, run_command
 from mock_store import serve_directory
 
-from gradcode.data.disk_cache import SIZE_VARIABLE
 from gradcode.job_file import load_job_config
+from gradcode.stores.disk_cache import SIZE_VARIABLE
 
 
 @contextmanager

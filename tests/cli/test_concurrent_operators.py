@@ -25,7 +25,7 @@ from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.schema.records import Exclusion
 from gradcode.storage.run_directory import RunDirectory
 from gradcode.tasks import registry, task_process
-from gradcode.tasks.forecaster import ForecastTask
+from gradcode.tasks.forecaster.task import ForecastTask
 
 pytestmark = pytest.mark.long
 ENDLESS = 1_000_000

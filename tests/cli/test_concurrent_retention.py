@@ -14,17 +14,17 @@ from transport.endpoints import run_on_uvloop
 from gradcode import Client
 from gradcode.client.stored import StoredCluster, StoredLog
 from gradcode.common.parallel import ComputationCancelled, get_cancellation
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError
-from gradcode.history import reader
-from gradcode.history.inputs import list_training_inputs
-from gradcode.history.reader import HistoryError
 from gradcode.job_file import load_job_config
+from gradcode.jobs import reader
+from gradcode.jobs.inputs import list_training_inputs
+from gradcode.jobs.reader import HistoryError
 from gradcode.nodes.coordinator import api, retention
 from gradcode.schema.job import create_job_spec
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.storage.offline import OfflineLog
 from gradcode.storage.retention import StreamUsage
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import prepare_inputs
 
 

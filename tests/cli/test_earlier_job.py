@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 from numerics_fixtures import REGIONS, create_spec
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
-from gradcode.history.queue import find_earlier_job
 from gradcode.job_file import load_job_config
+from gradcode.jobs.queue import find_earlier_job
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.schema.job import create_job_spec
 from gradcode.schema.records import ControlState, JobRecord
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import prepare_inputs
 
 

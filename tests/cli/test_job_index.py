@@ -6,7 +6,7 @@ import msgspec
 from cli.test_verdict import create_job, create_record
 from msgspec.structs import replace
 
-from gradcode.history.jobs import JobIndex, read_ledger
+from gradcode.jobs.catalog import JobIndex, read_ledger
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.entry import Entry
 from gradcode.storage.retention import StreamUsage

@@ -23,14 +23,14 @@ from gradcode.client import results
 from gradcode.client.stored import StoredLog
 from gradcode.common.parallel import get_cancellation, raise_if_cancelled
 from gradcode.errors import GradcodeError, StoreUnavailable
-from gradcode.history.export_archive import add_export_archive
-from gradcode.history.jobs import JobIndex, read_ledger
+from gradcode.jobs.catalog import JobIndex, read_ledger
+from gradcode.jobs.export_archive import add_export_archive
 from gradcode.schema.quality import QualityVerdict
 from gradcode.storage.database import Database
 from gradcode.storage.entry import Note
 from gradcode.storage.offline import OfflineLog
 from gradcode.storage.run_directory import RunDirectory
-from gradcode.tasks.forecaster import ForecastTask
+from gradcode.tasks.forecaster.task import ForecastTask
 
 
 @pytest.fixture

@@ -11,7 +11,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_digest, compute_short_digest
-from gradcode.data.blobs import open_input_reader
 from gradcode.enrollment.issuer import Grant, create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
 from gradcode.job_file import load_job_config
@@ -36,6 +35,7 @@ from gradcode.schema.records import (
 from gradcode.storage.database import Database
 from gradcode.storage.entry import Entry, get_digest
 from gradcode.storage.files import FileStore
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.chain import (
     advance_checkpoint,

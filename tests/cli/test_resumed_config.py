@@ -91,7 +91,7 @@ def test_new_keys_are_checked_against_the_stored_ones():
 def test_resumed_train_skips_the_checks_of_a_new_job(stored_run, tmp_path, call_main, monkeypatch):
     (run := shutil.copytree(stored_run, tmp_path / "run")).joinpath("lock").touch()
     check = Mock(side_effect=InputError("an earlier release lacked this check"))
-    monkeypatch.setattr("gradcode.data.sources.check_explicit_defaults", check)
+    monkeypatch.setattr("gradcode.ingest.sources.check_explicit_defaults", check)
     monkeypatch.setattr("signal.signal", lambda *_: None)
     options = ["train", "--steps=1", "--set=data.duplicates=error", "--output-dir"]
     call_main(*options, run)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gradcode.client.stored import StoredCluster
 from gradcode.errors import GradcodeError
-from gradcode.history.reader import restore_checkpoint
+from gradcode.jobs.reader import restore_checkpoint
 from gradcode.nodes.coordinator.standby import Standby, load_job
 from gradcode.storage.run_directory import RunDirectory
 

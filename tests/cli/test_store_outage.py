@@ -9,8 +9,8 @@ from cli.cli_fixtures import WORKER_COUNT, wait_until
 from cli.store_fixtures import serve_dataset
 
 from gradcode import Client
-from gradcode.data.circuit_breaker import WAIT_SECONDS
 from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.stores.circuit_breaker import WAIT_SECONDS
 
 pytestmark = pytest.mark.long
 

@@ -6,7 +6,7 @@ import pytest
 from cli.cli_fixtures import WORKER_COUNT, read_json, wait_until
 
 from gradcode import Client
-from gradcode.history.validation import create_validation_record, decide_early_stop
+from gradcode.jobs.validation import create_validation_record, decide_early_stop
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.schema.config import TrainingConfig
 

@@ -7,7 +7,7 @@ from itertools import islice
 from cluster.irregular_task import IrregularTask
 
 from gradcode.client import Client, ClusterUnavailable
-from gradcode.data.blobs import open_input_reader
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task
 from gradcode.testing.local_job import iterate_clean_digests
 

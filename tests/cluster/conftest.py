@@ -7,7 +7,7 @@ import pytest
 from cluster.cluster_fixtures import RunningJob
 from msgspec.structs import replace
 
-from gradcode.data.synthetic import generate_history, write_history
+from gradcode.ingest.synthetic import generate_history, write_history
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.schema.job import create_job_spec

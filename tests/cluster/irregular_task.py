@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from gradcode.tasks.forecaster import ForecastTask
+from gradcode.tasks.forecaster.task import ForecastTask
 
 
 class IrregularTask(ForecastTask):

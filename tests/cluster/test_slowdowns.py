@@ -5,7 +5,6 @@ from collections import deque
 import numpy as np
 import pytest
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.job_file import load_job_config
 from gradcode.protocol.messages import (
     LEADER,
@@ -20,6 +19,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.protocol.worker.fetcher import Fetcher
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.testing.faults import parse_faults
 from gradcode.testing.faulty_worker import FaultyWorkerCore

@@ -19,9 +19,9 @@ from gradcode import Client
 from gradcode.cli.main import main
 from gradcode.client.verification import verify_directory
 from gradcode.common.hashing import compute_digest
-from gradcode.data.blobs import open_input_reader
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials, get_peer_identity
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
 from gradcode.training.numerics import Numerics

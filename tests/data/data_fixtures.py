@@ -9,10 +9,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from gradcode.cli.data_commands import add_commands
-from gradcode.data.blobs import open_input_reader
-from gradcode.data.prepare import prepare_dataset
+from gradcode.ingest.prepare import prepare_dataset
 from gradcode.schema.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
 from gradcode.schema.job import JOB_REVISION, JobSpec, choose_code
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
 from gradcode.training.numerics import Numerics

@@ -17,7 +17,7 @@ from data.data_fixtures import (
 )
 
 from gradcode.cli.main import main
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
 
 TRANSITION_TIME = datetime(2025, 10, 26, 1, tzinfo=UTC)

@@ -8,7 +8,7 @@ import pytest
 from data.data_fixtures import HEADER, prepare_rows, read_series, run_command, write_csv
 from data.test_appends import list_seeds
 
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
 
 TRANSITION_TIME = datetime(2025, 10, 26, 1, tzinfo=UTC)

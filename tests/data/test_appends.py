@@ -25,20 +25,15 @@ from data.data_fixtures import (
 )
 from msgspec.structs import replace
 
-from gradcode.data import (
-    block_schedule,
-    dataset_writer,
-    group_writer,
-    groups,
-    parquet_files,
-    worker_pool,
-)
-from gradcode.data.blobs import open_input_reader
-from gradcode.data.dataset import find_dataset
-from gradcode.data.prepare import PrepareOptions, prepare_dataset
-from gradcode.data.windows import WindowReader
+from gradcode.dataset import block_schedule, groups
+from gradcode.dataset.reader import find_dataset
+from gradcode.dataset.windows import WindowReader
 from gradcode.errors import InputError
+from gradcode.ingest import dataset_writer, group_writer, worker_pool
+from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
 from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tables import parquet_files
 from gradcode.tasks.resume import prepare_resumed_inputs
 
 FULL_HEADER = (*HEADER, "price", "hub")
@@ -338,9 +333,11 @@ def test_job_of_an_earlier_release_resumes_on_a_table_that_it_misread(tmp_path, 
         tmp_path / "table.csv", build_rows(days=days if step == 10 else range(20, 900, 30))
     )
     with monkeypatch.context() as patch:
-        patch.setattr("gradcode.data.calendar_check.find_irregular_series", lambda *_: None)
-        patch.setattr("gradcode.data.calendar_inference.find_irregular_series", lambda *_: None)
-        patch.setattr("gradcode.data.prepare.check_absent_dates", lambda *_: None)
+        patch.setattr("gradcode.calendars.calendar_check.find_irregular_series", lambda *_: None)
+        patch.setattr(
+            "gradcode.calendars.calendar_inference.find_irregular_series", lambda *_: None
+        )
+        patch.setattr("gradcode.ingest.prepare.check_absent_dates", lambda *_: None)
         spec = create_spec(tmp_path / "run", table, revision=3, horizon=2)
     assert str(find_dataset(str(tmp_path / "run")).manifest.frequency) in ("1 day", "1 month")
     assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from gradcode.data.cache import BoundedCache
+from gradcode.stores.cache import BoundedCache
 
 
 def test_concurrent_calls_share_one_load_and_a_failure_is_not_cached():

@@ -9,7 +9,7 @@ from gradcode._native.arrays import Workspace
 from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
 from gradcode.schema.config import CompressionConfig
 from gradcode.schema.job import choose_code
-from gradcode.tasks.forecast_network import Network
+from gradcode.tasks.forecaster.network import Network
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 from gradcode.training.shard import JobResources, ShardResult

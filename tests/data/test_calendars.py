@@ -20,7 +20,7 @@ from data.data_fixtures import (
     write_table,
 )
 
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
 
 HORIZON = 6

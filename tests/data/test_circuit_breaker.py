@@ -3,8 +3,8 @@ import threading
 import pytest
 from cli.cli_fixtures import wait_until
 
-from gradcode.data import circuit_breaker
-from gradcode.data.circuit_breaker import CircuitBreaker
+from gradcode.stores import circuit_breaker
+from gradcode.stores.circuit_breaker import CircuitBreaker
 
 
 def try_read(breaker, digest):

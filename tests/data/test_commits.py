@@ -12,10 +12,12 @@ from data.data_fixtures import build_rows, prepare_rows, read_series, run_comman
 from fsspec.implementations.http import HTTPFileSystem
 from mock_store import serve_directory
 
-from gradcode.data import blobs, dataset_writer, parquet_files, prepare
-from gradcode.data.dataset import find_dataset
-from gradcode.data.prepare import PrepareOptions
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import GradcodeError, InputError
+from gradcode.ingest import dataset_writer, prepare
+from gradcode.ingest.prepare import PrepareOptions
+from gradcode.stores import blobs
+from gradcode.tables import parquet_files
 
 
 def append_day(tmp_path, location, name, *options):
@@ -38,7 +40,7 @@ def intercept_first_call(monkeypatch, owner, name, callback, is_selected=lambda 
 def test_concurrent_local_appends_keep_all_rows(tmp_path, monkeypatch):
     prepare_rows(tmp_path, build_rows())
     location, futures, is_blocked_or_done = tmp_path / "out", [], threading.Event()
-    logger = logging.getLogger("gradcode.data.pointer_file")
+    logger = logging.getLogger("gradcode.data")
     monkeypatch.setattr(logger, "info", lambda *_: is_blocked_or_done.set())
 
     def start_second_append():
@@ -116,7 +118,7 @@ def test_prune_fails_an_append_whose_blobs_it_deleted(tmp_path, monkeypatch):
 
 
 def test_append_waits_for_an_interrupted_prune(tmp_path, monkeypatch):
-    from gradcode.data import pointer_file
+    from gradcode.dataset import pointer_file
 
     location, delays = f"memory://{tmp_path.name}", []
     run_command("prepare", write_table(tmp_path / "old.csv", build_rows()), location)
@@ -137,7 +139,7 @@ def test_append_waits_for_an_interrupted_prune(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("has_earlier_commit", [False, True])
 def test_stalled_prune_loses_no_blob_of_a_later_append(tmp_path, monkeypatch, has_earlier_commit):
-    from gradcode.data import pointer_file
+    from gradcode.dataset import pointer_file
 
     location, table = f"memory://{tmp_path.name}", write_table(tmp_path / "old.csv", build_rows())
     run_command("prepare", table, location)

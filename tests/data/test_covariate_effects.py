@@ -18,8 +18,8 @@ from data.data_fixtures import (
 from gradcode.client.submission import create_job_record
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.quality import judge_quality
-from gradcode.tasks.forecast_features import build_batch
 from gradcode.tasks.forecast_model import load_model
+from gradcode.tasks.forecaster.features import build_batch
 from gradcode.tasks.validation import compute_validation_metrics
 
 SHAPE, HORIZON = (8, 514), 14

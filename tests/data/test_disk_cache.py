@@ -7,9 +7,9 @@ from types import SimpleNamespace
 import pytest
 
 from gradcode.common.hashing import compute_digest
-from gradcode.data import disk_cache
-from gradcode.data.disk_cache import BUCKET_COUNT, DiskCache, open_block_cache
 from gradcode.errors import InputError
+from gradcode.stores import disk_cache
+from gradcode.stores.disk_cache import BUCKET_COUNT, DiskCache, open_block_cache
 
 BLOB_SIZE = 4096
 

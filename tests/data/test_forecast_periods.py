@@ -19,7 +19,7 @@ from data.data_fixtures import (
 from data.test_append_conventions import append_rows, build_hourly_rows
 from data.test_appends import resume_inputs
 
-from gradcode.data import calendar_inference
+from gradcode.calendars import calendar_inference
 from gradcode.errors import InputError
 
 BUSINESS_DAYS = [day for day in range(138) if day % 7 < 5]
@@ -176,7 +176,7 @@ def test_job_of_an_earlier_release_resumes_with_its_incomplete_quarter(tmp_path,
     table = write_csv(tmp_path / "table.csv", build_rows("a", range(0, 1130, 14)))
     data = {"frequency": "quarter", "duplicates": "sum", "horizon": 2}
     with monkeypatch.context() as patch:
-        patch.setattr("gradcode.data.time_range._ends_before_next_row", lambda *_: False)
+        patch.setattr("gradcode.calendars.time_range._ends_before_next_row", lambda *_: False)
         spec = create_spec(tmp_path / "run", table, revision=3, **data)
     assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest
 

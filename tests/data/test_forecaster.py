@@ -18,12 +18,12 @@ from data.data_fixtures import (
 )
 
 from gradcode._native import get_instruction_set
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import InputError
-from gradcode.tasks import forecast_network
-from gradcode.tasks.forecast_features import forecast_seasonal_naive
-from gradcode.tasks.forecast_network import Network, choose_architecture
-from gradcode.tasks.forecast_plot import get_validation_examples
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks.forecaster import network as forecast_network
+from gradcode.tasks.forecaster.features import forecast_seasonal_naive
+from gradcode.tasks.forecaster.network import Network, choose_architecture
+from gradcode.tasks.forecaster.plot import get_validation_examples
 from gradcode.tasks.registry import create_task, list_blobs
 from gradcode.training.shard import JobResources
 
@@ -134,7 +134,7 @@ def test_shard_equals_the_quantized_stored_gradient(table, tmp_path, precision):
 
 GRADIENT_SCRIPT = """
 import sys, msgspec
-from gradcode.data.blobs import open_input_reader
+from gradcode.stores.blobs import open_input_reader
 from gradcode.common.hashing import compute_digest
 from gradcode.schema.job import JobSpec
 from gradcode.common.parallel import set_thread_count

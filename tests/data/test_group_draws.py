@@ -8,9 +8,9 @@ from data.data_fixtures import create_spec, prepare_table
 from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_digest
-from gradcode.data.blobs import open_blob_reader
-from gradcode.data.dataset import Dataset, find_dataset
-from gradcode.data.windows import WindowReader, concatenate_windows, get_shard_series
+from gradcode.dataset.reader import Dataset, find_dataset
+from gradcode.dataset.windows import WindowReader, concatenate_windows, get_shard_series
+from gradcode.stores.blobs import open_blob_reader
 
 SERIES_COUNT, DAY_COUNT, FIRST_INDEX = 8192, 300, 19_000
 CONTEXT_LENGTH, HORIZON = 56, 14

@@ -28,10 +28,10 @@ from data.data_fixtures import (
 )
 from data.test_commits import append_day, check_concurrent_appends
 
-from gradcode.data.blobs import open_input_reader
-from gradcode.data.dataset import find_dataset, read_pointer
+from gradcode.dataset.reader import find_dataset, read_pointer
 from gradcode.errors import InputError
 from gradcode.nodes.ports import reserve_ports
+from gradcode.stores.blobs import open_input_reader
 
 pytestmark = [
     pytest.mark.long,

@@ -15,11 +15,11 @@ from data.data_fixtures import (
 )
 
 from gradcode.client.submission import create_job_record
-from gradcode.data.windows import WindowReader
+from gradcode.dataset.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.quality import judge_quality
-from gradcode.tasks.forecast_features import build_batch
-from gradcode.tasks.forecast_outliers import replace_outliers
+from gradcode.tasks.forecaster.features import build_batch
+from gradcode.tasks.forecaster.outliers import replace_outliers
 from gradcode.tasks.validation import compute_validation_metrics
 
 DAY, HOUR = timedelta(days=1), timedelta(hours=1)

@@ -14,9 +14,9 @@ from data.data_fixtures import (
     write_csv,
 )
 
-from gradcode.data.blobs import open_blob_reader, write_blob
-from gradcode.data.dataset import Covariate, find_dataset
+from gradcode.dataset.reader import Covariate, find_dataset
 from gradcode.errors import InputError
+from gradcode.stores.blobs import open_blob_reader, write_blob
 
 LANES = [f"lane-{index:03d}" for index in range(150)]
 

@@ -6,9 +6,9 @@ from data.data_fixtures import build_rows, create_spec, export_model, get_date, 
 from msgspec.structs import replace
 
 from gradcode.client.submission import create_job_record
-from gradcode.data.windows import WindowReader
-from gradcode.tasks.forecast_features import build_batch
+from gradcode.dataset.windows import WindowReader
 from gradcode.tasks.forecast_model import forecast_windows, load_model, save_model
+from gradcode.tasks.forecaster.features import build_batch
 from gradcode.tasks.validation import compute_validation_metrics
 
 

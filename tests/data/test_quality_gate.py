@@ -18,11 +18,11 @@ from data.data_fixtures import (
 from gradcode.client.export import Provenance
 from gradcode.client.submission import create_job_record
 from gradcode.common.hashing import compute_digest
-from gradcode.data.windows import WindowReader
+from gradcode.dataset.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.quality import judge_quality
-from gradcode.tasks.forecast_features import build_batch
 from gradcode.tasks.forecast_model import load_model
+from gradcode.tasks.forecaster.features import build_batch
 from gradcode.tasks.validation import compute_validation_metrics
 
 GATED = TrainingConfig(quality_gate=True)

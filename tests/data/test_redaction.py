@@ -108,8 +108,8 @@ def test_errors_of_commands_are_redacted(tmp_path, capsys, template, outage_stat
 def test_export_of_a_torch_model_has_no_secret_of_its_arguments(tmp_path):
     import torch
 
-    from gradcode.tasks.pytorch_export import write_export
-    from gradcode.tasks.pytorch_source import Factory
+    from gradcode.tasks.pytorch.export import write_export
+    from gradcode.tasks.pytorch.source import Factory
 
     arguments = {"width": 4, "urls": [f"https://user:{PASSWORD}@host/images"]}
     write_export(tmp_path, torch.nn.Linear(1, 1), Factory("a.py", "f", b"", arguments), None, 2)

@@ -7,10 +7,10 @@ import pytest
 from data.data_fixtures import create_spec, export_model, read_csv, run_command
 from mock_store import PASSWORD, serve_directory
 
-from gradcode.data import blobs
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import StoreUnavailable
-from gradcode.history.blobs import read_job_blob
+from gradcode.jobs.blobs import read_job_blob
+from gradcode.stores import blobs
 from gradcode.tasks.registry import create_task, list_blobs
 from gradcode.training.chain import create_checkpoint
 from gradcode.training.shard import JobResources, ShardResult

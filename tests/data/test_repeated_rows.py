@@ -16,10 +16,10 @@ from data.data_fixtures import (
 )
 from data.test_appends import COLUMNS, FULL_HEADER, build_format_1_rows
 
-from gradcode.data import csv_files
-from gradcode.data.blobs import write_blob
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
+from gradcode.stores.blobs import write_blob
+from gradcode.tables import csv_files
 
 HISTORY = build_rows(days=range(30))
 LATE_ROW = ("a", get_date(31), 7)

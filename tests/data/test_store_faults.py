@@ -20,13 +20,14 @@ from mock_store import PASSWORD, USER, serve_directory
 from gradcode.cli.main import main
 from gradcode.client.export import Provenance
 from gradcode.client.submission import create_job_record, read_warm_start_provenance
-from gradcode.data import blobs, table_files
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import StoreUnavailable
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.redaction import redact_log_records
 from gradcode.schema.records import Exclusion
 from gradcode.storage.run_directory import write_json
+from gradcode.stores import blobs
+from gradcode.tables import table_files
 
 NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"
 
@@ -136,7 +137,7 @@ def test_renewed_credentials_are_used(tmp_path, bucket, store, monkeypatch):
 def test_retries_of_a_library_print_no_password(tmp_path):
     with serve_directory(tmp_path, requires_password=True) as store:
         store.outage_status = 503
-        code = "import sys; from gradcode.data.dataset import find_dataset as f; f(sys.argv[1])"
+        code = "import sys; from gradcode.dataset.reader import find_dataset as f; f(sys.argv[1])"
         prepare = ["-m", "gradcode", "prepare", f"{store.url}/table.csv", tmp_path / "out"]
         for arguments in (["-c", code, store.url], prepare):
             result = subprocess.run([sys.executable, *arguments], capture_output=True, text=True)

@@ -26,8 +26,8 @@ from data.data_fixtures import (
 )
 
 from gradcode.cli.main import main
-from gradcode.data import csv_files, table_files
 from gradcode.errors import InputError, StoreUnavailable
+from gradcode.tables import csv_files, table_files
 
 
 def count_rows(dataset):

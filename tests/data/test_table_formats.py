@@ -14,8 +14,8 @@ import pyarrow.parquet as pq
 import pytest
 from data.data_fixtures import HEADER, get_date, prepare_table, read_series, write_csv
 
-from gradcode.data.sources import resolve_dataset
 from gradcode.errors import InputError
+from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import DataConfig
 
 ROWS = [

@@ -24,10 +24,10 @@ from data.data_fixtures import (
     write_table,
 )
 
-from gradcode.data.blobs import open_input_reader
-from gradcode.data.dataset import find_dataset
-from gradcode.data.http_links import apply_redirect
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError, StoreUnavailable
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tables.http_links import apply_redirect
 from gradcode.tasks.resume import prepare_resumed_inputs
 
 TEXTS = ["unique_id,ds,y\n", "a,2024-01-01,1\n", "b,2024-01-01,2\n"]

@@ -21,7 +21,7 @@ from data.data_fixtures import (
 )
 
 from gradcode.cli.main import main
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
 
@@ -192,7 +192,7 @@ def write_checksum_file(path, chunk_size=512):
 def test_hadoop_checksums_are_checked(
     tmp_path, monkeypatch, source, suffix, change_content, offset
 ):
-    monkeypatch.setattr("gradcode.data.hadoop_checksums.READ_SIZE", 1024)
+    monkeypatch.setattr("gradcode.tables.hadoop_checksums.READ_SIZE", 1024)
     path = tmp_path / "export/part-0.csv"
     write_table(path, build_rows())
     write_checksum_file(path)

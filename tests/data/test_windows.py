@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from data.data_fixtures import FIRST_DATE, build_rows, create_spec, write_csv
 
-from gradcode.data import dataset as dataset_module
-from gradcode.data.blobs import open_blob_reader
-from gradcode.data.cache import BoundedCache
-from gradcode.data.dataset import Dataset
-from gradcode.data.sources import resolve_dataset
-from gradcode.data.windows import WindowReader, concatenate_windows, get_shard_series
+from gradcode.dataset import reader as dataset_module
+from gradcode.dataset.reader import Dataset
+from gradcode.dataset.windows import WindowReader, concatenate_windows, get_shard_series
+from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import open_blob_reader
+from gradcode.stores.cache import BoundedCache
 
 DAY_COUNT, CONTEXT_LENGTH, HORIZON = 600, 56, 14
 FIRST_INDEX = np.datetime64(FIRST_DATE).astype(int)

@@ -22,7 +22,7 @@ from data.data_fixtures import FIRST_DATE, get_date, read_series, write_csv
 from mock_store import serve_directory
 
 from gradcode import Client
-from gradcode.data.dataset import find_dataset
+from gradcode.dataset.reader import find_dataset
 from gradcode.nodes.local_cluster import LocalCluster
 
 SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"

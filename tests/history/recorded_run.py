@@ -11,8 +11,8 @@ import psutil
 from history.power_loss import PowerLoss
 
 from gradcode.client import ClusterUnavailable
-from gradcode.data.synthetic import generate_history, write_history
 from gradcode.errors import InputError
+from gradcode.ingest.synthetic import generate_history, write_history
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.pki.credentials import read_cluster_config

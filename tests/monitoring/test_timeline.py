@@ -6,7 +6,7 @@ import pytest
 from monitoring.monitoring_fixtures import create_coordinators, create_records, create_status
 from msgspec.structs import replace
 
-from gradcode.history.timeline import Timeline, TimelineEntry
+from gradcode.jobs.timeline import Timeline, TimelineEntry
 from gradcode.monitoring.charts import create_history_charts
 from gradcode.monitoring.history import History
 from gradcode.monitoring.observer import JobObserver

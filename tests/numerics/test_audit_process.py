@@ -5,12 +5,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import StoreUnavailable
 from gradcode.job_file import load_job_config
 from gradcode.nodes.coordinator.standby import load_job
 from gradcode.nodes.probe import compute_probe
 from gradcode.schema.job import create_job_spec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.shard import JobResources
 

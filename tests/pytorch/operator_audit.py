@@ -52,8 +52,8 @@ def build_library(path):
 
 
 def run_samples(library, part, part_count):
-    from gradcode.tasks import pytorch_numerics as numerics  # isort: skip
-    from gradcode.tasks import pytorch_dispatch  # isort: skip
+    from gradcode.tasks.pytorch import numerics  # isort: skip
+    from gradcode.tasks.pytorch import dispatch as pytorch_dispatch  # isort: skip
     import torch
     from torch.testing._internal.common_methods_invocations import op_db
     from torch.testing._internal.common_modules import module_db

@@ -7,7 +7,7 @@ import torch
 from torch.nn import functional
 
 from gradcode.common.hashing import compute_digest
-from gradcode.tasks import pytorch_numerics as numerics
+from gradcode.tasks.pytorch import numerics
 
 SIZE = 150
 

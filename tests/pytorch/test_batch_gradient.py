@@ -20,8 +20,8 @@ from torch_jobs import (
 
 from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
-from gradcode.tasks.pytorch_loop_limit import MAX_LINE_COUNT, limit_loops
-from gradcode.tasks.pytorch_source import PACKAGE_PREFIX
+from gradcode.tasks.pytorch.loop_limit import MAX_LINE_COUNT, limit_loops
+from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 

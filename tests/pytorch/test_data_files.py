@@ -14,9 +14,9 @@ from pytorch.test_user_code import compute_mean_loss, write_files
 from torch_jobs import load_task, prepare_job, write_history
 
 from gradcode.errors import GradcodeError, InputError
-from gradcode.tasks import pytorch_files
 from gradcode.tasks.forecast_predict import predict_table
-from gradcode.tasks.pytorch import load_torch_model
+from gradcode.tasks.pytorch import files as pytorch_files
+from gradcode.tasks.pytorch.inputs import load_torch_model
 from gradcode.tasks.registry import prepare_inputs
 
 FACTORY = """

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from gradcode.tasks import pytorch_dataset_digest
-from gradcode.tasks.pytorch_batches import BatchSource
-from gradcode.tasks.pytorch_dataset_digest import READ_BATCH_SIZE, compute_sample_digests
-from gradcode.tasks.pytorch_numerics import OperatorPolicy
+from gradcode.tasks.pytorch import dataset_digest as pytorch_dataset_digest
+from gradcode.tasks.pytorch.batches import BatchSource
+from gradcode.tasks.pytorch.dataset_digest import READ_BATCH_SIZE, compute_sample_digests
+from gradcode.tasks.pytorch.numerics import OperatorPolicy
 
 
 class TimedDataset:

@@ -12,8 +12,8 @@ from torch.nn.utils import rnn
 from torch.utils._pytree import tree_leaves
 from torch.utils.checkpoint import checkpoint
 
-from gradcode.tasks import pytorch_convolution
-from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch import convolution as pytorch_convolution
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 
 
 def compute_results(module, inputs, run, order):
@@ -167,7 +167,7 @@ def test_only_a_new_job_fuses_a_recurrent_layer(revision, expected, layer_type):
 
 
 RECURRENT_SCRIPT = """
-from gradcode.tasks import pytorch_numerics as numerics
+from gradcode.tasks.pytorch import numerics
 import torch
 
 def list_gradients():

@@ -14,8 +14,8 @@ from torch_jobs import compute_gradient, compute_gradient_digest, load_task, pre
 from gradcode._native import multiply_matrices
 from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.errors import GradcodeError
-from gradcode.tasks import pytorch_numerics
-from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch import numerics as pytorch_numerics
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 
 
 @pytest.fixture(scope="module")

@@ -18,10 +18,11 @@ from torch_jobs import build_rounded_library, compute_gradient, load_task, prepa
 
 from gradcode.errors import InputError
 from gradcode.schema.job import JOB_REVISION
-from gradcode.tasks import pytorch_dispatch, pytorch_numerics
 from gradcode.tasks.c_library import describe_c_library
-from gradcode.tasks.pytorch_numerics import OperatorPolicy, compute_reproducibly
-from gradcode.tasks.pytorch_operators import AUDITED_RELEASES
+from gradcode.tasks.pytorch import dispatch as pytorch_dispatch
+from gradcode.tasks.pytorch import numerics as pytorch_numerics
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch.operators import AUDITED_RELEASES
 
 DIRECTORY = Path(__file__).parent
 needs_mkl = pytest.mark.skipif(

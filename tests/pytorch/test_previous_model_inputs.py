@@ -6,9 +6,9 @@ from data.data_fixtures import create_spec, get_date, open_task, write_csv
 from data.test_previous_model import create_sparse_spec
 
 from gradcode.client.submission import create_job_record
-from gradcode.data.blobs import open_input_reader
-from gradcode.tasks.forecast_features import build_batch
-from gradcode.tasks.pytorch_manifest import read_manifest
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks.forecaster.features import build_batch
+from gradcode.tasks.pytorch.manifest import read_manifest
 from gradcode.tasks.validation import compute_validation_metrics
 
 pytest.importorskip("torch")

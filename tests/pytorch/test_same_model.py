@@ -14,13 +14,13 @@ from safetensors.torch import load_file, save_file
 from torch_jobs import compute_gradient, load_task, prepare_job, train_job, write_history
 
 from gradcode.client.submission import merge_stored_config, resume_job_spec
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_settings
 from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.schema.records import JobRecord
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.forecast_predict import predict_table
-from gradcode.tasks.pytorch import load_torch_model
+from gradcode.tasks.pytorch.inputs import load_torch_model
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs
 
@@ -448,7 +448,7 @@ def test_resume_refuses_a_changed_tensor_of_a_split_map_style_dataset(tmp_path):
 
 @pytest.mark.parametrize("kind", ["dataclass", "slots", "namespace", "helper"])
 def test_resume_refuses_a_changed_array_inside_an_object(tmp_path, monkeypatch, kind):
-    monkeypatch.setattr("gradcode.tasks.pytorch_dataset_digest.MAX_READ_SAMPLE_COUNT", 1)
+    monkeypatch.setattr("gradcode.tasks.pytorch.dataset_digest.MAX_READ_SAMPLE_COUNT", 1)
     np.save(path := tmp_path / "rows.npy", rows := np.ones((1000, 2), np.float32))
     spec = prepare_model(tmp_path, "create_nested_model", {"path": str(path), "kind": kind})
     resume_job(spec, tmp_path / "resumed")
@@ -466,7 +466,7 @@ def test_resume_accepts_a_repaired_sample_that_raised_before_the_job(tmp_path):
 
 
 def test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, monkeypatch):
-    monkeypatch.setattr("gradcode.tasks.pytorch_dataset_digest.MAX_READ_SAMPLE_COUNT", 7)
+    monkeypatch.setattr("gradcode.tasks.pytorch.dataset_digest.MAX_READ_SAMPLE_COUNT", 7)
     test_resume_refuses_a_changed_file_that_only_samples_read(tmp_path)
 
 

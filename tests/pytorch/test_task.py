@@ -16,7 +16,7 @@ from gradcode.common.parallel import get_thread_count, set_thread_count
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
 from gradcode.tasks.forecast_predict import predict_table
-from gradcode.tasks.pytorch import load_torch_model
+from gradcode.tasks.pytorch.inputs import load_torch_model
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.torch import mask_loss, read_state_dict, write_forecasts
 

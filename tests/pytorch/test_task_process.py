@@ -18,13 +18,13 @@ from cli.cli_fixtures import wait_until
 from pytorch.test_user_code import write_files
 from torch_jobs import compute_gradient, load_task, prepare_job
 
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError
 from gradcode.job_file import load_job_config
 from gradcode.nodes.coordinator import audit_pool
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment
 from gradcode.nodes.coordinator.standby import load_job
 from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task
 
 # The file "command" holds a statement that each pass runs, and "scale" stands for a package.

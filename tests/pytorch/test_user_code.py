@@ -11,7 +11,7 @@ from torch_jobs import compute_gradient, load_task, prepare_job, write_history
 
 from gradcode.errors import InputError
 from gradcode.tasks.forecast_predict import predict_table
-from gradcode.tasks.pytorch import load_torch_model
+from gradcode.tasks.pytorch.inputs import load_torch_model
 
 IMPORTS = """
 import torch

@@ -9,7 +9,7 @@ import pytest
 from storage.replica_cluster import ALL, STREAM, create_payload, wait_until
 
 from gradcode.common.hashing import compute_digest
-from gradcode.history.retention import find_first_kept_index
+from gradcode.jobs.retention import find_first_kept_index
 from gradcode.schema.records import (
     CONTROL_STREAM,
     VALIDATION_SUFFIX,

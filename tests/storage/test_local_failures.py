@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 from storage.replica_cluster import STREAM, create_payload, wait_until
 
-from gradcode.history.reader import HistoryError, apply_entry
+from gradcode.jobs.reader import HistoryError, apply_entry
 from gradcode.nodes.coordinator.api import OperatorApi
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.storage.entry import Entry, Unavailable

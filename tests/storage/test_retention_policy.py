@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from gradcode.errors import InputError
-from gradcode.history.queue import list_open_uploads
-from gradcode.history.retention import check_disk_space, plan_retention
 from gradcode.job_file import load_job_config
+from gradcode.jobs.queue import list_open_uploads
+from gradcode.jobs.retention import check_disk_space, plan_retention
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.schema.records import ControlState, JobRecord

@@ -7,7 +7,7 @@ import pytest
 from numerics_fixtures import QuadraticTask, apply_total, create_spec
 from storage.replica_cluster import ALL, STREAM, create_payload, wait_until
 
-from gradcode.history.reader import apply_entry
+from gradcode.jobs.reader import apply_entry
 from gradcode.nodes.coordinator import staging
 from gradcode.storage import majority, service, term
 from gradcode.training import chain, step_builder

@@ -10,7 +10,7 @@ from protocol.protocol_fixtures import create_identity
 
 from gradcode.client.https import HttpsServer
 from gradcode.common.hashing import compute_digest
-from gradcode.history.jobs import JobIndex
+from gradcode.jobs.catalog import JobIndex
 from gradcode.nodes.coordinator.api import serve_api
 from gradcode.nodes.coordinator.sessions import Sessions
 from gradcode.nodes.links import CoordinatorLinks, Link

@@ -7,7 +7,7 @@ from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import SIZE_UNIT, multiply_sparse
 from gradcode.schema.task import FloatArray
 
-# Beyond these limits, packing costs more than the skipped terms (journal/worker-step.md).
+# Beyond these limits, packing costs more than the skipped terms (journal/design/worker-step.md).
 MAX_DENSITY = 0.25
 MIN_ROW_COUNT, MIN_DEPTH, MIN_COLUMN_COUNT = 128, 128, 1024
 SAMPLED_ROW_COUNT = 16

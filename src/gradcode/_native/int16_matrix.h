@@ -1,4 +1,4 @@
-/* The block-scaled int16 matrix product (journal/integer-matrix-product.md). The sum over a block
+/* The block-scaled int16 matrix product (journal/design/integer-matrix-product.md). The sum over a block
    of depth is an exact integer. Blocks depend only on the depth, and are scaled and added in
    increasing order, so the result depends on neither the vector width nor the other block sizes. */
 #pragma once

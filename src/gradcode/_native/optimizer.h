@@ -12,7 +12,7 @@
 /* The states above GATE_CLOSED count down the steps for which a gate stays open. */
 enum { GATE_UNUSED = 0, GATE_CLOSED = 1, GATE_MASK = 15 };
 
-/* In standard deviations of the quantization noise (journal/noise-gate.md). Noise exceeds the
+/* In standard deviations of the quantization noise (journal/design/noise-gate.md). Noise exceeds the
    first with a probability of 6e-14. */
 #define FIRST_OPEN_THRESHOLD 7.5f
 #define REOPEN_THRESHOLD 5.0f

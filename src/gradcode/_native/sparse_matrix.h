@@ -1,4 +1,4 @@
-/* Products that skip the zeros of a ReLU layer (journal/sparse-products.md). On finite operands
+/* Products that skip the zeros of a ReLU layer (journal/design/sparse-products.md). On finite operands
    they give the values of matrix.h and int16_matrix.h: a zero term changes no sum. */
 #pragma once
 #include "int16_panel.h"

@@ -15,7 +15,7 @@ from gradcode.job_file import load_job_settings
 from gradcode.redaction import redact_text
 
 if TYPE_CHECKING:
-    from gradcode.data.prepare import PreparedTable
+    from gradcode.ingest.prepare import PreparedTable
 
 
 class _MessagePrinter(logging.Handler):
@@ -25,7 +25,7 @@ class _MessagePrinter(logging.Handler):
 
 @contextmanager
 def print_data_messages() -> Iterator[None]:
-    """Print what gradcode.data reports about the tables that it reads."""
+    """Print the records of the logger gradcode.data, which describe the input tables."""
     logger, handler = logging.getLogger("gradcode.data"), _MessagePrinter()
     logger.setLevel(logging.INFO)
     logger.addHandler(handler)
@@ -141,7 +141,7 @@ def _convert_storage_errors(destination: object) -> Iterator[None]:
 
 
 def run_generate(arguments: argparse.Namespace) -> int:
-    from gradcode.data.synthetic import generate_history, write_history
+    from gradcode.ingest.synthetic import generate_history, write_history
 
     batches = generate_history(
         arguments.series, arguments.days, arguments.seed, arguments.covariates
@@ -173,9 +173,9 @@ def _skip_pandas_import() -> None:
 
 def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
     """Run all stages, or the one that an option names. Return None before the last stage."""
-    from gradcode.data import split_prepare
-    from gradcode.data.prepare import PrepareOptions, prepare_dataset, start_preparation
-    from gradcode.data.table_scan import Part
+    from gradcode.ingest import split_prepare
+    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset, start_preparation
+    from gradcode.ingest.table_scan import Part
 
     settings = load_job_settings(arguments.job, arguments.set)
     options = PrepareOptions(
@@ -203,7 +203,7 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
 
 
 def run_prepare(arguments: argparse.Namespace) -> int:
-    from gradcode.data.sources import describe_table
+    from gradcode.ingest.sources import describe_table
 
     if arguments.replace and not arguments.append:
         raise InputError("--replace requires --append")
@@ -233,7 +233,7 @@ def run_predict(arguments: argparse.Namespace) -> int:
     if not is_torch_export(arguments.model):
         model = load_model(arguments.model)
     elif arguments.run_model_code:
-        from gradcode.tasks.pytorch import load_torch_model
+        from gradcode.tasks.pytorch.inputs import load_torch_model
 
         model = load_torch_model(arguments.model)
     else:

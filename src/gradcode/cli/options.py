@@ -134,7 +134,7 @@ def check_new_job_settings(settings: "JobSettings") -> None:
     check_early_stopping(settings.config)
     has_data_keys = any(key.startswith("data.") for key in settings.explicit_keys - {"data.path"})
     if has_data_keys:
-        from gradcode.data.sources import check_explicit_defaults
+        from gradcode.ingest.sources import check_explicit_defaults
 
         check_explicit_defaults(settings.config.data, settings.explicit_keys)
 

@@ -27,7 +27,7 @@ from gradcode.cli.verdict import (
 from gradcode.client import Client, ClusterUnavailable
 from gradcode.client.export_directory import check_export_directory
 from gradcode.client.submission import merge_stored_config, prepare_remote_job, prepare_resumed_spec
-from gradcode.history.queue import check_job_name
+from gradcode.jobs.queue import check_job_name
 from gradcode.schema.records import JobRecord
 from gradcode.schema.status import Event
 from gradcode.storage.run_directory import RunDirectory, create_output_directory

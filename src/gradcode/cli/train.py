@@ -28,10 +28,9 @@ from gradcode.client.client import RETRY_SECONDS, Client, ClusterUnavailable, cr
 from gradcode.client.export import Provenance
 from gradcode.client.export_directory import check_export_directory
 from gradcode.common.formatting import format_names
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.export_archive import add_export_archive
 from gradcode.job_file import JobSettings
+from gradcode.jobs.export_archive import add_export_archive
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.planning.fleet import choose_relay_count
 from gradcode.planning.resources import check_resources
@@ -45,6 +44,7 @@ from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.etcd_process import EXIT_PREFIX
 from gradcode.storage.offline import UnreadableLog
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs
 

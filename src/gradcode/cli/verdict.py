@@ -14,7 +14,7 @@ from gradcode.client.export import compute_store_deadline, load_export_task
 from gradcode.client.results import collect_results
 from gradcode.common.formatting import format_bytes, format_duration, format_number
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.validation import decide_early_stop
+from gradcode.jobs.validation import decide_early_stop
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import JobRecord

@@ -228,7 +228,7 @@ class Client:
         return self._retry(lambda source: source.read_blob(digest))
 
     def open_input_reader(self, spec: JobSpec, store_deadline: float | None = None) -> "BlobReader":
-        from gradcode.history.blobs import read_job_blob
+        from gradcode.jobs.blobs import read_job_blob
 
         inputs = self._run.resolve_inputs(spec.inputs) if self._run else spec.inputs
         return partial(read_job_blob, self.read_blob, inputs, store_deadline=store_deadline)

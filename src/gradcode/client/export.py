@@ -14,9 +14,8 @@ from gradcode.client.export_directory import PROVENANCE_FILE, list_files, replac
 from gradcode.client.outage import retry_during_outage
 from gradcode.client.remote import ClusterUnavailable
 from gradcode.common.parallel import ComputationCancelled, cancel_on
-from gradcode.data.blobs import read_file
 from gradcode.errors import InputError
-from gradcode.history.export_archive import open_export_reader
+from gradcode.jobs.export_archive import open_export_reader
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import Ledger
@@ -24,6 +23,7 @@ from gradcode.schema.quality import QualityVerdict, judge_missing_validation, ju
 from gradcode.schema.records import Exclusion, JobRecord, VersionRecord
 from gradcode.schema.task import FloatArray, Task
 from gradcode.storage.run_directory import write_json
+from gradcode.stores.blobs import read_file
 from gradcode.tasks.registry import create_task
 from gradcode.tasks.validation import compute_validation_metrics
 

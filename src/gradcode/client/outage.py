@@ -18,7 +18,7 @@ def retry_during_outage(
     inputs: JobInputs, operation: Callable[[], Result], timeout: float = OUTAGE_TIMEOUT_SECONDS
 ) -> Result:
     """Repeat operation for up to timeout seconds while a dataset at a URL is unreadable."""
-    from gradcode.data.blobs import has_remote_dataset
+    from gradcode.stores.blobs import has_remote_dataset
 
     deadline, has_warned = time.monotonic() + timeout, False
     while True:

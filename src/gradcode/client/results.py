@@ -19,7 +19,7 @@ from gradcode.client.export import (
 from gradcode.client.outage import OUTAGE_TIMEOUT_SECONDS, retry_during_outage
 from gradcode.client.summary import compute_summary
 from gradcode.errors import StoreUnavailable
-from gradcode.history.export_archive import open_export_reader
+from gradcode.jobs.export_archive import open_export_reader
 from gradcode.monitoring.history import History, list_resume_times
 from gradcode.monitoring.outcome import assess_outcome, list_problems
 from gradcode.monitoring.profile import describe_bottlenecks, list_phase_shares
@@ -30,7 +30,7 @@ from gradcode.schema.records import JobRecord, VersionRecord
 from gradcode.schema.status import ClusterStatus, describe_job_state, redact_status
 from gradcode.schema.task import FloatArray, Task
 from gradcode.storage.run_directory import RunDirectory, write_json
-from gradcode.tasks.forecast_plot import get_validation_examples
+from gradcode.tasks.forecaster.plot import get_validation_examples
 
 EXAMPLE_COUNT = 6
 

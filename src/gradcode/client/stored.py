@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from gradcode.client.export import read_provenance
 from gradcode.common.hashing import Buffer
-from gradcode.history import reader
-from gradcode.history.blobs import read_job_blob
-from gradcode.history.jobs import JobIndex, read_job_status, read_ledger
-from gradcode.history.timeline import read_timeline
-from gradcode.history.validation import read_best_weights, read_validations
+from gradcode.jobs import reader
+from gradcode.jobs.blobs import read_job_blob
+from gradcode.jobs.catalog import JobIndex, read_job_status, read_ledger
+from gradcode.jobs.timeline import read_timeline
+from gradcode.jobs.validation import read_best_weights, read_validations
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import JobListing, Ledger
 from gradcode.schema.records import ValidationRecord, VersionRecord

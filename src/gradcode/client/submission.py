@@ -13,10 +13,7 @@ from msgspec.structs import replace
 from gradcode.client.export import Provenance, read_provenance
 from gradcode.common.deadline import compute_stop_time, parse_future_time
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
-from gradcode.data.blobs import has_remote_dataset, is_remote_location, open_input_reader, read_file
 from gradcode.errors import InputError
-from gradcode.history.export_archive import add_export_archive
-from gradcode.history.queue import check_direct_start
 from gradcode.job_file import (
     PATH_KEYS,
     JobSettings,
@@ -25,10 +22,18 @@ from gradcode.job_file import (
     flatten_config,
     replace_values,
 )
+from gradcode.jobs.export_archive import add_export_archive
+from gradcode.jobs.queue import check_direct_start
 from gradcode.redaction import MASK
 from gradcode.schema.config import CodingConfig, JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec, raise_signer_count
 from gradcode.schema.records import ControlState, JobRecord
+from gradcode.stores.blobs import (
+    has_remote_dataset,
+    is_remote_location,
+    open_input_reader,
+    read_file,
+)
 from gradcode.tasks.forecast_model import DESCRIPTION_FILE, TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.registry import list_blobs, prepare_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs

@@ -1,4 +1,4 @@
-"""Uploads the blobs that a cluster lacks (measured in journal/user-trial.md)."""
+"""Uploads the blobs that a cluster lacks (measured in journal/design/user-trial.md)."""
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor

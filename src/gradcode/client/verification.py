@@ -9,9 +9,9 @@ import msgspec
 
 from gradcode.client.stored import StoredCluster
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.exclusions import list_exclusions
-from gradcode.history.reader import RETENTION_CAUSES
-from gradcode.history.replay import ReplayReport, replay_versions
+from gradcode.jobs.exclusions import list_exclusions
+from gradcode.jobs.reader import RETENTION_CAUSES
+from gradcode.jobs.replay import ReplayReport, replay_versions
 from gradcode.pki.authority import AUTHORITY_DIRECTORY, list_enrolled_keys
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import CONTROL_STREAM

@@ -1,6 +1,6 @@
 """Fixes the hash seed, so that the sets in a user's model have one order in every process.
 
-Python reads the seed only when it starts (journal/pytorch-user-code.md).
+Python reads the seed only when it starts (journal/design/pytorch-user-code.md).
 """
 
 import os

@@ -1,7 +1,7 @@
 """The rule for the factors of rows and columns, from the gradients of earlier steps.
 
 Every operation is correctly rounded, so all replicas derive the same factors.
-journal/axis-factors.md has the measurements behind the constants.
+journal/design/axis-factors.md has the measurements behind the constants.
 """
 
 from typing import NamedTuple

@@ -29,7 +29,7 @@ MIN_SCALE_TO_CANCELLED_RMS = 2.0**-16
 # Below this limit, dither alone would use most of a shard's range.
 MIN_VALUE_LIMIT = 8
 # With model.precision = "mixed", a shard's integers stay within the resolution of the int16
-# products, whose error would otherwise exceed the bound (journal/mixed-precision.md).
+# products, whose error would otherwise exceed the bound (journal/design/mixed-precision.md).
 MIXED_VALUE_LIMIT = 511
 # Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
 MIN_CHUNK_SEGMENTS = 8

@@ -8,7 +8,7 @@ from gradcode.schema.task import FloatArray
 
 # References are off by default. On fixed non-IID batches they cut the quantization error 22 to 54
 # times at prime 251; on sampled batches they gain nothing, and cost one stored vector per group and
-# step. Turn them on with training.fixed_batches. See journal/diana-reference.md.
+# step. Turn them on with training.fixed_batches. See journal/design/diana-reference.md.
 # The weight of the newest sum in a reference:
 REFERENCE_RATE = 0.25
 

@@ -1,7 +1,7 @@
 """The scale rule: the finest scales at which group sums rarely wrap modulo the prime.
 
 Every input is a verified integer, and every operation is correctly rounded, so all replicas
-derive the same scales. journal/scale-rule.md has the measurements behind the constants.
+derive the same scales. journal/design/scale-rule.md has the measurements behind the constants.
 """
 
 import math
@@ -36,13 +36,13 @@ COARSE_OVERFLOW_FACTOR = 256
 MIN_SCALE = 2.0**-80
 MAX_SCALE = 2.0**100
 # The noise in a total is below its bound, so at this ratio of the total's norm to the bound, the
-# true gradient's norm exceeds twice the bound (journal/scale-refinement.md).
+# true gradient's norm exceeds twice the bound (journal/design/scale-refinement.md).
 MIN_NORM_TO_BOUND = 2.4
 # Variances far below the dither's cannot be measured, so one refinement divides by at most this.
 MAX_REFINEMENT_FACTOR = 8
 MAX_REFINEMENT_COUNT = 8
 # Of the largest scale. The bound of a segment of inactive ReLU units must still cover the float32
-# error of one that is barely active (journal/mixed-precision.md).
+# error of one that is barely active (journal/design/mixed-precision.md).
 MIN_SCALE_FRACTION = 2.0**-20
 # From revision 4, a fraction of the RMS of the largest segment, whatever the prime. A float32 sum
 # of 4,096 terms errs by about 2^-19 of the size that it has without cancellation.

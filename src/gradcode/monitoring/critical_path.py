@@ -2,7 +2,7 @@
 
 Coordinators' spans are trusted. Those of workers and relays count only through order statistics
 of at least MIN_MACHINE_COUNT machines, which no single machine can move out of the honest range.
-journal/critical-path.md has the reasons for the rules.
+journal/design/critical-path.md has the reasons for the rules.
 """
 
 from collections import defaultdict

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from gradcode.common.formatting import format_bytes, format_duration
-from gradcode.history.timeline import MAX_GONE_NODE_COUNT, Timeline, TimelineEntry
+from gradcode.jobs.timeline import MAX_GONE_NODE_COUNT, Timeline, TimelineEntry
 from gradcode.monitoring.hangs import HangDetector
 from gradcode.monitoring.profile import add_profiles
 from gradcode.protocol.leader.pipeline import OUTAGE_PREFIX

@@ -1,6 +1,6 @@
 """Limits what a worker or a relay sends by the job's steps. No socket and no clock.
 
-A fixed rate that admits the fastest job is far too high for a slow one (journal/quotas.md).
+A fixed rate that admits the fastest job is far too high for a slow one (journal/design/quotas.md).
 Costs are in units of one small frame.
 """
 

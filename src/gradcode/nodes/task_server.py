@@ -82,7 +82,7 @@ class TaskServer:
             raise GradcodeError(f"this node runs {release}, but {VERSION} is installed; restart it")
 
         def create_task() -> Any:
-            from gradcode.tasks.pytorch import TorchTask
+            from gradcode.tasks.pytorch.inputs import TorchTask
 
             read_blob = partial(self._call_parent, "read_blob")
             return TorchTask(spec, read_blob, self._call_on_main_thread)

@@ -1,7 +1,7 @@
 """Every constant of the time and memory models. docs/planning.md says how to measure them.
 
 The defaults describe an x86 core with AVX-512 and the built-in forecaster.
-journal/planning.md gives the source of each.
+journal/design/planning.md gives the source of each.
 """
 
 from msgspec import Struct

@@ -6,9 +6,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradcode.common.parallel import get_thread_count
-from gradcode.data.blobs import open_input_reader
 from gradcode.planning.costs import Costs
 from gradcode.schema.job import JobSpec
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_local_task
 
 MAX_SAMPLE_COUNT = 512  # The time of a larger shard is extrapolated.

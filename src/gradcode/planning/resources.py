@@ -10,7 +10,7 @@ from gradcode.common.formatting import format_bytes
 from gradcode.common.limits import get_available_memory
 from gradcode.compression.quantizer import choose_storage_type
 from gradcode.errors import InputError
-from gradcode.history.retention import count_kept_files, estimate_payload_bytes
+from gradcode.jobs.retention import count_kept_files, estimate_payload_bytes
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
 from gradcode.planning.workload import Workload, measure_workload

@@ -12,7 +12,7 @@ from statistics import NormalDist
 
 from msgspec import Struct
 
-from gradcode.history.retention import estimate_payload_bytes
+from gradcode.jobs.retention import estimate_payload_bytes
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
 from gradcode.planning.workload import Workload, measure_workload

@@ -45,15 +45,15 @@ class TrainingConfig(Section, frozen=True):
     momentum: DecayFactor = 0.0  # Of SGD.
     warmup_steps: Count = 20
     decay_steps: PositiveCount | None = None
-    # "cosine" gained nothing measurable; select it to match a recipe (journal/small-tables.md).
+    # "cosine" gained nothing measurable; use it to match a recipe (journal/design/small-tables.md).
     decay_schedule: Literal["linear", "cosine"] = "linear"
     # Decoupled, as in AdamW. None: JobInputs.default_weight_decay.
     weight_decay: Annotated[float, Meta(ge=0, le=1e6)] | None = None
     # Off because the forecaster bounds its inputs and slopes; set it for a model whose gradient
-    # spikes (journal/small-tables.md).
+    # spikes (journal/design/small-tables.md).
     max_gradient_norm: PositiveFloat | None = None
     # Repeats each shard's first batch in every step, which the DIANA reference needs. It is off
-    # because the model then sees only one batch of the data (journal/diana-reference.md).
+    # because the model then sees only one batch of the data (journal/design/diana-reference.md).
     fixed_batches: bool = False
     # An ISO 8601 time, a local time of day ("06:00") or a duration ("6h").
     deadline: str | None = None
@@ -63,7 +63,7 @@ class TrainingConfig(Section, frozen=True):
     quality_margin: Annotated[float, Meta(ge=0, le=1e6)] = 0.1
     # Stores the validation of every version that is a multiple of this, and the best weights. It
     # is off because the next save waits for each validation; set it for a learning curve,
-    # `export --best` or early stopping (journal/stored-validation.md).
+    # `export --best` or early stopping (journal/design/stored-validation.md).
     validation_interval: PositiveCount | None = None
     # Finish after this many validations in a row that do not improve by more than the delta.
     early_stopping_rounds: PositiveCount | None = None
@@ -77,7 +77,7 @@ class CodingConfig(Section, frozen=True):
     audits: Count | None = None
     # "static" has teams of CodeParameters.holder_count workers that all send. It hides more late
     # senders, but sends several times the bytes; select it to compare
-    # (journal/adaptive-schedule.md).
+    # (journal/design/adaptive-schedule.md).
     schedule: Literal["static", "adaptive"] = "adaptive"
     # Without effect. Stored jobs have it, and job_file.REMOVED_KEYS refuses it.
     placement: Literal["declustered", "repetition"] = "declustered"
@@ -90,15 +90,15 @@ class CodingConfig(Section, frozen=True):
     trusted_audits: bool = True
     # Which relays add a slice: one per site, or one for the whole fleet. "fleet" sends an owner
     # one vector in place of one per site, but sends most messages between sites; select it where
-    # those links are as fast as the ones within a site (journal/sum-routing.md).
+    # those links are as fast as the ones within a site (journal/design/sum-routing.md).
     # "merged" also sends it one vector, and only sums between sites, but adds a hop to each step;
     # it is the default for a large model, and "site" for a small one (JobSpec.routing).
     routing: Routing | None = None
     # Messages of a bundle beyond those that decode it. Each hides one late sender, serves as parity
-    # if it arrives, and costs 1 / stripes more traffic (journal/data-plane.md).
+    # if it arrives, and costs 1 / stripes more traffic (journal/design/data-plane.md).
     spare_senders: Count = 1
     # Whether each coordinator optimizes a third of the slices. None: with several sites or from
-    # 16M parameters. Below that, on one site, the extra hop gains nothing (journal/data-plane.md).
+    # 16M parameters. Below that, on one site, the hop gains nothing (journal/design/data-plane.md).
     shared_optimizer: bool | None = None
 
     @property
@@ -115,7 +115,7 @@ class CompressionConfig(Section, frozen=True):
     prime: Annotated[int, Meta(ge=61, le=4093)] | None = None
     # "diana" cuts the quantization error 22 to 54 times with fixed batches. It is off because it
     # gains nothing with sampled batches and bypasses the relays; turn it on together with
-    # training.fixed_batches (journal/diana-reference.md).
+    # training.fixed_batches (journal/design/diana-reference.md).
     reference: Literal["none", "diana"] = "none"
     # Per weight of the update that workers download. None: JobSpec.update_bits chooses.
     update_bits: Literal[2, 4] | None = None

@@ -1,4 +1,4 @@
-"""The defaults that depend on a job's length and fleet (journal/schedule-and-batch.md).
+"""The defaults that depend on a job's length and fleet (journal/design/schedule-and-batch.md).
 
 They are stored with the job, so a resume with more steps or other workers keeps them.
 """

@@ -18,7 +18,7 @@ PRECISE_PRIME = 4093
 PRECISE_STRIPE_COUNTS = range(3, 9)
 TARGET_SHARD_SAMPLES = 512
 MAX_SHARD_FACTOR = 8
-# Between the measured sizes: "merged" is faster at 200M parameters (journal/sum-routing.md).
+# Between the measured sizes: "merged" is faster at 200M parameters (journal/design/sum-routing.md).
 MIN_MERGED_PARAMETER_COUNT = 64_000_000
 # Bits per parameter that every budget reserves for framing, progress reports and fingerprints.
 CONTROL_BITS = 0.25
@@ -291,7 +291,7 @@ def choose_job_code(config: JobConfig, worker_count: int, padding_ratio: float) 
     """Return choose_code's result, or for a PyTorch model a more precise code with more stripes.
 
     A user's model may have gradients whose size changes a thousandfold between steps. Three
-    stripes of 12 bits resolve them 16 times finer than two of 8 (journal/axis-factors.md).
+    stripes of 12 bits resolve them 16 times finer than two of 8 (journal/design/axis-factors.md).
     """
     coding, compression = config.coding, config.compression
     if not config.model.factory or compression.prime or coding.stripes or coding.copies:

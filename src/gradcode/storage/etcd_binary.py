@@ -19,7 +19,7 @@ PINNED_VERSION = "3.4.16"
 # Later series rename options that etcd_process.py sets, and have not been tested.
 MIN_VERSION, FIRST_UNSUPPORTED_VERSION = (3, 4, 16), (3, 6, 0)
 # A killed member can miss committed transactions (3.5.0 to 3.5.2), or apply some twice after a
-# defragmentation (to 3.5.5). journal/etcd-releases.md lists the other known faults.
+# defragmentation (to 3.5.5). journal/design/etcd-releases.md lists the other known faults.
 INCONSISTENT_VERSIONS = {(3, 5, patch) for patch in range(6)}
 SUPPORTED_VERSIONS = "3.4.16 to 3.4.x or 3.5.6 to 3.5.x"
 VERSION_TIMEOUT_SECONDS = 60

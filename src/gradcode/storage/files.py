@@ -89,7 +89,7 @@ def _flush_gradually(file: BufferedWriter) -> None:
 class FileStore:
     """Paths that occur in every step are strings, because pathlib interns each file name.
 
-    That reallocates a table of 2 MB and fragments the heap (journal/control-log.md).
+    That reallocates a table of 2 MB and fragments the heap (journal/design/control-log.md).
     """
 
     def __init__(self, data_directory: Path) -> None:

@@ -1,6 +1,6 @@
 """Which coordinator should lead, as pure functions. Safety does not depend on the answers.
 
-journal/leader-handover.md has the measurements behind the constants.
+journal/design/leader-handover.md has the measurements behind the constants.
 """
 
 from collections.abc import Mapping

@@ -48,7 +48,7 @@ __all__ = ["BlobUnavailable", "Entry", "Leadership", "LeadershipLost", "Replica"
 T = TypeVar("T")
 REPLICA_COUNT = 3
 # An append takes the GIL about 40 times, and waits this long each time if the caller's loop is
-# busy (journal/append-latency.md).
+# busy (journal/design/append-latency.md).
 GIL_SWITCH_INTERVAL_S = 0.0005
 MAX_FILE_THREAD_COUNT = 128  # Each incoming blob holds a thread, even if its sender is paused.
 
@@ -154,7 +154,7 @@ class Replica:
 
         accept_data_loss lets the replicas recover although two data directories are empty or
         old. It is off because saved entries may then be rolled back; turn it on for one start
-        when those disks are gone for good (journal/replica-recovery.md).
+        when those disks are gone for good (journal/design/replica-recovery.md).
         """
         if (count := len(credentials.cluster.coordinators)) != REPLICA_COUNT:
             raise InputError(f"the cluster has {count} coordinators; it needs {REPLICA_COUNT}")

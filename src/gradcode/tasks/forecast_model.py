@@ -5,19 +5,19 @@ import numpy as np
 from msgspec import Struct
 
 from gradcode.common.hashing import compute_digest
-from gradcode.data.blobs import find_file, read_file, write_file
-from gradcode.data.dataset import decode_document
-from gradcode.data.windows import Windows
+from gradcode.dataset.reader import decode_document
+from gradcode.dataset.windows import Windows
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecast_features import (
+from gradcode.stores.blobs import find_file, read_file, write_file
+from gradcode.tasks.forecaster.features import (
     MIN_RELATIVE_SCALE,
     FeatureSpec,
     build_batch,
     forecast_seasonal_naive,
 )
-from gradcode.tasks.forecast_network import Architecture, Network
+from gradcode.tasks.forecaster.network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
 TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.

@@ -14,22 +14,22 @@ import pyarrow.csv
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from gradcode.calendars.frequency import DAY, Frequency
 from gradcode.common.atomic_files import open_atomically
-from gradcode.data.covariates import normalize_label
-from gradcode.data.dataset import SCHEMA_KEYS, Dataset, find_dataset
-from gradcode.data.forecast_dates import ForecastDates, plan_forecast_dates
-from gradcode.data.frequency import DAY, Frequency
-from gradcode.data.groups import NO_END
-from gradcode.data.partial_periods import PartialPeriodEstimator
-from gradcode.data.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
-from gradcode.data.sources import is_key_set, merge_dataset_config
-from gradcode.data.windows import WindowReader, Windows, merge_windows
+from gradcode.dataset.covariates import normalize_label
+from gradcode.dataset.forecast_dates import ForecastDates, plan_forecast_dates
+from gradcode.dataset.groups import NO_END
+from gradcode.dataset.partial_periods import PartialPeriodEstimator
+from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset
+from gradcode.dataset.windows import WindowReader, Windows, merge_windows
 from gradcode.errors import GradcodeError, InputError
+from gradcode.ingest.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
+from gradcode.ingest.sources import is_key_set, merge_dataset_config
 from gradcode.schema.config import DataConfig
-from gradcode.tasks.forecast_closures import add_earlier_evidence
-from gradcode.tasks.forecast_features import FeatureSpec
 from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
-from gradcode.tasks.forecast_network import Architecture
+from gradcode.tasks.forecaster.closures import add_earlier_evidence
+from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.network import Architecture
 
 # A spreadsheet evaluates a cell that starts with one of these, unless it is a plain number.
 _FORMULA_PATTERN = r"^[=@]|^[+-].*[^0-9.]"

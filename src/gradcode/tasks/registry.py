@@ -5,13 +5,13 @@ from pathlib import Path
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JOB_REVISION, JobInputs, JobSpec
 from gradcode.schema.task import BlobReader, Task
-from gradcode.tasks.forecast_inputs import (
+from gradcode.tasks.forecaster.inputs import (
     MANIFEST_PREFIX,
     list_forecast_blobs,
     prepare_forecast_inputs,
 )
-from gradcode.tasks.forecaster import ForecastTask
-from gradcode.tasks.pytorch_manifest import SCAN_TIMEOUT_SECONDS, list_torch_blobs
+from gradcode.tasks.forecaster.task import ForecastTask
+from gradcode.tasks.pytorch.manifest import SCAN_TIMEOUT_SECONDS, list_torch_blobs
 from gradcode.tasks.task_process import ProcessTask
 
 
@@ -28,7 +28,7 @@ def prepare_inputs(
     """
     if config.model.factory is None:
         return prepare_forecast_inputs(config, work_directory, revision)
-    from gradcode.tasks.pytorch import prepare_torch_inputs
+    from gradcode.tasks.pytorch.inputs import prepare_torch_inputs
 
     return prepare_torch_inputs(config, work_directory, revision, scan_timeout)
 
@@ -42,7 +42,7 @@ def create_local_task(spec: JobSpec, read_blob: BlobReader) -> Task:
     """Like create_task, for a process that serves only this job."""
     if spec.config.model.factory is None:
         return ForecastTask(spec, read_blob)
-    from gradcode.tasks.pytorch import create_torch_task
+    from gradcode.tasks.pytorch.inputs import create_torch_task
 
     return create_torch_task(spec, read_blob)
 

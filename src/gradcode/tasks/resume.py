@@ -8,13 +8,13 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.data.blobs import is_http_url, write_blob
-from gradcode.data.dataset import Dataset, find_dataset, split_state
+from gradcode.dataset.reader import Dataset, find_dataset, split_state
 from gradcode.errors import InputError, StoreUnavailable, UnsupportedTableError
 from gradcode.schema.config import DataConfig, JobConfig
 from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader
-from gradcode.tasks.pytorch_manifest import choose_scan_timeout, keep_factory_file_name
+from gradcode.stores.blobs import is_http_url, write_blob
+from gradcode.tasks.pytorch.manifest import choose_scan_timeout, keep_factory_file_name
 from gradcode.tasks.registry import prepare_inputs
 
 logger = logging.getLogger("gradcode.data")
@@ -26,7 +26,7 @@ class _TaskManifest(Struct):
 
 def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: Path) -> bool:
     """Return whether dataset has the rows of expected, a job's copy; if so, it has been written."""
-    from gradcode.data.prepare import copy_dataset
+    from gradcode.ingest.prepare import copy_dataset
 
     if dataset.manifest.target_count != expected.manifest.target_count:
         return False
@@ -36,7 +36,7 @@ def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: 
 
 def _reproduce_escaped_dataset(expected: Dataset, config: DataConfig, work_directory: Path) -> bool:
     """Return whether the HTTP table gives expected with the partition values of release 0.2.0."""
-    from gradcode.data.prepare import PrepareOptions, prepare_dataset
+    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
 
     if config.path is None or not is_http_url(config.path):
         return False
@@ -97,7 +97,7 @@ def prepare_resumed_inputs(
     dataset = None if stored.inputs.dataset_location else Dataset(digest, read_stored_blob)
     if dataset is None or dataset.manifest.group_starts is not None:
         # The job started on the output of `prepare`, which has other blocks than a job's copy.
-        from gradcode.data.prepare import prepare_dataset
+        from gradcode.ingest.prepare import prepare_dataset
 
         prepared = prepare_dataset(path, str(work_directory), config.data) if path else None
         return prepare_copy() if prepared and prepared.dataset.digest == digest else prepare(config)

@@ -1,7 +1,7 @@
 """The parent's end of the process that runs the code of one PyTorch job.
 
 That code shares no module, generator, thread or exit with its parent or with another job
-(journal/bug-y1-nodes-keep-modules-of-earlier-jobs.md). The parent reads every blob for it.
+(journal/bugs/pytorch/y1-nodes-keep-modules-of-earlier-jobs.md). The parent reads every blob for it.
 """
 
 import os
@@ -30,7 +30,7 @@ from gradcode.errors import GradcodeError
 from gradcode.release import VERSION
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
-from gradcode.tasks.pytorch_manifest import read_initial_weights, read_manifest
+from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
 from gradcode.tasks.task_channel import Channel, ChannelClosed
 
 SERVER_MODULE = "gradcode.nodes.task_server"

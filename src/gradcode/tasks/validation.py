@@ -6,13 +6,13 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from gradcode.data.windows import MAX_VALIDATION_PANELS, WindowReader, Windows, merge_windows
+from gradcode.dataset.windows import MAX_VALIDATION_PANELS, WindowReader, Windows, merge_windows
 from gradcode.schema.quality import BASELINES, TRIMMED_PREFIX
 from gradcode.schema.records import JobRecord
 from gradcode.schema.task import FloatArray, Task, WarmStartTask
-from gradcode.tasks.forecast_effects import CovariateEffects, forecast_covariate_baseline
-from gradcode.tasks.forecast_features import FeatureSpec, forecast_seasonal_naive
-from gradcode.tasks.forecast_outliers import MIN_BURST_LENGTH, find_extreme_runs
+from gradcode.tasks.forecaster.effects import CovariateEffects, forecast_covariate_baseline
+from gradcode.tasks.forecaster.features import FeatureSpec, forecast_seasonal_naive
+from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, find_extreme_runs
 
 WINDOW_PREFIX = "window_"
 # The suffix of the terms of the model's WAPE. There is a term for each series in each window.

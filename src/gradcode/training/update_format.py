@@ -9,7 +9,7 @@ from gradcode.compression.layout import Layout
 from gradcode.schema.job import JobSpec
 
 # Two bits suit weights whose steps and sensitivities are alike. A model with axis factors sends
-# this many weights, and this fraction of all, at 16 bits (journal/update-bits.md).
+# this many weights, and this fraction of all, at 16 bits (journal/design/update-bits.md).
 PRECISE_WEIGHT_COUNT = 1 << 19
 PRECISE_WEIGHT_FRACTION = 0.005
 

@@ -1,7 +1,7 @@
 """Who may connect to a listener, and how often: by source address, then by identity.
 
 A handshake costs the server a millisecond before it knows the peer. So a source address pays for
-its useless connections, and an identity for the rest (journal/quotas.md).
+its useless connections, and an identity for the rest (journal/design/quotas.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Framed, mutually authenticated connections.
 
 A connection drives its control socket from the event loop's readiness callbacks, because the
-loop's own TLS transport keeps about 20 times more memory for each (journal/transport.md).
+loop's own TLS transport keeps about 20 times more memory for each (journal/design/transport.md).
 Large payloads bypass that socket and the loop, on the connection's streams.
 """
 

@@ -1,7 +1,7 @@
 """TLS 1.3 sessions on the system's OpenSSL.
 
 The ssl module cannot update keys, and it makes system calls and releases the interpreter lock for
-each 16 KiB record. Here a whole payload is one call (journal/transport.md).
+each 16 KiB record. Here a whole payload is one call (journal/design/transport.md).
 """
 
 import errno

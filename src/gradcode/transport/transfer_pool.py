@@ -1,7 +1,7 @@
 """The threads that encrypt, decrypt and move the payloads of all connections of a process.
 
 They never take the interpreter lock. The event loop starts a transfer and learns of its end from a
-pipe, whatever the number of packets in between (journal/bulk-streams.md).
+pipe, whatever the number of packets in between (journal/design/bulk-streams.md).
 """
 
 import asyncio

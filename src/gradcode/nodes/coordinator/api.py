@@ -14,10 +14,10 @@ from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError, StoreUnavailable
-from gradcode.history.jobs import read_job_status, read_ledger
-from gradcode.history.reader import read_input_blob, read_records, restore_weights
-from gradcode.history.retention import check_upload_space
-from gradcode.history.validation import read_best_weights, read_validations
+from gradcode.jobs.catalog import read_job_status, read_ledger
+from gradcode.jobs.reader import read_input_blob, read_records, restore_weights
+from gradcode.jobs.retention import check_upload_space
+from gradcode.jobs.validation import read_best_weights, read_validations
 from gradcode.nodes.coordinator.authorization import PING_PATH, Authorizer, get_request_identity
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.pki.credentials import AUTHORITY_NAME

@@ -1,7 +1,7 @@
 """Computes a leader's audits in child processes.
 
 Audit threads compete with the leader's event loop for the interpreter lock, and those of a PyTorch
-model take turns (journal/small-steps.md). A child is only an accelerator: whatever it cannot
+model take turns (journal/design/small-steps.md). A child is only an accelerator: whatever it cannot
 compute, the calling thread computes itself.
 """
 
@@ -23,12 +23,12 @@ from gradcode.common.limits import get_available_memory
 from gradcode.common.model_process import map_memory
 from gradcode.common.parallel import ComputationCancelled, cancel_on, get_cancellation
 from gradcode.common.spans import measure_span
-from gradcode.data.blobs import has_remote_dataset
 from gradcode.errors import GradcodeError
 from gradcode.nodes.audit_process import AuditProcess, JoinRequest
 from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, Task
+from gradcode.stores.blobs import has_remote_dataset
 from gradcode.tasks.registry import create_local_task
 from gradcode.tasks.task_process import ProcessTask
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult

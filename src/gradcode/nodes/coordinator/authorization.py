@@ -5,7 +5,7 @@ import asyncio
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from gradcode.history.reader import decode_entry
+from gradcode.jobs.reader import decode_entry
 from gradcode.pki.credentials import AUTHORITY_NAME, Identity, get_peer_identity
 from gradcode.pki.revocation_copy import RevocationCopy
 from gradcode.schema.ledger import LEADER_HEADER

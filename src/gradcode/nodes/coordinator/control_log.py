@@ -1,13 +1,13 @@
 """Stores the control state so that replaced workers add no entry to the control stream.
 
 The groups are a note, which is overwritten. The key generations, which followers need too, are a
-stream of changes (journal/control-log.md).
+stream of changes (journal/design/control-log.md).
 """
 
 import msgspec
 from msgspec.structs import replace
 
-from gradcode.history.reader import decode_entry
+from gradcode.jobs.reader import decode_entry
 from gradcode.schema.records import CONTROL_STREAM, KEY_STREAM, RECORD_FORMAT, ControlState
 from gradcode.storage.entry import MAX_BODY_SIZE
 from gradcode.storage.replica import Leadership, Replica

@@ -9,7 +9,7 @@ from random import Random, SystemRandom
 import msgspec
 
 from gradcode.common.parallel import get_thread_count
-from gradcode.history.reader import HistoryError, restore_checkpoint
+from gradcode.jobs.reader import HistoryError, restore_checkpoint
 from gradcode.nodes.coordinator.audit_pool import count_audit_processes
 from gradcode.nodes.coordinator.control_log import ControlLog
 from gradcode.nodes.coordinator.staging import PayloadStager

@@ -1,7 +1,7 @@
 """The leader's work around jobs: the queue, stored validations and the quality verdict.
 
 Everything that is due follows from the saved state, so the next leader continues it.
-journal/job-queue.md and journal/stored-validation.md give the reasons.
+journal/design/job-queue.md and journal/design/stored-validation.md give the reasons.
 """
 
 import asyncio
@@ -17,11 +17,10 @@ import msgspec
 from msgspec.structs import replace
 
 from gradcode.common.parallel import cancel_on
-from gradcode.data.blobs import has_remote_dataset
 from gradcode.errors import GradcodeError, InputError, find_store_error
-from gradcode.history import queue
-from gradcode.history.jobs import JobIndex
-from gradcode.history.validation import (
+from gradcode.jobs import queue
+from gradcode.jobs.catalog import JobIndex
+from gradcode.jobs.validation import (
     RANKING_METRICS,
     create_validation_record,
     decide_early_stop,
@@ -42,6 +41,7 @@ from gradcode.schema.records import (
 )
 from gradcode.storage.entry import get_index
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
+from gradcode.stores.blobs import has_remote_dataset
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.numerics import TrainingState
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from gradcode.common.formatting import truncate_message
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.queue import remove_job
-from gradcode.history.reader import check_checkpoint, decode_entry
+from gradcode.jobs.queue import remove_job
+from gradcode.jobs.reader import check_checkpoint, decode_entry
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
 from gradcode.nodes.coordinator.recorder import TimelineRecorder

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.jobs import JobIndex, read_ledger
-from gradcode.history.queue import check_control_size, check_job_name
-from gradcode.history.reader import decode_entry
+from gradcode.jobs.catalog import JobIndex, read_ledger
+from gradcode.jobs.queue import check_control_size, check_job_name
+from gradcode.jobs.reader import decode_entry
 from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.coordinator.api import serve_api
 from gradcode.nodes.coordinator.control_log import ControlLog, KeyGenerations

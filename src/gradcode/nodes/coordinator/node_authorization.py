@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from gradcode.errors import GradcodeError
-from gradcode.history.reader import decode_entry
+from gradcode.jobs.reader import decode_entry
 from gradcode.nodes.coordinator.control_log import KeyGenerations
 from gradcode.schema.records import CONTROL_STREAM, KEY_STREAM, ControlState
 from gradcode.storage.copier import run_all

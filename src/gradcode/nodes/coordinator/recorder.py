@@ -10,8 +10,8 @@ import psutil
 from msgspec.structs import replace
 
 from gradcode.common.formatting import format_duration
-from gradcode.history.reader import decode_entry
-from gradcode.history.timeline import TimelineEntry, read_timeline
+from gradcode.jobs.reader import decode_entry
+from gradcode.jobs.timeline import TimelineEntry, read_timeline
 from gradcode.monitoring.observer import JobObserver
 from gradcode.nodes.coordinator.profiler import sample_steps
 from gradcode.nodes.coordinator.span_collector import SpanCollector

@@ -16,19 +16,18 @@ from pathlib import Path
 from gradcode.common.atomic_files import write_atomically
 from gradcode.common.hashing import compute_object_digest
 from gradcode.common.parallel import cancel_on
-from gradcode.data.blobs import open_input_reader
 from gradcode.errors import GradcodeError, InputError
-from gradcode.history.export_archive import create_archive_chunks
-from gradcode.history.inputs import list_export_inputs, list_training_inputs
-from gradcode.history.jobs import JobIndex
-from gradcode.history.queue import MAX_CLOCK_SKEW_SECONDS, MAX_UPLOAD_SECONDS, list_open_uploads
-from gradcode.history.reader import (
+from gradcode.jobs.catalog import JobIndex
+from gradcode.jobs.export_archive import create_archive_chunks
+from gradcode.jobs.inputs import list_export_inputs, list_training_inputs
+from gradcode.jobs.queue import MAX_CLOCK_SKEW_SECONDS, MAX_UPLOAD_SECONDS, list_open_uploads
+from gradcode.jobs.reader import (
     RETENTION_CAUSES,
     HistoryError,
     read_input_blob,
     restore_version,
 )
-from gradcode.history.retention import (
+from gradcode.jobs.retention import (
     check_disk_space,
     find_first_kept_index,
     list_reclaimable_jobs,
@@ -49,6 +48,7 @@ from gradcode.storage.retention import (
     merge_peer_usages,
 )
 from gradcode.storage.rules import RetentionRules
+from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import list_blobs
 from gradcode.training.chain import encode_checkpoint
 from gradcode.training.numerics import Numerics

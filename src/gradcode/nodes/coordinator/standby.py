@@ -23,7 +23,7 @@ import numpy as np
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError
-from gradcode.history.reader import apply_entry, decode_entry, read_input_blob, restore_checkpoint
+from gradcode.jobs.reader import apply_entry, decode_entry, read_input_blob, restore_checkpoint
 from gradcode.nodes.coordinator.audit_pool import OffloadingJobResources
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.probe import check_coordinator, compute_probe

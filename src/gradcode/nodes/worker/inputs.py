@@ -10,14 +10,14 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer
-from gradcode.data.blobs import create_store_error, has_remote_dataset, open_input_reader
-from gradcode.data.circuit_breaker import CircuitBreaker
-from gradcode.data.disk_cache import open_block_cache
 from gradcode.errors import find_store_error
 from gradcode.protocol.buffers import BlobCache
 from gradcode.redaction import MASK
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader
+from gradcode.stores.blobs import create_store_error, has_remote_dataset, open_input_reader
+from gradcode.stores.circuit_breaker import CircuitBreaker
+from gradcode.stores.disk_cache import open_block_cache
 
 logger = logging.getLogger(__name__)
 Result = TypeVar("Result")

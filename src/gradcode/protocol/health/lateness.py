@@ -1,7 +1,7 @@
 """Lateness is relative to peers: an operation is late only once most of its cohort has finished.
 
 Every deadline follows from a quantile that a minority of slow or lying nodes cannot move, and from
-times that the observer has measured itself. journal/data-plane.md has the choice of the factors.
+times that the observer has measured itself. journal/design/data-plane.md explains the factors.
 """
 
 from collections import deque

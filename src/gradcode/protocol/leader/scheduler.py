@@ -99,7 +99,7 @@ def select_contributors(
     """Return the members of the team that compute the bundle first.
 
     A trusted bundle needs no signers, so further copies would only compete for cores that the
-    workers share (journal/stand-in.md). The idle members rotate, so each one's results are checked.
+    workers share (journal/design/stand-in.md). Idle members rotate, so each one is checked.
     """
     team, spec = bundle.team, step.spec
     if spec.config.coding.schedule == "static" or not trusted.issuperset(bundle.shards):

@@ -9,7 +9,7 @@ import numpy as np
 from gradcode.client import Client
 from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
-from gradcode.history.reader import decode_entry
+from gradcode.jobs.reader import decode_entry
 from gradcode.schema.records import (
     CONTROL_STREAM,
     KEY_STREAM,

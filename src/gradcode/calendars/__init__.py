@@ -1,0 +1,1 @@
+"""Frequencies, timestamps and the inference of a table's calendar. No I/O."""

@@ -1,0 +1,164 @@
+"""Timestamps, and the summary of a table's timestamps from which its calendar is inferred.
+
+A timestamp is one int64 that holds a clock time as written and its UTC offset, if it has one.
+Timestamps sort by clock time.
+"""
+
+import zlib
+from collections.abc import Sequence
+from typing import TypeVar
+
+import numpy as np
+from msgspec import UNSET, Struct, msgpack
+
+from gradcode.calendars.frequency import DAY, HOUR, Frequency, IntegerArray
+from gradcode.errors import InputError
+
+SAMPLE_SERIES_COUNT = 64
+SAMPLE_TIME_COUNT = 256
+_OFFSET_CODE_COUNT = 4096
+_ZERO_OFFSET_CODE = _OFFSET_CODE_COUNT // 2  # Code 0 is a time without an offset.
+# By data.frequency, in seconds. Fine enough to tell whether a period is complete.
+_RESOLUTIONS = {"minute": 60, "hour": 600, "day": HOUR}
+
+Integers = TypeVar("Integers", int, IntegerArray)
+
+
+def pack_timestamps(clock_times: Integers, utc_offsets: Integers | None = None) -> Integers:
+    codes = 0 if utc_offsets is None else utc_offsets // 60 + _ZERO_OFFSET_CODE
+    return clock_times * _OFFSET_CODE_COUNT + codes
+
+
+def get_clock_times(timestamps: IntegerArray) -> IntegerArray:
+    return timestamps // _OFFSET_CODE_COUNT
+
+
+def get_utc_offsets(timestamps: IntegerArray, default: int) -> IntegerArray:
+    codes = timestamps % _OFFSET_CODE_COUNT
+    return np.where(codes == 0, default, (codes - _ZERO_OFFSET_CODE) * 60)
+
+
+def convert_to_instants(timestamps: IntegerArray) -> IntegerArray:
+    """Return the seconds since the epoch. A time without an offset counts as UTC."""
+    return get_clock_times(timestamps) - get_utc_offsets(timestamps, 0)
+
+
+def list_utc_offsets(timestamps: IntegerArray) -> IntegerArray:
+    return np.unique(get_utc_offsets(timestamps[timestamps % _OFFSET_CODE_COUNT != 0], 0))
+
+
+def round_timestamps(timestamps: IntegerArray, frequency_name: str | None) -> IntegerArray:
+    """Round down to a resolution that bounds the number of distinct values."""
+    if frequency_name is None:
+        return timestamps
+    remainders = get_clock_times(timestamps) % _RESOLUTIONS.get(frequency_name, DAY)
+    return timestamps - remainders * _OFFSET_CODE_COUNT
+
+
+def convert_to_times(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
+    times, reference = get_clock_times(timestamps), frequency.utc_offset
+    if reference is UNSET:
+        return times
+    return times - frequency.round_shifts(get_utc_offsets(timestamps, reference) - reference)
+
+
+def find_stop_instant(timestamps: IntegerArray, frequency: Frequency, stop_time: int) -> int:
+    """Return the instant at which the times before stop_time end, in the zones of timestamps."""
+    if not len(timestamps):
+        return stop_time
+    times, instants = convert_to_times(timestamps, frequency), convert_to_instants(timestamps)
+    westernmost_stop = stop_time + int((instants - times).max())
+    if times.min() < stop_time:
+        return westernmost_stop
+    return min(westernmost_stop, int(instants.min()))
+
+
+def compute_time_indices(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
+    return frequency.compute_indices(convert_to_times(timestamps, frequency))
+
+
+def compute_shifts(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
+    if frequency.utc_offset is not UNSET:
+        return get_utc_offsets(timestamps, frequency.utc_offset) - frequency.utc_offset
+    times = get_clock_times(timestamps)
+    return times - frequency.compute_times(frequency.compute_indices(times))
+
+
+def restore_timestamps(
+    indices: IntegerArray, shifts: IntegerArray, frequency: Frequency
+) -> IntegerArray:
+    offsets = None if frequency.utc_offset is UNSET else frequency.utc_offset + shifts
+    return pack_timestamps(
+        frequency.compute_times(indices) + frequency.round_shifts(shifts), offsets
+    )
+
+
+def fill_utc_offsets(timestamps: IntegerArray, other_timestamps: IntegerArray) -> IntegerArray:
+    """Give those of timestamps that have no offset the earliest one in either array."""
+    known = np.union1d(timestamps, other_timestamps) % _OFFSET_CODE_COUNT
+    code = known[np.argmax(known != 0)]
+    return np.where(timestamps % _OFFSET_CODE_COUNT == 0, timestamps + code, timestamps)
+
+
+def restore_utc_offsets(
+    timestamps: IntegerArray, frequency: Frequency, written_timestamps: IntegerArray
+) -> IntegerArray:
+    """Return timestamps, which frequency stored by clock time, with the offsets that they had."""
+    indices = compute_time_indices(written_timestamps, frequency)
+    keys = np.unique(indices * _OFFSET_CODE_COUNT + written_timestamps % _OFFSET_CODE_COUNT)
+    first_keys = compute_time_indices(timestamps, frequency) * _OFFSET_CODE_COUNT
+    starts, stops = keys.searchsorted([first_keys, first_keys + _OFFSET_CODE_COUNT])
+    if (is_unknown := stops - starts != 1).any():
+        [time] = frequency.format_times(get_clock_times(timestamps[is_unknown][:1]))
+        raise InputError(
+            "with this table, times count as instants, but the dataset has not stored which UTC "
+            f"offset each row of {time} had; prepare the dataset again from all tables"
+        )
+    return pack_timestamps(get_clock_times(timestamps)) + keys[starts] % _OFFSET_CODE_COUNT
+
+
+class TimeSummary(Struct, frozen=True):
+    """A function of the set of rows, whatever their order and their split into files."""
+
+    timestamps: IntegerArray  # Sorted and distinct.
+    target_timestamps: IntegerArray  # Those of rows that have a target.
+    # The latest SAMPLE_TIME_COUNT timestamps of the SAMPLE_SERIES_COUNT series with the lowest
+    # hashes, sorted by hash and then by timestamp.
+    sample_hashes: IntegerArray
+    sample_timestamps: IntegerArray
+
+    def list_arrays(self) -> list[IntegerArray]:
+        return [self.timestamps, self.target_timestamps, self.sample_hashes, self.sample_timestamps]
+
+
+def find_target_range(summary: TimeSummary, frequency_name: str | None) -> tuple[int, int]:
+    """Return bounds on the instants of the targets before round_timestamps."""
+    instants = convert_to_instants(summary.target_timestamps)
+    resolution = _RESOLUTIONS.get(frequency_name, DAY) if frequency_name else 1
+    return int(instants.min()), int(instants.max()) + resolution - 1
+
+
+def merge_time_summaries(summaries: Sequence[TimeSummary]) -> TimeSummary:
+    arrays = zip(*(summary.list_arrays() for summary in summaries), strict=True)
+    timestamps, target_timestamps, hashes, sample = map(np.concatenate, arrays)
+    is_kept = hashes <= np.unique(hashes)[:SAMPLE_SERIES_COUNT].max(initial=0)
+    order = np.flatnonzero(is_kept)[np.lexsort((sample[is_kept], hashes[is_kept]))]
+    hashes, sample = hashes[order], sample[order]
+    is_new = np.ones(len(hashes), bool)
+    is_new[1:] = (hashes[1:] != hashes[:-1]) | (sample[1:] != sample[:-1])
+    hashes, sample = hashes[is_new], sample[is_new]
+    stops = np.searchsorted(hashes, hashes, side="right")
+    is_recent = stops - np.arange(len(hashes)) <= SAMPLE_TIME_COUNT
+    return TimeSummary(
+        np.unique(timestamps), np.unique(target_timestamps), hashes[is_recent], sample[is_recent]
+    )
+
+
+def encode_time_summary(summary: TimeSummary) -> bytes:
+    deltas = [np.diff(array, prepend=0).astype("<i8").tobytes() for array in summary.list_arrays()]
+    return zlib.compress(msgpack.encode(deltas))
+
+
+def decode_time_summary(data: bytes) -> TimeSummary:
+    deltas = msgpack.decode(zlib.decompress(data), type=list[bytes])
+    return TimeSummary(*(np.frombuffer(array, "<i8").cumsum() for array in deltas))

@@ -1,0 +1,455 @@
+"""Turns a table into a prepared dataset, or appends it to one, in bounded memory.
+
+The stages are scan, write and commit; ingest/split_prepare.py runs them on several machines. The
+result depends on the set of rows, not on their format, their order or their split into appends.
+"""
+
+import logging
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import numpy as np
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
+
+from gradcode.calendars.calendar_check import check_absent_dates, check_shifted_dates
+from gradcode.calendars.calendar_inference import (
+    TimestampError,
+    extend_frequency,
+    infer_frequency,
+    keep_clock_times,
+    match_frequency,
+)
+from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.calendars.time_range import check_outliers, find_incomplete_periods
+from gradcode.calendars.timestamps import (
+    TimeSummary,
+    convert_to_instants,
+    decode_time_summary,
+    encode_time_summary,
+    fill_utc_offsets,
+    find_stop_instant,
+    find_target_range,
+    get_clock_times,
+    merge_time_summaries,
+)
+from gradcode.common.limits import get_available_memory
+from gradcode.common.parallel import get_core_count
+from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
+from gradcode.dataset.groups import NO_START
+from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, Pointer
+from gradcode.dataset.pointer_file import PointerFile, lock_dataset
+from gradcode.dataset.reader import Dataset, read_pointer
+from gradcode.errors import InputError
+from gradcode.ingest import added_files
+from gradcode.ingest.added_files import AddedFile
+from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
+from gradcode.ingest.repeated_rows import IdenticalFiles, find_equal_downloads, skip_repeated_rows
+from gradcode.ingest.row_sources import DatasetSource, RowSource, TableSource
+from gradcode.ingest.similar_ids import report_similar_ids
+from gradcode.ingest.sources import is_key_set, merge_dataset_config
+from gradcode.ingest.table_scan import Part, TableScanner, TableSummary, describe_timestamp_error
+from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import is_remote_location, open_blob_reader, read_chunks, write_chunks
+from gradcode.tables.chunks import list_conventions
+from gradcode.tables.conventions import EarlierColumn, update_earlier_column
+from gradcode.tables.table_columns import UNAMBIGUOUS_TIME_COLUMNS
+from gradcode.tables.table_files import list_table_files
+
+logger = logging.getLogger("gradcode.data")
+MEMORY_PER_CORE = 256 << 20
+MEMORY_FRACTION = 0.25  # Of the available memory.
+
+
+class PrepareOptions(Struct, frozen=True):
+    appends: bool = False
+    replaces_values: bool = False  # Under data.duplicates = "sum", in place of adding them.
+    identical_files: IdenticalFiles = "error"
+    memory_limit: int | None = None  # Bytes for the rows that are sorted at once.
+    frequency: Frequency | None = None  # The interval and the slots that the table must have.
+    expects_appends: bool = True  # False: the longest blocks, whatever the number of groups.
+    prunes_blobs: bool = False  # Of earlier states, after the commit.
+    is_parallel_stage: bool = False  # --scan or --write, beside the other parts of that stage.
+    explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
+    earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
+    earlier_time_format: str | None = None  # For a table whose times all fit it.
+    keeps_escapes: bool = False  # As in TableFile.
+
+    def choose_memory_limit(self) -> int:
+        available_size = int(MEMORY_FRACTION * get_available_memory())
+        return self.memory_limit or min(MEMORY_PER_CORE * get_core_count(), available_size)
+
+
+class PreparedTable(Struct, frozen=True):
+    dataset: Dataset
+    file_count: int
+    row_count: int
+    column_names: list[str]  # The id, time and target columns as the table spells them.
+    pointer: Pointer
+    pruned_blob_count: int = 0
+
+    def list_blobs(self) -> list[str]:
+        return [*self.dataset.list_blobs(), *self.pointer.time_summary, *self.pointer.file_lists]
+
+
+def convert_dataset(
+    source: DatasetSource, plan: WritePlan, memory_limit: int, scanned: TableSummary | None = None
+) -> Dataset:
+    """Write the rows of source in the current format, with the frequency of plan."""
+    summary = scanned or TableScanner(source, plan.config, 0).scan_table((), Part())
+    part = PartWriter(source, summary, None, plan).write_part(Part(), memory_limit)
+    return write_manifest([part], plan)
+
+
+def adapt_dataset(dataset: Dataset, expected: Frequency, location: str) -> Dataset:
+    """Return dataset with the slots of expected, written to location if it has others."""
+    config, frequency = dataset.manifest.config, dataset.manifest.frequency
+    if frequency.slots == expected.slots:
+        return dataset
+    summary = TableScanner(DatasetSource(dataset), config, 0).scan_table((), Part())
+    try:
+        new_frequency = match_frequency(summary.decode_times(), config, expected)
+    except TimestampError as error:
+        raise InputError(_describe_dataset_error(error)) from error
+    if new_frequency.slots == expected.slots:
+        return copy_dataset(dataset, new_frequency, location, summary)
+    copy = copy_dataset(dataset, replace(new_frequency, slots=expected.slots), location)
+    logger.warning(
+        "Left out the times of the week that the model was trained without: %d targets, and %d "
+        "series that have no others. A new training includes them.",
+        dataset.manifest.target_count - copy.manifest.target_count,
+        dataset.manifest.series_count - copy.manifest.series_count,
+    )
+    return copy
+
+
+def copy_dataset(
+    dataset: Dataset, new_frequency: Frequency, location: str, summary: TableSummary | None = None
+) -> Dataset:
+    """Write dataset to location with new_frequency and the longest blocks."""
+    config, frequency = dataset.manifest.config, dataset.manifest.frequency
+    indices = np.array(dataset.manifest.incomplete_indices, np.int64)
+    new_indices = new_frequency.compute_indices(frequency.compute_times(indices))
+    is_first = indices < dataset.manifest.start
+    first, last = (next(iter(new_indices[mask].tolist()), None) for mask in (is_first, ~is_first))
+    plan = WritePlan(location, config, new_frequency, first, last)
+    memory_limit = PrepareOptions().choose_memory_limit()
+    return convert_dataset(
+        DatasetSource(dataset, calendar=new_frequency), plan, memory_limit, summary
+    )
+
+
+def _describe_dataset_error(error: TimestampError) -> str:
+    time = get_clock_times(np.array([error.timestamp])).astype("datetime64[s]")[0]
+    return f"the dataset's time {time} {error}"
+
+
+class Preparation:
+    """The stages of one prepare. A stage on one machine needs only the results of earlier ones."""
+
+    def __init__(
+        self,
+        table: str,
+        location: str,
+        config: DataConfig,
+        options: PrepareOptions,
+        resources: ExitStack,
+    ) -> None:
+        self._table, self.location, self.options = table, location, options
+        self._resources, self.memory_limit = resources, options.choose_memory_limit()
+        self._pointer_file: PointerFile | None = None
+        self._base_times: TimeSummary | None = None
+        self.base = None
+        if options.appends:
+            if read_pointer(location, is_expected=True) is None:
+                raise InputError(f"--append needs a prepared dataset at {location}")
+            self.base = Dataset(self.old_pointer.manifest, open_blob_reader(location))
+            config = _merge_append_config(self.base, config, options)
+            if not config.max_gap_days:
+                config = replace(config, max_gap_days=self.old_pointer.max_gap_days)
+            config = _inherit_integer_format(config, self.base.manifest.frequency)
+        self.config = config
+        directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
+        self.files = list_table_files(table, config, Path(directory), location)
+        if self.base and not is_key_set(config, "encoding", options.explicit_keys):
+            encoding = self.old_pointer.encoding
+            self.files = [replace(file, other_encoding=encoding) for file in self.files]
+        # Without records_time_format, an earlier release began the dataset.
+        if options.keeps_escapes or (self.base and not self.old_pointer.records_time_format):
+            self.files = [replace(file, keeps_escapes=True) for file in self.files]
+        time_format = self._list_earlier_columns()[0].convention
+        self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
+        self.source: RowSource = TableSource(self.files, config)
+        self._base_scan: tuple[DatasetSource, TableSummary] | None = None
+        self._file_records: list[AddedFile] = []
+
+    def _open_pointer_file(self) -> PointerFile:
+        """The first call takes the lock. It precedes every read and write of a blob."""
+        if self._pointer_file is None:
+            if self.options.expects_appends and not is_remote_location(self.location):
+                lock = lock_dataset(self.location, is_exclusive=not self.options.is_parallel_stage)
+                self._resources.enter_context(lock)
+            self._pointer_file = PointerFile(self.location, is_expected=self.options.appends)
+        return self._pointer_file
+
+    @property
+    def old_pointer(self) -> Pointer:
+        """The state of the location that the commit will replace."""
+        return self._open_pointer_file().decode_pointer()
+
+    def _read_base_times(self, base: Dataset) -> TimeSummary:
+        if self._base_times is None:
+            if digests := list(self.old_pointer.time_summary):
+                data = read_chunks(base.read_blob, digests)
+            else:
+                scanner = TableScanner(DatasetSource(base), self.config, 0)
+                data = scanner.scan_table((), Part()).time_summary
+            self._base_times = decode_time_summary(data)
+        return self._base_times
+
+    def _find_last_converted_time(self) -> int | None:
+        if self.base and self.base.manifest.format_version == 1:
+            return int(get_clock_times(self._read_base_times(self.base).target_timestamps)[-1])
+        return self.old_pointer.last_converted_time if self.base else None
+
+    def _list_earlier_columns(self) -> list[EarlierColumn]:
+        column_count = len(list_conventions(self.config))
+        if self.base is None:
+            number_column = EarlierColumn(self.options.earlier_decimal_mark)
+            return [
+                EarlierColumn(self.options.earlier_time_format),
+                *[number_column] * (column_count - 1),
+            ]
+        times = get_clock_times(self._read_base_times(self.base).target_timestamps)
+        pointer, (first_day, last_day) = self.old_pointer, (times[[0, -1]] // DAY).tolist()
+        unknown_days = range(0) if pointer.records_time_format else range(first_day, last_day + 1)
+        return [
+            EarlierColumn(convention, index in pointer.mixed_columns, last_day, unknown_days)
+            for index, convention in enumerate(pointer.conventions or [None] * column_count)
+        ]
+
+    def scan_part(self, scanner: TableScanner, part: Part) -> TableSummary:
+        return scanner.scan_table(self._list_earlier_columns(), part)
+
+    def _scan_base(
+        self, base: Dataset, frequency: Frequency, summary: TableSummary
+    ) -> tuple[DatasetSource, TableSummary]:
+        """Return the rows of base, to be written with frequency and the rows of summary."""
+        if self._base_scan is None:
+            timestamps = None
+            if base.manifest.frequency.utc_offset is UNSET and frequency.utc_offset is not UNSET:
+                # Format 1 stored no offsets, so its rows continue into the first that has one.
+                timestamps = fill_utc_offsets(
+                    self._read_base_times(base).timestamps, summary.decode_times().timestamps
+                )
+            source = DatasetSource(base, timestamps)
+            self._base_scan = source, TableScanner(source, self.config, 0).scan_table((), Part())
+        return self._base_scan
+
+    def _check_id_column(self, base: Dataset, summary: TableSummary) -> None:
+        """The series of a table without an id column is named after its target."""
+        name, file = self.config.target_column, self.source.file_names[summary.splits[0].key[0]]
+        if not summary.column_names[0] and name not in base.list_series_ids():
+            raise InputError(f"{file} has no id column, but the tables of the dataset have one")
+
+    def _find_group_starts(self, summary: TableSummary, frequency: Frequency) -> GroupStarts:
+        """Return Manifest.group_starts for the rows of the table and of the dataset before it."""
+
+        def convert_to_indices(starts: GroupStarts) -> GroupStarts:
+            keys = [key for key, timestamp in starts.items() if timestamp != NO_START]
+            # Without its UTC offset, the least timestamp has the least index.
+            times = get_clock_times(np.array([starts[key] for key in keys], np.int64))
+            return dict(zip(keys, frequency.compute_indices(times).tolist(), strict=True))
+
+        parts = [convert_to_indices(summary.group_starts)]
+        if base := self.base:
+            base_starts = base.manifest.group_starts
+            if base_starts is None or base.manifest.frequency != frequency:
+                base_starts = convert_to_indices(
+                    self._scan_base(base, frequency, summary)[1].group_starts
+                )
+            parts.append(base_starts)
+        return select_earliest_starts(merge_group_starts(parts))
+
+    def plan_dataset(self, summary: TableSummary) -> tuple[WritePlan, TimeSummary]:
+        """Choose the calendar. Also return the times of the table and of the dataset before it."""
+        config, expected = self.config, self.options.frequency
+        if not summary.splits:
+            raise InputError(f"{self._table} has no data rows")
+        times = new_times = summary.decode_times()
+        try:
+            if self.base:
+                self._check_id_column(self.base, summary)
+                times = merge_time_summaries([self._read_base_times(self.base), new_times])
+            check_outliers(times, config)
+            if self.base:
+                stored = self.base.manifest.frequency
+                frequency = extend_frequency(new_times, times, config, stored)
+                frequency = keep_clock_times(frequency, stored, self._read_base_times(self.base))
+            elif expected:
+                frequency = match_frequency(times, config, expected)
+            else:
+                frequency = infer_frequency(times, config)
+        except TimestampError as error:
+            message = describe_timestamp_error(error, self.source, summary, config)
+            raise InputError(message or _describe_dataset_error(error)) from error
+        # An append that keeps the calendar is not refused for the rows of earlier nights.
+        if config.frequency is None and not (
+            self.base and self.base.manifest.frequency == frequency
+        ):
+            check_shifted_dates(times, frequency)
+            if config.missing == "mask" and not expected:
+                check_absent_dates(times, frequency)
+        first, last = find_incomplete_periods(
+            times, frequency, config, self._find_last_converted_time()
+        )
+        options = self.options
+        starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
+        is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
+        settings = options.replaces_values, starts, is_exclusive
+        return WritePlan(self.location, config, frequency, first, last, *settings), times
+
+    def _list_earlier_files(
+        self, files: list[AddedFile], summary: TableSummary
+    ) -> tuple[list[AddedFile], list[AddedFile]]:
+        """Return the records that files are compared with, and those that the commit keeps."""
+        if self.base is None:
+            return [], []
+        first, last = find_target_range(self._read_base_times(self.base), self.config.frequency)
+        if stored := added_files.read_added_files(self.location, self.old_pointer.file_lists):
+            records = added_files.upgrade_added_files(stored, files, (first, last))
+            # Release 0.2.0 recorded only its own files when it converted format 1.
+            has_unknown_rows = sum(f.row_count for f in stored) < self.base.manifest.target_count
+            if has_unknown_rows and all(file.name and not file.path for file in stored):
+                records.insert(0, added_files.create_unknown_record(first, last))
+            return records, records
+        # Format 1 has only the start of its last period. The first append shows where its rows end.
+        frequency, stop = self.base.manifest.frequency, last + 1
+        timestamps = summary.decode_times().target_timestamps
+        if self.config.frequency:
+            stop = int(frequency.compute_times(np.array([self.base.manifest.end]))[0])
+            stop = find_stop_instant(timestamps, frequency, stop)
+        instants = convert_to_instants(timestamps)
+        kept_stop = int(instants[instants > last].min(initial=stop))
+        kept_record = added_files.create_unknown_record(first, max(last, kept_stop - 1))
+        return [added_files.create_unknown_record(first, stop - 1)], [kept_record]
+
+    def drop_repeated_files(self, summary: TableSummary) -> TableSummary:
+        """Return summary without the rows that the dataset already sums, and record its files."""
+        if self.config.duplicates != "sum":
+            return summary
+        files = added_files.list_added_files(summary.splits, self.files)
+        new_files = list(files.values())
+        earlier_files, records = self._list_earlier_files(new_files, summary)
+        decided_files = [] if self.options.replaces_values else earlier_files
+        copies = find_equal_downloads(files, decided_files, self.options.identical_files)
+        splits = [split for split in summary.splits if split.key[0] not in copies]
+        if self.base and not self.options.replaces_values:
+            splits, new_files = skip_repeated_rows(
+                self.source, splits, files, earlier_files, self.options.identical_files, self.base
+            )
+        self._file_records = list(dict.fromkeys([*records, *new_files]))
+        return replace(summary, splits=splits)
+
+    def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
+        """Return the writer of the new files. A base of another calendar or format is rewritten."""
+        self._open_pointer_file()
+        base = self.base
+        if base and (
+            base.manifest.format_version != DATASET_FORMAT_VERSION
+            or base.manifest.frequency != plan.frequency
+        ):
+            source, base_summary = self._scan_base(base, plan.frequency, summary)
+            base = convert_dataset(source, plan, self.memory_limit, base_summary)
+        return PartWriter(self.source, summary, base, plan)
+
+    def commit_dataset(
+        self,
+        summary: TableSummary,
+        plan: WritePlan,
+        times: TimeSummary,
+        parts: Sequence[PartSummary],
+    ) -> PreparedTable:
+        """summary is the result of drop_repeated_files."""
+        pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
+        if any(group.has_invisible_characters for part in parts for group in part.groups):
+            report_similar_ids(dataset.list_series_ids())
+        columns = [
+            update_earlier_column(column, [split.conventions[index] for split in summary.splits])
+            for index, column in enumerate(self._list_earlier_columns())
+        ]
+        encoding = self.config.encoding if is_key_set(self.config, "encoding", ()) else None
+        pointer = Pointer(
+            DATASET_FORMAT_VERSION,
+            dataset.digest,
+            tuple(write_chunks(self.location, encode_time_summary(times))),
+            tuple(column.convention for column in columns),
+            added_files.write_added_files(
+                self.location, self.old_pointer.file_lists if self.base else (), self._file_records
+            ),
+            tuple(index for index, column in enumerate(columns) if column.is_mixed),
+            self.config.max_gap_days or None,
+            (self.old_pointer.encoding if self.base else None) or encoding,
+            self._find_last_converted_time(),
+            self.old_pointer.prune_id,
+            # In a directory, the lock shows that no prune is running.
+            pending_deletions=self.old_pointer.pending_deletions
+            if is_remote_location(self.location)
+            else (),
+            records_time_format=self.base is None or self.old_pointer.records_time_format,
+        )
+        file_count = len({split.key[0] for split in summary.splits})
+        prepared = PreparedTable(
+            dataset, file_count, summary.row_count, summary.column_names[:3], pointer
+        )
+        pointer_file.protect_blobs(prepared.list_blobs)
+        # The pointer is written last, so an interrupted run leaves the previous dataset readable.
+        pointer_file.replace_pointer(pointer)
+        if not self.options.prunes_blobs:
+            return prepared
+        count = pointer_file.prune_blobs(set(prepared.list_blobs()))
+        return replace(prepared, pruned_blob_count=count)
+
+
+def _merge_append_config(base: Dataset, config: DataConfig, options: PrepareOptions) -> DataConfig:
+    """An append may narrow the default data.time_column to one of the columns that it matches."""
+    if base.manifest.config.time_column == "ds" and config.time_column in UNAMBIGUOUS_TIME_COLUMNS:
+        merged = merge_dataset_config(
+            base, replace(config, time_column="ds"), options.explicit_keys
+        )
+        return replace(merged, time_column=config.time_column)
+    return merge_dataset_config(base, config, options.explicit_keys)
+
+
+def _inherit_integer_format(config: DataConfig, stored: Frequency) -> DataConfig:
+    if stored.unit == "integer" and config.time_format is None:
+        return replace(config, time_format="integer")
+    if (stored.unit == "integer") != (config.time_format == "integer"):
+        raise InputError(
+            f"data.time_format = {config.time_format!r}, but the dataset's interval is {stored}"
+        )
+    return config
+
+
+@contextmanager
+def start_preparation(
+    table: str, location: str, config: DataConfig, options: PrepareOptions
+) -> Iterator[Preparation]:
+    with ExitStack() as resources:
+        yield Preparation(table, location, config, options, resources)
+
+
+def prepare_dataset(
+    table: str, location: str, config: DataConfig, options: PrepareOptions | None = None
+) -> PreparedTable:
+    """Write the dataset of table to location, on this machine."""
+    with start_preparation(table, location, config, options or PrepareOptions()) as preparation:
+        scanner = TableScanner(preparation.source, preparation.config, preparation.memory_limit)
+        summary = preparation.scan_part(scanner, Part())
+        plan, times = preparation.plan_dataset(summary)
+        summary = preparation.drop_repeated_files(summary)
+        writer = preparation.create_writer(summary, plan)
+        part = writer.write_part(Part(), preparation.memory_limit, scanner.chunks)
+        return preparation.commit_dataset(summary, plan, times, [part])

@@ -1,0 +1,194 @@
+"""Sources of rows that can be read repeatedly, split by split and on all cores."""
+
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from itertools import groupby
+from typing import Any, Protocol, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.timestamps import restore_timestamps, restore_utc_offsets
+from gradcode.dataset.covariates import normalize_label
+from gradcode.dataset.reader import BLOCK_LENGTH, Dataset, Panel
+from gradcode.errors import GradcodeError
+from gradcode.ingest.worker_pool import THREAD_COUNT, WorkerPool, choose_worker_count
+from gradcode.schema.config import DataConfig
+from gradcode.tables.chunks import Chunk, Conventions, ParsedBatch, parse_batch
+from gradcode.tables.table_columns import SplitReader, list_columns
+from gradcode.tables.table_files import (
+    TableFile,
+    iterate_splits,
+    measure_file,
+    read_file_version,
+    read_split,
+    verify_file,
+)
+
+Result = TypeVar("Result")
+SplitParser = Callable[[Conventions], Iterator[ParsedBatch]]
+SplitKey = tuple[int, int]  # The index of a file, and of a split in it.
+PANELS_PER_SPLIT = 16
+BLOCKS_PER_CHUNK = 16
+MEASURED_FILE_COUNT = 8
+FILE_SECONDS = 0.003
+BYTES_PER_SECOND = 30e6
+
+
+class RowSource(Protocol):
+    file_names: Sequence[str]
+    cpu_seconds: float  # A rough estimate for one pass, which sets the number of workers.
+
+    def iterate_splits(self, file_index: int) -> Iterable[Any]:
+        """Yield a description of each split that can be pickled."""
+
+    def parse_split(
+        self, file_index: int, split: Any, conventions: Conventions
+    ) -> Iterator[ParsedBatch]: ...
+
+    def check_file_version(self, file_index: int) -> None:
+        """Raise GradcodeError if the file has changed since it was first read."""
+
+
+class TableSource:
+    def __init__(self, files: Sequence[TableFile], config: DataConfig) -> None:
+        self._files, self._config = files, config
+        self._versions: dict[int, list[object]] = {}  # By the index of a file that was opened.
+        self.file_names: Sequence[str] = [file.plain_name for file in files]
+        sizes = [measure_file(file, config) for file in files[:MEASURED_FILE_COUNT]]
+        self.cpu_seconds = len(files) * (FILE_SECONDS + sum(sizes) / len(sizes) / BYTES_PER_SECOND)
+
+    def iterate_splits(self, file_index: int) -> Iterable[SplitReader]:
+        if file_index not in self._versions:
+            self._versions[file_index] = read_file_version(self._files[file_index], self._config)
+            verify_file(self._files[file_index], self._config)
+        return iterate_splits(self._files[file_index], self._config, len(self._files) > 1)
+
+    def check_file_version(self, file_index: int) -> None:
+        file, version = self._files[file_index], self._versions.get(file_index)
+        if version is not None and version != read_file_version(file, self._config):
+            raise GradcodeError(f"{file.name} changed while it was read; repeat the command")
+
+    def parse_split(
+        self, file_index: int, split: SplitReader, conventions: Conventions
+    ) -> Iterator[ParsedBatch]:
+        batches = read_split(self._files[file_index], split, self._config)
+        return (parse_batch(batch, self._config, conventions) for batch in batches)
+
+
+class DatasetSource:
+    """The stored rows of a dataset, which is to be written in another format or calendar.
+
+    The rows get their UTC offsets from written_timestamps, those of the dataset's tables.
+    With calendar, only the rows in its slots are read.
+    """
+
+    def __init__(
+        self,
+        dataset: Dataset,
+        written_timestamps: IntegerArray | None = None,
+        calendar: Frequency | None = None,
+    ) -> None:
+        self._calendar = calendar
+        self._dataset, self._written_timestamps = dataset, written_timestamps
+        self.file_names: Sequence[str] = ["the dataset"]
+        self.cpu_seconds = dataset.panel_count * FILE_SECONDS
+
+    def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
+        dataset, layout = self._dataset, self._dataset.store.layout
+        planes = dataset.read_planes(panel, slice(None), start, stop)
+        is_present = ~np.isnan(planes[: layout.channel_count]).all(axis=0)
+        if self._calendar:
+            times = dataset.manifest.frequency.compute_times(np.arange(start, stop))
+            if layout.has_shifts:
+                times = times + np.nan_to_num(planes[-1]).astype(np.int64)
+            is_present &= self._calendar.match_slots(times)
+        rows, offsets = np.nonzero(is_present)
+        if not len(rows):
+            return None
+        values = list(planes[:, rows, offsets])
+        shifts = values.pop().astype(np.int64) if layout.has_shifts else np.zeros_like(offsets)
+        timestamps = restore_timestamps(start + offsets, shifts, dataset.manifest.frequency)
+        timestamps, time_codes = np.unique(timestamps, return_inverse=True)
+        if self._written_timestamps is not None:
+            frequency = dataset.manifest.frequency
+            timestamps = restore_utc_offsets(timestamps, frequency, self._written_timestamps)
+        rows, series_codes = np.unique(rows, return_inverse=True)
+        static_values = [
+            np.array(list(map(normalize_label, column)), object)[rows]
+            for column in zip(*panel.header.static_values, strict=True)
+        ]
+        ids = pa.array(panel.header.ids, pa.string()).take(rows)
+        return Chunk(ids, timestamps, series_codes, time_codes, values, static_values)
+
+    def parse_split(
+        self, file_index: int, first_panel: int, conventions: Conventions
+    ) -> Iterator[ParsedBatch]:
+        dataset, length = self._dataset, BLOCK_LENGTH * BLOCKS_PER_CHUNK
+        names = [name for _, name in list_columns(dataset.manifest.config)]
+        for index in range(first_panel, min(first_panel + PANELS_PER_SPLIT, dataset.panel_count)):
+            panel = dataset.read_panel(index)
+            time_ranges = dataset.store.list_time_ranges(panel)
+            blocks = {time // BLOCK_LENGTH for a, b in time_ranges for time in (a, b - 1)}
+            for _, run in groupby(sorted(blocks), lambda block: block * BLOCK_LENGTH // length):
+                times = [block * BLOCK_LENGTH for block in run]
+                chunk = self._read_chunk(panel, times[0], times[-1] + BLOCK_LENGTH)
+                yield ParsedBatch(chunk, [], names, lambda row: "a row of the dataset")
+
+    def iterate_splits(self, file_index: int) -> Iterable[int]:
+        return range(0, self._dataset.panel_count, PANELS_PER_SPLIT)
+
+    def check_file_version(self, file_index: int) -> None:
+        """Blobs are immutable."""
+
+
+def map_splits(
+    source: RowSource,
+    file_indices: Sequence[int],
+    is_selected: Callable[[SplitKey], bool],
+    function: Callable[[SplitKey, SplitParser], Result],
+) -> list[Result]:
+    """Call function for the selected splits, possibly in other processes.
+
+    Returns the results in order, or raises the error of the first split that has one.
+    """
+    if not file_indices:
+        return []
+    worker_count = choose_worker_count(source.cpu_seconds)
+    capacity, is_stopped = threading.Semaphore(2 * worker_count), threading.Event()
+
+    def process_split(key: SplitKey, split: object) -> Result:
+        return function(key, partial(source.parse_split, key[0], split))
+
+    def finish_split(future: Future[Any]) -> None:
+        if future.cancelled() or future.exception():
+            is_stopped.set()
+        capacity.release()
+
+    def submit_file(file_index: int) -> list[Future[Any]]:
+        futures: list[Future[Any]] = []
+        if is_stopped.is_set():
+            return futures
+        for split_index, split in enumerate(source.iterate_splits(file_index)):
+            if is_stopped.is_set():
+                break
+            if is_selected(key := (file_index, split_index)):
+                capacity.acquire()
+                futures.append(pool.submit(key, split))
+                futures[-1].add_done_callback(finish_split)
+        return futures
+
+    with (
+        WorkerPool(process_split, worker_count, source.cpu_seconds) as pool,
+        ThreadPoolExecutor(max(worker_count // 2, THREAD_COUNT)) as readers,
+    ):
+        try:
+            files = readers.map(submit_file, file_indices)
+            return pool.collect_results(future for futures in files for future in futures)
+        finally:
+            is_stopped.set()
+            # Each split opens its file again. A change also explains an error of the parser.
+            list(readers.map(source.check_file_version, file_indices))

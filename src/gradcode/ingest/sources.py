@@ -1,0 +1,98 @@
+"""Resolves data.path to a prepared dataset. Imports pyarrow only if there is a table to read."""
+
+import logging
+import tempfile
+from collections.abc import Container
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+
+from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset, split_state
+from gradcode.errors import InputError, StoreUnavailable
+from gradcode.schema.config import DataConfig
+
+if TYPE_CHECKING:
+    from gradcode.ingest.prepare import PreparedTable
+
+logger = logging.getLogger("gradcode.data")
+
+
+def is_key_set(config: DataConfig, key: str, explicit_keys: Container[str]) -> bool:
+    """explicit_keys has the dotted keys that the user set, possibly to their defaults."""
+    return f"data.{key}" in explicit_keys or getattr(config, key) != getattr(DataConfig(), key)
+
+
+def merge_dataset_config(
+    dataset: Dataset, config: DataConfig, explicit_keys: Container[str] = ()
+) -> DataConfig:
+    """Return config with the schema keys of dataset; a key that is set must agree with it."""
+    schema = {key: getattr(dataset.manifest.config, key) for key in SCHEMA_KEYS}
+    for key, stored_value in schema.items():
+        value = getattr(config, key)
+        if value != stored_value and is_key_set(config, key, explicit_keys):
+            raise InputError(
+                f"data.{key} = {value!r}, but the dataset was prepared with {stored_value!r}"
+            )
+    # UNSET is not encoded, so a job of 0.1.0 exports the same bytes as it did then.
+    max_gap_days = config.max_gap_days or msgspec.UNSET
+    return msgspec.structs.replace(config, max_gap_days=max_gap_days, **schema)
+
+
+def check_explicit_defaults(config: DataConfig, explicit_keys: Container[str]) -> None:
+    """Refuse a key that is set to its default against the dataset at config.path.
+
+    resolve_dataset cannot tell it from an omitted key. Its caller waits for an outage to end.
+    """
+    keys = [key for key in SCHEMA_KEYS if not is_key_set(config, key, ())]
+    if config.path and any(f"data.{key}" in explicit_keys for key in keys):
+        with suppress(StoreUnavailable):
+            if dataset := find_dataset(config.path):
+                merge_dataset_config(dataset, config, explicit_keys)
+
+
+def describe_dataset(dataset: Dataset) -> str:
+    """Return the series count, the interval, the first and the last date, and what is left out."""
+    manifest, frequency = dataset.manifest, dataset.manifest.frequency
+    start = manifest.start
+    if manifest.format_version == 1:  # It does not store its first time index.
+        start = min(dataset.map_panels(lambda panel: int(panel.starts.min())))
+    first, last = frequency.format_indices(np.array([start, manifest.end - 1]))
+    text = (
+        f"{manifest.series_count:,} series at an interval of {frequency.describe_calendar()}, "
+        f"from {first} to {last}"
+    )
+    for time in frequency.format_indices(np.array(manifest.incomplete_indices, np.int64)):
+        text += f"; the period of {time} is incomplete and left out"
+    return text
+
+
+def describe_table(prepared: "PreparedTable") -> str:
+    files = f"{prepared.file_count:,} file{'s' * (prepared.file_count != 1)}"
+    dataset_text = describe_dataset(prepared.dataset)
+    return f"Read {prepared.row_count:,} rows from {files}. The dataset has {dataset_text}."
+
+
+def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, str | None]:
+    """Return the dataset of config.path, and its location if that is not work_directory."""
+    if config.path is not None and (dataset := find_dataset(config.path)):
+        merge_dataset_config(dataset, config)
+        if logger.isEnabledFor(logging.INFO):
+            logger.info("Read a prepared dataset of %s.", describe_dataset(dataset))
+        location = split_state(config.path)[0]
+        return dataset, location if "://" in location else str(Path(location).resolve())
+
+    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+    from gradcode.ingest.synthetic import generate_history, write_history
+
+    with tempfile.TemporaryDirectory(prefix="gradcode-history-") as directory:
+        if (table := config.path) is None:
+            table = f"{directory}/history.parquet"
+            has_covariates = bool(config.static_columns or config.future_columns)
+            write_history(Path(table), generate_history(has_covariates=has_covariates))
+        options = PrepareOptions(expects_appends=False)
+        prepared = prepare_dataset(table, str(work_directory), config, options)
+    logger.info("%s", describe_table(prepared))
+    return prepared.dataset, None

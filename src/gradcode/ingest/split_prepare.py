@@ -1,0 +1,117 @@
+"""Runs the stages of one prepare on several machines, which share only the dataset's location.
+
+Each machine scans a share of the table's splits; then each writes a range of groups; then one
+commits. A stage leaves its result in LOCATION/parts/, and can be repeated after a failure.
+"""
+
+import re
+from typing import Generic, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from gradcode.common.hashing import compute_object_digest
+from gradcode.errors import InputError
+from gradcode.ingest.dataset_writer import PartSummary
+from gradcode.ingest.prepare import Preparation, PreparedTable
+from gradcode.ingest.table_scan import (
+    Part,
+    TableScanner,
+    TableSummary,
+    check_table_parts,
+    merge_table_summaries,
+)
+from gradcode.stores.blobs import (
+    convert_to_os_error,
+    is_remote_location,
+    open_location,
+    read_file,
+    write_file,
+)
+
+PARTS_DIRECTORY = "parts"
+_RESULT_PATH = re.compile(r"/(scan|write)-\d+-of-\d+$")
+Result = TypeVar("Result")
+
+
+class _StageFile(Struct, Generic[Result]):
+    inputs_digest: str  # Tells a result of this prepare from that of an earlier one.
+    result: Result
+
+
+def _digest_inputs(preparation: Preparation, summary: TableSummary | None = None) -> str:
+    # The table's own path may differ between the machines.
+    names = [file.name.removeprefix(file.table_name) for file in preparation.files]
+    names += [file.plain_name.rpartition("/")[2] for file in preparation.files[:1]]
+    write_inputs = summary and (summary, preparation.options.replaces_values)
+    return compute_object_digest((names, preparation.config, preparation.old_pointer, write_inputs))
+
+
+def _write_result(
+    preparation: Preparation, stage: str, part: Part, inputs_digest: str, result: object
+) -> None:
+    path = f"{PARTS_DIRECTORY}/{stage}-{part.index + 1}-of-{part.count}"
+    write_file(
+        preparation.location, path, msgspec.msgpack.encode(_StageFile(inputs_digest, result))
+    )
+
+
+def _read_results(
+    preparation: Preparation, stage: str, count: int, inputs_digest: str, result_type: type[Result]
+) -> list[Result]:
+    results = []
+    for number in range(1, count + 1):
+        data = read_file(
+            preparation.location, f"{PARTS_DIRECTORY}/{stage}-{number}-of-{count}", is_expected=True
+        )
+        file = None if data is None else msgspec.msgpack.decode(data, type=_StageFile[msgspec.Raw])
+        if file is None or file.inputs_digest != inputs_digest:
+            raise InputError(
+                f"`prepare --{stage} {number}/{count}` has not finished for this table, these "
+                f"settings and this state of {preparation.location}"
+            )
+        results.append(msgspec.msgpack.decode(file.result, type=result_type))
+    return results
+
+
+def _delete_results(location: str) -> None:
+    filesystem, root = open_location(location)
+    with convert_to_os_error(location):
+        filesystem.invalidate_cache()
+        paths = filesystem.ls(directory := f"{root}/{PARTS_DIRECTORY}", detail=False)
+        filesystem.rm(result_paths := list(filter(_RESULT_PATH.search, paths)))
+        if len(result_paths) == len(paths) and not is_remote_location(location):
+            filesystem.rmdir(directory)
+
+
+def _read_summary(preparation: Preparation, count: int) -> TableSummary:
+    parts = _read_results(preparation, "scan", count, _digest_inputs(preparation), TableSummary)
+    check_table_parts(parts, preparation.source.file_names)
+    return merge_table_summaries(parts)
+
+
+def scan_part(preparation: Preparation, part: Part) -> TableSummary:
+    scanner = TableScanner(preparation.source, preparation.config, 0, computes_digests=True)
+    summary = preparation.scan_part(scanner, part)
+    _write_result(preparation, "scan", part, _digest_inputs(preparation), summary)
+    return summary
+
+
+def write_part(preparation: Preparation, part: Part) -> PartSummary:
+    summary = _read_summary(preparation, part.count)
+    plan, _ = preparation.plan_dataset(summary)
+    summary = preparation.drop_repeated_files(summary)
+    result = preparation.create_writer(summary, plan).write_part(part, preparation.memory_limit)
+    _write_result(preparation, "write", part, _digest_inputs(preparation, summary), result)
+    return result
+
+
+def commit_parts(preparation: Preparation, count: int) -> PreparedTable:
+    summary = _read_summary(preparation, count)
+    plan, times = preparation.plan_dataset(summary)
+    summary = preparation.drop_repeated_files(summary)
+    inputs_digest = _digest_inputs(preparation, summary)
+    parts = _read_results(preparation, "write", count, inputs_digest, PartSummary)
+    prepared = preparation.commit_dataset(summary, plan, times, parts)
+    _delete_results(preparation.location)
+    return prepared

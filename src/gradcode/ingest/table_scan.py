@@ -1,0 +1,378 @@
+"""The first pass over a table: validates every row, and summarizes the ids and the times."""
+
+import multiprocessing
+import threading
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+import pyarrow.compute as pc
+from msgspec import Struct
+
+from gradcode.calendars.calendar_inference import TimestampError
+from gradcode.calendars.frequency import IntegerArray
+from gradcode.calendars.timestamps import (
+    SAMPLE_SERIES_COUNT,
+    TimeSummary,
+    convert_to_instants,
+    decode_time_summary,
+    encode_time_summary,
+    merge_time_summaries,
+    round_timestamps,
+)
+from gradcode.common.limits import name_shared_memory_in_errors
+from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts
+from gradcode.dataset.groups import NO_START, get_mean_group_size
+from gradcode.errors import InputError
+from gradcode.ingest.fingerprints import (
+    TargetBounds,
+    find_target_bounds,
+    hash_rows,
+    merge_target_bounds,
+)
+from gradcode.ingest.row_samples import merge_samples, sample_chunk
+from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
+from gradcode.ingest.sorted_chunks import SortedChunk, compute_memory_size, sort_chunk
+from gradcode.schema.config import DataConfig
+from gradcode.tables.chunks import (
+    Chunk,
+    Conventions,
+    compute_chunk_digest,
+    hash_ids,
+    list_conventions,
+    select_rows,
+)
+from gradcode.tables.conventions import (
+    EarlierColumn,
+    Evidence,
+    choose_conventions,
+    is_file_ambiguous,
+)
+
+MAX_REMEMBERED_TIME_COUNT = 1 << 18
+FILES_PER_PART = 4  # With fewer files than this, the machines share the splits of each file.
+
+
+class Part(Struct, frozen=True):
+    """The share of one of several machines."""
+
+    index: int = 0
+    count: int = 1
+
+
+class SkippedRows(Struct, frozen=True, array_like=True):
+    """The rows that a dataset already sums: the first ones, and those in ranges of instants."""
+
+    prefix_length: int
+    instant_ranges: list[tuple[int, int]]
+
+    def contains_range(self, first: int, last: int) -> bool:
+        return any(low <= first and last <= high for low, high in self.instant_ranges)
+
+    def match_instants(self, instants: IntegerArray) -> np.ndarray:
+        is_skipped = np.zeros(len(instants), bool)
+        for first, last in self.instant_ranges:
+            is_skipped |= (first <= instants) & (instants <= last)
+        return is_skipped
+
+    def filter_chunk(self, chunk: Chunk, start: int) -> Chunk:
+        """Return the other rows of chunk, whose first row has the index start."""
+        is_skipped = self.match_instants(convert_to_instants(chunk.timestamps))
+        is_kept = start + np.arange(len(chunk.series_codes)) >= self.prefix_length
+        return select_rows(chunk, is_kept & ~is_skipped.take(chunk.time_codes))
+
+
+class SplitSummary(Struct, frozen=True, array_like=True):
+    key: SplitKey
+    row_count: int
+    memory_size: int  # Bytes.
+    id_range: tuple[str, str]
+    timestamp_range: tuple[int, int]
+    instant_range: tuple[int, int]
+    fingerprint: int  # With data.duplicates = "sum", as are target_bounds and row_sample.
+    target_bounds: TargetBounds | None
+    row_sample: bytes
+    conventions: list[list[str]]
+    chunk_digests: list[str]  # If another command reads the rows again.
+    skipped_rows: SkippedRows | None = None
+
+
+class TableSummary(Struct, frozen=True):
+    splits: list[SplitSummary]  # Those that have rows.
+    group_starts: GroupStarts  # Timestamps; NO_START for a key without a target.
+    time_summary: bytes
+    column_names: list[str]
+
+    @property
+    def row_count(self) -> int:
+        return sum(split.row_count for split in self.splits)
+
+    def decode_times(self) -> TimeSummary:
+        return decode_time_summary(self.time_summary)
+
+
+class _SplitResult(Struct):
+    key: SplitKey
+    evidence: list[list[Evidence]] = []  # [batch][column]
+    names: list[str] = []
+    row_count: int = 0
+    ids: list[str] = []  # The least and the greatest of each batch.
+    timestamps: list[int] = []
+    instants: list[int] = []
+    fingerprint: int = 0
+    target_bounds: list[TargetBounds | None] = []
+    row_samples: list[bytes] = []
+    chunk_digests: list[str] = []
+    memory_size: int = 0
+    group_starts: list[GroupStarts] = []
+    times: list[TimeSummary] = []
+    chunks: list[SortedChunk] = []
+
+    def is_valid_under(self, conventions: Conventions) -> bool:
+        pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
+        return all(not item.ambiguity and item.candidates >= set(names) for item, names in pairs)
+
+
+def _read_evidence(key: SplitKey, parse: SplitParser, conventions: Conventions) -> _SplitResult:
+    return _SplitResult(key, [batch.evidence for batch in parse(conventions)])
+
+
+def _group_evidence(results: Sequence[_SplitResult], column: int) -> dict[int, list[Evidence]]:
+    """Return the evidence of column by file index."""
+    evidence = defaultdict(list)
+    for result in sorted(results, key=lambda result: result.key):
+        for items in filter(None, result.evidence):
+            evidence[result.key[0]].append(items[column])
+    return evidence
+
+
+def _choose_file_conventions(
+    results: Sequence[_SplitResult], conventions: Conventions, earlier: Sequence[EarlierColumn]
+) -> dict[int, list[list[str]]]:
+    """Return, by file index, the conventions of each column."""
+    choices = {result.key[0]: list(map(list, conventions)) for result in results}
+    for column, earlier_column in enumerate(earlier or [EarlierColumn()] * len(conventions)):
+        evidence = _group_evidence(results, column)
+        for file_index, names in choose_conventions(evidence, earlier_column).items():
+            choices[file_index][column] = sorted(names)
+    return choices
+
+
+class TableScanner:
+    """Keeps the parsed rows in chunks if all of them fit in memory_limit bytes."""
+
+    def __init__(
+        self,
+        source: RowSource,
+        config: DataConfig,
+        memory_limit: int,
+        computes_digests: bool = False,
+    ) -> None:
+        self._computes_digests = computes_digests
+        self._source, self._config, self._memory_limit = source, config, memory_limit
+        with name_shared_memory_in_errors():
+            self._memory_size = multiprocessing.get_context("fork").Value("q")
+        # Each process remembers what it has reported, so that its later results are small.
+        self._lock = threading.Lock()
+        self._group_starts: GroupStarts = {}
+        empty = np.unique(np.zeros(0, np.int64))  # Its first call imports modules: before the fork.
+        self._sample_hashes = self._timestamps = self._target_timestamps = empty
+        self.chunks: dict[SplitKey, list[SortedChunk]] | None = None
+
+    def _summarize_times(self, chunk: Chunk, hashes: IntegerArray) -> TimeSummary:
+        timestamps = round_timestamps(chunk.timestamps, self._config.frequency)
+        target_timestamps = timestamps
+        if (is_absent := np.isnan(chunk.values[0])).any():
+            counts = np.bincount(chunk.time_codes[~is_absent], minlength=len(timestamps))
+            target_timestamps = timestamps[counts > 0]
+        lowest_hashes = np.sort(hashes)[:SAMPLE_SERIES_COUNT]
+        with self._lock:
+            self._sample_hashes = np.union1d(self._sample_hashes, lowest_hashes)[
+                :SAMPLE_SERIES_COUNT
+            ]
+            is_sampled = (hashes <= self._sample_hashes[-1]) & (self._config.frequency is None)
+            new = np.setdiff1d(timestamps, self._timestamps)
+            new_targets = np.setdiff1d(target_timestamps, self._target_timestamps)
+            if len(self._timestamps) < MAX_REMEMBERED_TIME_COUNT:
+                self._timestamps = np.append(self._timestamps, new)
+                self._target_timestamps = np.append(self._target_timestamps, new_targets)
+        rows = np.flatnonzero(is_sampled.take(chunk.series_codes) if is_sampled.any() else [])
+        sample = hashes[chunk.series_codes[rows]], timestamps[chunk.time_codes[rows]]
+        return merge_time_summaries([TimeSummary(new, new_targets, *sample)])
+
+    def _find_group_starts(self, chunk: Chunk, key_codes: IntegerArray) -> GroupStarts:
+        """Return the starts of the series of key_codes that precede those already reported."""
+        starts = np.full(len(chunk.ids), NO_START)
+        is_key = np.zeros(len(chunk.ids), bool)
+        is_key[key_codes] = True
+        rows = np.flatnonzero(is_key.take(chunk.series_codes) if len(key_codes) else [])
+        rows = rows[~np.isnan(chunk.values[0][rows])]
+        np.minimum.at(starts, chunk.series_codes[rows], chunk.timestamps[chunk.time_codes[rows]])
+        items = zip(chunk.ids.take(key_codes).to_pylist(), starts[key_codes].tolist(), strict=True)
+        with self._lock:
+            known = self._group_starts
+            new = {key: start for key, start in items if key not in known or start < known[key]}
+            known.update(new)
+        return new
+
+    def _add_chunk(self, result: _SplitResult, chunk: Chunk) -> None:
+        hashes, size = hash_ids(chunk.ids), compute_memory_size(chunk)
+        group_size = get_mean_group_size(1 + len(self._config.future_columns))
+        key_codes = np.flatnonzero(hashes % group_size == 0)
+        result.group_starts.append(self._find_group_starts(chunk, key_codes))
+        result.times.append(self._summarize_times(chunk, hashes))
+        result.row_count += len(chunk.series_codes)
+        result.memory_size += size
+        result.ids += pc.min_max(chunk.ids).as_py().values()
+        result.timestamps += [int(chunk.timestamps.min()), int(chunk.timestamps.max())]
+        instants = convert_to_instants(chunk.timestamps)
+        result.instants += [int(instants.min()), int(instants.max())]
+        if self._config.duplicates == "sum":
+            row_hashes = hash_rows(chunk, hashes)
+            result.fingerprint += int(row_hashes.sum())
+            result.target_bounds.append(find_target_bounds(chunk, row_hashes))
+            result.row_samples.append(sample_chunk(chunk, hashes))
+        if self._computes_digests:
+            result.chunk_digests.append(compute_chunk_digest(chunk))
+        with self._memory_size.get_lock():
+            self._memory_size.value += size
+        if self._memory_size.value <= self._memory_limit:
+            result.chunks.append(sort_chunk(chunk))
+
+    def _scan_split(
+        self, key: SplitKey, parse: SplitParser, conventions: Conventions
+    ) -> _SplitResult:
+        result = _SplitResult(key)
+        for batch in parse(conventions):
+            result.names = batch.names
+            result.evidence.append(batch.evidence)
+            if batch.chunk is not None:
+                self._add_chunk(result, batch.chunk)
+        return result
+
+    def scan_table(self, earlier: Sequence[EarlierColumn], part: Part) -> TableSummary:
+        """Scan a part of the table. earlier describes the data that it continues, if any."""
+        file_count = len(self._source.file_names)
+        conventions = list_conventions(self._config, earlier[0].convention if earlier else None)
+        is_split_by_file = file_count >= FILES_PER_PART * part.count
+
+        def is_in_part(key: SplitKey) -> bool:
+            return (key[0] if is_split_by_file else sum(key)) % part.count == part.index
+
+        results = map_splits(
+            self._source,
+            range(part.index, file_count, part.count) if is_split_by_file else range(file_count),
+            is_in_part,
+            lambda key, parse: self._scan_split(key, parse, conventions),
+        )
+        needs_other_parts = part.count > 1 and any(
+            is_file_ambiguous(evidence)
+            for column in range(len(conventions))
+            for evidence in _group_evidence(results, column).values()
+        )
+        other_results = map_splits(
+            self._source,
+            range(file_count if needs_other_parts else 0),
+            lambda key: not is_in_part(key),
+            lambda key, parse: _read_evidence(key, parse, conventions),
+        )
+        choices = _choose_file_conventions(results + other_results, conventions, earlier)
+        # A second reading settles ambiguous values, or names one that contradicts its file.
+        keys = {r.key for r in results if not r.is_valid_under(choices[r.key[0]])}
+        results += map_splits(
+            self._source,
+            sorted({file_index for file_index, _ in keys}),
+            keys.__contains__,
+            lambda key, parse: self._scan_split(key, parse, choices[key[0]]),
+        )
+        starts = merge_group_starts(part for result in results for part in result.group_starts)
+        empty = TimeSummary(*[np.zeros(0, np.int64)] * 4)
+        times = merge_time_summaries(
+            [empty, *(part for result in results for part in result.times)]
+        )
+        results = [result for result in {r.key: r for r in results}.values() if result.row_count]
+        if self._memory_size.value <= self._memory_limit:
+            self.chunks = {result.key: result.chunks for result in results}
+        _check_id_columns({bool(r.names[0]): self._source.file_names[r.key[0]] for r in results})
+        splits = [
+            SplitSummary(
+                result.key,
+                result.row_count,
+                result.memory_size,
+                (min(result.ids), max(result.ids)),
+                (min(result.timestamps), max(result.timestamps)),
+                (min(result.instants), max(result.instants)),
+                result.fingerprint % 2**64,
+                merge_target_bounds(result.target_bounds),
+                merge_samples(result.row_samples),
+                choices[result.key[0]],
+                result.chunk_digests,
+            )
+            for result in results
+        ]
+        names = results[0].names if results else []
+        return TableSummary(splits, starts, encode_time_summary(times), names)
+
+
+def check_table_parts(summaries: Sequence[TableSummary], file_names: Sequence[str]) -> None:
+    """Raise InputError for the contradictions that one scan of all parts would have found."""
+    parts = [part for part in summaries if part.splits]
+    _check_id_columns({bool(p.column_names[0]): file_names[p.splits[0].key[0]] for p in parts})
+    shared: dict[tuple[int, int], set[str]] = {}  # By file index and column.
+    for split in (split for part in parts for split in part.splits):
+        for column, names in enumerate(split.conventions):
+            candidates = shared.setdefault((split.key[0], column), set(names))
+            candidates.intersection_update(names)
+            if not candidates:
+                key = "data.decimal_mark" if column else "data.time_format"
+                raise InputError(
+                    f"{file_names[split.key[0]]} mixes two formats in one column; set {key} to "
+                    "find the rows that have the other"
+                )
+
+
+def _check_id_columns(files: dict[bool, str]) -> None:
+    """files has the name of a file by whether it has an id column."""
+    if len(files) > 1:
+        raise InputError(f"{files[False]} has no id column, but {files[True]} has one")
+
+
+def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
+    splits = sorted((split for part in summaries for split in part.splits), key=lambda s: s.key)
+    return TableSummary(
+        splits,
+        merge_group_starts(part.group_starts for part in summaries),
+        encode_time_summary(merge_time_summaries([part.decode_times() for part in summaries])),
+        next((part.column_names for part in summaries if part.splits), []),
+    )
+
+
+def describe_timestamp_error(
+    error: TimestampError, source: RowSource, summary: TableSummary, config: DataConfig
+) -> str | None:
+    """Return the message of error with its file and row, if the table has such a row."""
+    splits = {}
+    for split in summary.splits:
+        low, high = round_timestamps(np.array(split.timestamp_range), config.frequency)
+        if low <= error.timestamp <= high:
+            splits[split.key] = split
+
+    def find_row(key: SplitKey, parse: SplitParser) -> None:
+        for batch in parse(splits[key].conventions):
+            if chunk := batch.chunk:
+                timestamps = round_timestamps(chunk.timestamps, config.frequency)
+                is_match = (timestamps == error.timestamp)[chunk.time_codes]
+                if error.series_hash is not None:
+                    is_match &= (hash_ids(chunk.ids) == error.series_hash)[chunk.series_codes]
+                if is_match.any():
+                    raise _RowFound(batch.describe_row(int(is_match.argmax())))
+
+    try:
+        map_splits(source, sorted({key[0] for key in splits}), splits.__contains__, find_row)
+    except _RowFound as row:
+        return f"{row}: the time {error}"
+    return None
+
+
+class _RowFound(Exception):
+    """Ends the search of all threads."""

@@ -1,0 +1,74 @@
+"""A job's stored validations: the best version and early stopping."""
+
+from collections.abc import Mapping, Sequence
+from math import inf, isfinite
+
+import numpy as np
+
+from gradcode.jobs.reader import Log, decode_entry
+from gradcode.schema.config import TrainingConfig
+from gradcode.schema.records import VALIDATION_SUFFIX, ValidationRecord
+from gradcode.schema.task import FloatArray
+
+# The first of these that a job reports ranks its versions. Lower is better.
+RANKING_METRICS = ("validation_wape", "validation_loss")
+
+
+def get_ranking_value(metrics: Mapping[str, float]) -> float:
+    """Return the metric that ranks a version, or infinity if it is absent or not finite."""
+    value = next((metrics[key] for key in RANKING_METRICS if key in metrics), inf)
+    return value if isfinite(value) else inf
+
+
+def create_validation_record(
+    earlier: Sequence[ValidationRecord], version: int, metrics: dict[str, float]
+) -> ValidationRecord:
+    """Return the record that follows earlier. Of equal versions, the first is the best."""
+    if earlier:
+        last = earlier[-1]
+        if get_ranking_value(metrics) >= get_ranking_value(earlier[last.best_index - 1].metrics):
+            return ValidationRecord(version, metrics, last.best_version, last.best_index)
+    return ValidationRecord(version, metrics, version, len(earlier) + 1)
+
+
+def decide_early_stop(config: TrainingConfig, records: Sequence[ValidationRecord]) -> str | None:
+    """Return why the job ends at the last of records, or None if it continues.
+
+    Only multiples of config.validation_interval count: the other records are those of a stop or
+    a deadline, which must not change the result of the resumed job.
+    """
+    interval, limit = config.validation_interval, config.early_stopping_rounds
+    if interval is None or limit is None or not records or records[-1].version % interval:
+        return None
+    best_value, best_version = inf, 0
+    for record in records:
+        value = get_ranking_value(record.metrics)
+        if record.version % interval == 0 and value < best_value - config.early_stopping_min_delta:
+            best_value, best_version = value, record.version
+    if records[-1].version - best_version < limit * interval:
+        return None
+    return (
+        f"early stopping at version {records[-1].version}: the last {limit} validations did not "
+        f"improve on {best_value:.6g} at version {best_version}"
+    )
+
+
+async def read_validations(log: Log, job_id: str) -> list[ValidationRecord]:
+    stream = job_id + VALIDATION_SUFFIX
+    head = await log.read_head(stream)
+    entries = await log.read_entries(stream, 1, head.index) if head else []
+    return [decode_entry(entry, ValidationRecord) for entry in entries]
+
+
+async def read_best_weights(log: Log, job_id: str, version: int) -> FloatArray | None:
+    """Return the weights of version if it is the job's best version and they are stored."""
+    stream = job_id + VALIDATION_SUFFIX
+    head = await log.read_head(stream)
+    if head is None or (last := decode_entry(head, ValidationRecord)).best_version != version:
+        return None
+    (entry,) = await log.read_entries(stream, last.best_index, last.best_index)
+    try:
+        blobs = [await log.read_blob(digest) for digest in entry.blobs]
+    except (KeyError, OSError):  # A better version has replaced it, or the copy is corrupt.
+        return None
+    return np.frombuffer(bytearray().join(blobs), "<f4") if blobs else None

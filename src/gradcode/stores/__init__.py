@@ -1,0 +1,1 @@
+"""Content-addressed blobs in directories and object stores, and their caches."""

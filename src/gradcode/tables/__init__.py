@@ -1,0 +1,1 @@
+"""Lists, reads and parses CSV and Parquet files."""

@@ -1,0 +1,1 @@
+"""The task that trains the built-in demand forecaster."""

@@ -1,0 +1,134 @@
+"""Selects the branch of ReLU and of the pinball loss in float64 where float32 cannot.
+
+The gradient jumps where an argument of either crosses zero. A tie is an argument within the float32
+rounding error of zero. That error comes from all earlier layers, so a tie is resolved by a float64
+forward pass of its sample (journal/design/mixed-precision.md).
+"""
+
+from collections.abc import Callable
+from math import fsum, sqrt
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gradcode._native.arrays import Workspace
+from gradcode._native.branches import Ties, rectify_rows, sum_row_squares
+from gradcode.compression.quantizer import ERROR_BOUND_FACTOR
+from gradcode.compression.scales import HEADROOM
+from gradcode.schema.job import JobSpec
+from gradcode.schema.task import FloatArray
+
+# Times the square root of the depth of a sum, and the RMS of such sums.
+TIE_TOLERANCE = 2.0**-23
+CANCELLATION_RATIO = (
+    4  # The sums of a row cancel if their terms have this multiple of their energy.
+)
+# The part of a shard's share of the error bound that one block's unresolved ties may use.
+UNRESOLVED_BOUND_FRACTION = 0.25
+
+
+def choose_jump_limit(spec: JobSpec) -> float | None:
+    """Return BranchResolver's jump_limit, or None if the job takes the branches of its products."""
+    if not spec.has_strict_bound:
+        return None
+    if spec.precision == "float32" or spec.config.compression.reference == "diana":
+        return 0.0
+    # The scale rule aims a shard's share of the bound at this fraction of its gradient's norm.
+    share = ERROR_BOUND_FACTOR * 2 * HEADROOM / spec.code.prime * sqrt(spec.shards_per_group / 12)
+    return UNRESOLVED_BOUND_FRACTION * share
+
+
+class BranchResolver:
+    """Serves one forward pass and its backward pass.
+
+    compute_layer(samples, block) returns the float64 arguments of the block's ReLU, or the
+    outputs if block is None. A block's ties keep their float32 branches if flipping all of them
+    would change the gradient of its `up` matrix by at most jump_limit times its norm.
+    """
+
+    def __init__(
+        self,
+        compute_layer: Callable[[NDArray[np.intp], int | None], NDArray[np.float64]],
+        depth: int,
+        jump_limit: float,
+        workspace: Workspace,
+    ) -> None:
+        self._compute_layer, self._workspace = compute_layer, workspace
+        self._tolerance, self._jump_limit = TIE_TOLERANCE * sqrt(depth), jump_limit
+        self._block_ties: list[Ties] = []
+
+    def apply_relu(self, arguments: FloatArray) -> None:
+        """Apply the next block's ReLU in place, and record its ties."""
+        self._block_ties.append(rectify_rows(arguments, self._tolerance, self._workspace))
+
+    def apply_product_relu(
+        self, state: FloatArray, matrix: FloatArray, multiplier: float, arguments: FloatArray
+    ) -> None:
+        """Like apply_relu, for arguments that are multiplier * state @ matrix.
+
+        In a row whose sums cancel, the rounding error follows the size of their terms.
+        """
+        matrix_energy = multiplier * multiplier * sum_row_squares(matrix).cumsum()[-1]
+        term_energies = matrix_energy / len(matrix) * sum_row_squares(state)
+        rows = np.flatnonzero(CANCELLATION_RATIO * sum_row_squares(arguments) < term_energies)
+        limits = self._tolerance * np.sqrt(term_energies[rows] / matrix.shape[1])
+        is_tie = np.abs(arguments[rows]) < limits[:, None]
+        ties = rectify_rows(arguments, self._tolerance, self._workspace)
+        has_tie, is_other = is_tie.any(axis=1), ~np.isin(ties.rows, rows)
+        self._block_ties.append(
+            Ties(
+                np.concatenate([ties.rows[is_other], rows[has_tie]]),
+                np.concatenate([ties.is_tie[is_other], is_tie[has_tie]]),
+            )
+        )
+
+    def compare_outputs(
+        self,
+        state: FloatArray,
+        matrix: FloatArray,
+        multiplier: float,
+        outputs: FloatArray,
+        targets: FloatArray,
+        has_target: NDArray,
+    ) -> NDArray[np.bool_]:
+        """Return which outputs, the values of multiplier * state @ matrix, exceed their target."""
+        # The terms of a sum may cancel, so their size counts as well as the outputs'.
+        matrix_energy = multiplier * multiplier * sum_row_squares(matrix.reshape(1, -1))
+        energies = matrix_energy * sum_row_squares(state) + sum_row_squares(outputs)
+        limits = (self._tolerance * np.sqrt(energies / matrix.shape[1])).astype(np.float32)
+        is_above, is_tie = outputs > targets, np.abs(outputs - targets) < limits[:, None]
+        if is_tie.any() and len(samples := np.flatnonzero((is_tie * has_target).any(axis=1))):
+            is_above[samples] = self._compute_layer(samples, None) > targets[samples]
+        return is_above
+
+    def correct_hidden_gradient(
+        self,
+        block: int,
+        state: FloatArray,
+        state_gradient: FloatArray,
+        down: FloatArray,
+        multiplier: float,
+        hidden_gradient: FloatArray,
+    ) -> None:
+        """Give the block's ties their float64 branch in hidden_gradient.
+
+        state is the block's input, and state_gradient the gradient of its output.
+        """
+        samples, is_tie = self._block_ties[block]
+        if not len(samples):
+            return
+        units = [row.nonzero()[0] for row in is_tie]
+        # Unlike sum, cumsum has one order on every CPU.
+        jumps = [
+            multiplier * (down[indices] * state_gradient[sample]).cumsum(1, np.float64)[:, -1]
+            for sample, indices in zip(samples, units, strict=True)
+        ]
+        jump_energy = fsum(sum_row_squares(state[samples]) * [fsum(jump * jump) for jump in jumps])
+        # A quarter of the samples usually has enough energy to show that the jumps are small.
+        for count in len(state) // 4 + 1, len(state):
+            energies = sum_row_squares(state[:count]) * sum_row_squares(hidden_gradient[:count])
+            if jump_energy <= self._jump_limit * self._jump_limit * energies.cumsum()[-1]:
+                return
+        arguments = self._compute_layer(samples, block)
+        for sample, indices, jump, row in zip(samples, units, jumps, arguments, strict=True):
+            hidden_gradient[sample, indices] = np.where(row[indices] > 0, jump, 0)

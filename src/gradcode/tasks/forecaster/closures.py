@@ -1,0 +1,156 @@
+"""Reads what a context cannot show about a closure from the time steps before it.
+
+A closure is a time step with a small factor. Only forecasts read this far back; training does not.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradcode.dataset.reader import Dataset
+from gradcode.dataset.windows import WindowReader, Windows
+from gradcode.tasks.forecaster.effects import MIN_RELATIVE_FACTOR, Float64Array, find_small_factors
+from gradcode.tasks.forecaster.features import FeatureSpec
+
+LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
+ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
+# Of the mean factor of the nonzero targets. A smaller factor is a closure even if it has many.
+NEGLIGIBLE_RELATIVE_FACTOR = 0.1
+
+
+def _find_open_steps(windows: Windows, factors: Float64Array, limits: Float64Array) -> np.ndarray:
+    """Return [sample, context]: the time steps with a target and a factor of at least limits.
+
+    A zero without a covariate does not count, because its factor is that of fill_value.
+    """
+    history, length = windows.history, windows.history.shape[1]
+    is_absent_zero = (history == 0) & np.isnan(windows.covariates[:, :, :length]).any(axis=1)
+    is_known = ~np.isnan(history) & ~is_absent_zero
+    return np.asarray(is_known & (factors[:, :length] >= limits[:, None]))
+
+
+def _find_majorities(windows: Windows, mask: np.ndarray) -> np.ndarray:
+    """Return [sample]: whether mask, [sample, context], marks over half of the targets."""
+    is_present = ~np.isnan(windows.history)
+    return np.asarray(2 * (mask & is_present).sum(axis=1) > is_present.sum(axis=1))
+
+
+def _find_closed_contexts(
+    windows: Windows, factors: Float64Array, limits: Float64Array
+) -> np.ndarray:
+    """Return [sample]: whether a context has no open step, and mostly closed steps."""
+    is_closed = _find_majorities(windows, factors[:, : windows.history.shape[1]] < limits[:, None])
+    return np.asarray(is_closed & ~_find_open_steps(windows, factors, limits).any(axis=1))
+
+
+def _locate_open_context(features: FeatureSpec, is_open: np.ndarray) -> slice:
+    """Return the context with the last open step that ends whole seasons before the origin."""
+    length = features.context_length
+    closed_length = len(is_open) - np.flatnonzero(is_open).max(initial=length - 1) - 1
+    stop = len(is_open) - (closed_length - closed_length % features.season_length)
+    return slice(stop - length, stop)
+
+
+def _compute_level(targets: np.ndarray, factors: Float64Array, mask: np.ndarray) -> float:
+    """Return the magnitude of the targets in mask, for each unit of their factors."""
+    mask = mask & ~np.isnan(targets)
+    return float(np.abs(targets[mask]).sum()) / max(float(factors[mask].sum()), 1e-30)
+
+
+def _exceeds_open_level(
+    targets: np.ndarray, factors: Float64Array, is_open: np.ndarray, steps: slice, limit: float
+) -> bool:
+    """Return whether one series' closed last context, divided by its factors, is far above the
+    mostly open context at steps, as if the series has not closed."""
+    length, is_open = steps.stop - steps.start, is_open[steps]
+    if 2 * is_open.sum() <= (~np.isnan(targets[steps])).sum():
+        return False
+    last_factors = factors[len(targets) - length : len(targets)]
+    level = _compute_level(targets[-length:], last_factors, last_factors < limit)
+    return 0 < _compute_level(targets[steps], factors[steps], is_open) < MIN_RELATIVE_FACTOR * level
+
+
+def _compute_active_limits(
+    windows: Windows, factors: Float64Array, quantile: float
+) -> Float64Array:
+    """Return [sample]: the least factor of an open step, from the quantile and the mean of the
+    factors of the nonzero targets, or inf without any."""
+    is_active, factors = np.abs(windows.history) > 0, factors[:, : windows.history.shape[1]]
+    counts, ordered = is_active.sum(axis=1), np.sort(np.where(is_active, factors, np.inf), axis=1)
+    quantiles = ordered[np.arange(len(ordered)), (quantile * counts).astype(np.intp)]
+    means = np.where(is_active, factors, 0).sum(axis=1) / np.maximum(counts, 1)
+    return np.maximum(MIN_RELATIVE_FACTOR * quantiles, NEGLIGIBLE_RELATIVE_FACTOR * means)
+
+
+def add_earlier_evidence(
+    features: FeatureSpec,
+    dataset: Dataset,
+    dataset_windows: Windows,
+    translate_windows: Callable[[Windows], Windows] = lambda windows: windows,
+) -> Windows:
+    """Return the windows to forecast from. translate_windows gives them the model's indices.
+
+    A series that reopens after a closed context gets its last open one. A series whose context has
+    no closure is marked if it stayed open in earlier ones.
+    """
+    windows, effects = translate_windows(dataset_windows), features.covariate_effects
+    if effects is None or effects.form != "factor":
+        return windows
+
+    def read_earlier_windows(samples: np.ndarray, length: int) -> Windows:
+        reader = WindowReader(dataset, length, features.horizon)
+        series, origins = dataset_windows.series[samples], dataset_windows.origins[samples]
+        return translate_windows(reader.read_windows(series, origins))
+
+    length, factors = features.context_length, effects.compute_values(windows)
+    open_limits = MIN_RELATIVE_FACTOR * factors[:, length:].max(axis=1)
+    is_closed = _find_closed_contexts(windows, factors, open_limits)
+    is_small = find_small_factors(factors, windows)
+    has_closure = (is_small[:, :length] & ~np.isnan(windows.history)).any(axis=1)
+    samples = np.flatnonzero(is_closed | (is_small[:, length:].any(axis=1) & ~has_closure))
+    if not len(samples):
+        return windows
+    earlier = read_earlier_windows(samples, LOOKBACK_CONTEXT_COUNT * length)
+    earlier_factors, stays_open = effects.compute_values(earlier), np.zeros(len(factors), bool)
+    stays_open[samples] = (effects.compute_checked_values(earlier) != earlier_factors).any(axis=1)
+    history, covariates = windows.history.copy(), windows.covariates.copy()
+    is_replaced = np.zeros(len(factors), bool)
+
+    def replace_context(row: int, steps: slice) -> None:
+        is_replaced[samples[row]] = True
+        history[samples[row]] = earlier.history[row, steps]
+        covariates[samples[row], :, :length] = earlier.covariates[row, :, steps]
+
+    # A large event in the horizon does not make the series' ordinary time steps closures. A series
+    # that has not closed has nonzero targets throughout the closure, so the median applies to it.
+    limits = open_limits.copy()
+    median_limits = _compute_active_limits(earlier, earlier_factors, 0.5)
+    limits[samples] = np.minimum(limits[samples], median_limits)
+    is_open = _find_open_steps(earlier, earlier_factors, limits[samples])
+    for row in np.flatnonzero(_find_closed_contexts(windows, factors, limits)[samples]).tolist():
+        steps, limit = _locate_open_context(features, is_open[row]), limits[samples[row]]
+        if _exceeds_open_level(
+            earlier.history[row], earlier_factors[row], is_open[row], steps, limit
+        ):
+            replace_context(row, steps)
+    reopens = is_closed & _find_majorities(windows, windows.history == 0)
+    has_value = np.asarray(~np.isnan(windows.covariates[:, :, :length]).all(axis=1))
+    has_covariates = _find_majorities(windows, has_value)
+    while True:
+        active_limits = _compute_active_limits(earlier, earlier_factors, ACTIVE_FACTOR_QUANTILE)
+        open_limits[samples] = np.minimum(open_limits[samples], active_limits)
+        reopens &= _find_closed_contexts(windows, factors, open_limits)
+        is_open = _find_open_steps(earlier, earlier_factors, open_limits[samples])
+        for row in np.flatnonzero(reopens[samples] & is_open.any(axis=1)).tolist():
+            replace_context(row, _locate_open_context(features, is_open[row]))
+        # Read further back for a closure that the rows state, and whose start is not yet seen.
+        lookback_length = earlier.history.shape[1]
+        has_more = dataset_windows.origins - lookback_length + length > dataset.manifest.start
+        is_pending = (reopens & has_covariates & has_more)[samples]
+        if not len(samples := samples[is_pending & ~is_open[:, length:].any(axis=1)]):
+            break
+        earlier = read_earlier_windows(samples, 2 * lookback_length)
+        earlier_factors = effects.compute_values(earlier)
+    stays_open &= is_replaced | ~has_closure
+    return replace(windows, history=history, covariates=covariates, stays_open=stays_open)

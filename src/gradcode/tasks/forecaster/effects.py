@@ -1,0 +1,217 @@
+"""The fitted effects of future covariates, which are removed from the network's windows.
+
+Weight decay therefore cannot erase them (journal/design/covariate-effects.md).
+"""
+
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from gradcode.dataset.windows import Windows
+from gradcode.schema.task import FloatArray
+
+# Of a context's mean factor. Dividing a target by a smaller factor would amplify its noise.
+MIN_RELATIVE_FACTOR = 0.2
+MAX_SEASON_COUNT = 8
+
+Float64Array = NDArray[np.float64]
+Form = Literal["factor", "offset"]
+
+
+def _count_thresholds(thresholds: tuple[float, ...], inputs: np.ndarray) -> NDArray[np.intp]:
+    """Return how many thresholds each input reaches. np.searchsorted is slower for so few."""
+    counts = np.zeros(inputs.shape, np.uint8)
+    for threshold in thresholds:
+        counts += inputs >= threshold
+    return counts.astype(np.intp)
+
+
+class Moderator(Struct, frozen=True):
+    """The second variable of an interaction, cut into levels."""
+
+    column: int | None  # An index of data.future_columns; None for the time index modulo period.
+    thresholds: tuple[float, ...]  # The least value of each level after the first; increasing.
+    fill_value: float = 0.0  # Replaces an absent covariate.
+    period: int = 1
+
+    def compute_levels(self, windows: Windows) -> NDArray[np.intp]:
+        """Return [sample, time]."""
+        inputs: np.ndarray
+        if self.column is None:
+            offsets = np.arange(-windows.history.shape[1], windows.targets.shape[1])
+            inputs = (windows.origins[:, None] + offsets) % self.period
+        else:
+            inputs = windows.covariates[:, self.column]
+            inputs = np.where(np.isnan(inputs), np.float32(self.fill_value), inputs)
+        return _count_thresholds(self.thresholds, inputs)
+
+
+TermKey = tuple[int, int, Moderator | None]
+
+
+class EffectTerm(Struct, frozen=True):
+    """A piecewise linear function of one covariate, constant outside its knots.
+
+    With a moderator there is one such function for each of its levels.
+    """
+
+    column: int  # An index of data.future_columns.
+    lag: int  # The term at time t reads the covariate at t - lag.
+    knots: tuple[float, ...]  # At least two, increasing.
+    values: tuple[float, ...]  # [level, knot], flattened.
+    fill_value: float  # Replaces an absent covariate.
+    series_values: dict[int, tuple[float, ...]] = {}  # Replace values, by the index of a series.
+    moderator: Moderator | None = None
+    static_column: int = 0  # An index of data.static_columns.
+    category_values: dict[str, tuple[float, ...]] = {}  # Replace values, by that column's text.
+
+    @property
+    def key(self) -> TermKey:
+        return self.column, self.lag, self.moderator
+
+    def compute_values(self, windows: Windows) -> Float64Array:
+        indices, fractions = self.locate_inputs(windows)
+        if not (self.series_values or self.category_values):
+            return interpolate_values(np.array(self.values), indices, fractions)
+        if self.category_values:
+            texts = [values[self.static_column] for values in windows.static_values]
+            categories, rows = np.unique(texts, return_inverse=True)
+            values = np.array([self.category_values.get(text, self.values) for text in categories])
+        else:
+            series, rows = np.unique(windows.series, return_inverse=True)
+            values = np.array([self.series_values.get(i, self.values) for i in series.tolist()])
+        return interpolate_values(values, indices + len(self.values) * rows[:, None], fractions)
+
+    def locate_inputs(self, windows: Windows) -> tuple[NDArray[np.intp], Float64Array]:
+        """Return [sample, time] twice: the index in values of the knot below each input, and the
+        fraction of the distance to the next knot."""
+        knots, inputs = np.array(self.knots), windows.covariates[:, self.column].astype(np.float64)
+        if self.lag:
+            inputs = np.roll(inputs, self.lag, axis=1)
+            inputs[:, 0 if self.lag > 0 else -1] = np.nan
+        inputs[np.isnan(inputs)] = self.fill_value
+        inputs.clip(knots[0], knots[-1], out=inputs)
+        indices = _count_thresholds(self.knots[1:-1], inputs)
+        inputs -= knots.take(indices)
+        inputs /= np.diff(knots).take(indices)
+        if self.moderator is not None:
+            indices += len(knots) * self.moderator.compute_levels(windows)
+        return indices, inputs
+
+
+class CovariateEffects(Struct, frozen=True):
+    form: Form  # A target is multiplied by the terms, or they are added to it.
+    terms: tuple[EffectTerm, ...]
+    # Offsets that alone give the forecast after a context of zeros, which has no scale.
+    idle_terms: tuple[EffectTerm, ...] = ()
+
+    def compute_values(self, windows: Windows) -> Float64Array:
+        """Return [sample, time]: the combined effect of all terms."""
+        result = np.full(windows.covariates.shape[::2], float(self.form == "factor"))
+        for term in self.terms:
+            result = combine_effects(self.form, result, term.compute_values(windows))
+        return result
+
+    def compute_checked_values(self, windows: Windows) -> Float64Array:
+        """Like compute_values, without the small factors of a window whose context refutes them."""
+        values, length = self.compute_values(windows), windows.history.shape[1]
+        if self.form == "offset":
+            return values
+        is_small, is_present = find_small_factors(values, windows), ~np.isnan(windows.history)
+        masks = is_small[:, :length] & is_present, ~is_small[:, :length] & is_present
+        small_means, other_means = (_average_rows(np.abs(windows.history), m) for m in masks)
+        stays_open = (2 * small_means > other_means)[:, 0] | windows.stays_open
+        is_refuted = is_small & stays_open[:, None]
+        return np.where(is_refuted, _average_rows(values[:, :length], masks[1]), values)
+
+
+def _average_rows(values: NDArray[np.floating], mask: NDArray[np.bool_]) -> Float64Array:
+    sums = np.where(mask, values, 0).astype(np.float64).sum(axis=1, keepdims=True)
+    return np.asarray(sums / np.maximum(mask.sum(axis=1, keepdims=True), 1))
+
+
+def find_small_factors(values: Float64Array, windows: Windows) -> NDArray[np.bool_]:
+    means = _average_rows(values[:, : windows.history.shape[1]], ~np.isnan(windows.history))
+    return values <= MIN_RELATIVE_FACTOR * means
+
+
+def interpolate_values(
+    values: Float64Array, indices: NDArray[np.intp], fractions: Float64Array
+) -> Float64Array:
+    return values.take(indices) + fractions * np.diff(values.ravel()).take(indices)
+
+
+def combine_effects(form: Form, first: Float64Array, second: Float64Array) -> Float64Array:
+    return first * second if form == "factor" else first + second
+
+
+def remove_effects(effects: CovariateEffects, windows: Windows) -> tuple[Windows, FloatArray]:
+    """Return windows without the effects, and the effects in the horizon as [sample, horizon]."""
+    values, length = effects.compute_checked_values(windows), windows.history.shape[1]
+    series = np.concatenate([windows.history, windows.targets], axis=1)
+    if effects.form == "offset":
+        series -= values
+    else:
+        series /= np.where(find_small_factors(values, windows), np.nan, values)
+    adjusted = replace(windows, history=series[:, :length], targets=series[:, length:])
+    return adjusted, values[:, length:].astype(np.float32)
+
+
+class SeasonalBaseline:
+    """Forecasts the mean of the last seasons, corrected for the effects in them and in the horizon.
+
+    Each season has twice the weight of the one before it.
+    """
+
+    def __init__(self, windows: Windows, season_length: int) -> None:
+        history, self._length = windows.history, windows.history.shape[1]
+        season_count = min(self._length // season_length, MAX_SEASON_COUNT)
+        self._start = self._length - season_count * season_length
+        seasons = history[:, self._start :].reshape(len(history), season_count, season_length)
+        self._weights = ~np.isnan(seasons) * (1 << np.arange(season_count)[:, None])
+        self._phases = np.arange(windows.targets.shape[1]) % season_length
+        self._target_sums = self._sum_seasons(np.nan_to_num(history).astype(np.float64))
+        self._weight_sums = self._sum_seasons(np.ones(history.shape))
+
+    def _sum_seasons(self, values: Float64Array) -> Float64Array:
+        seasons = values[:, self._start : self._length].reshape(self._weights.shape)
+        return (seasons * self._weights).sum(axis=1)
+
+    def _divide_sums(self, numerators: Float64Array, denominators: Float64Array) -> Float64Array:
+        """Return [sample, horizon]. A phase with a small denominator borrows from the others."""
+        means = denominators.mean(axis=1, keepdims=True)
+        ratios = numerators.mean(axis=1, keepdims=True) / np.where(means > 0, means, 1)
+        deficits = np.maximum(MIN_RELATIVE_FACTOR * means - denominators, 0)
+        totals = np.where(means > 0, denominators + deficits, 1)
+        return ((numerators + deficits * ratios) / totals)[:, self._phases]
+
+    def compute_contrasts(self, values: Float64Array) -> Float64Array:
+        """Return values in the horizon, minus their mean over the last seasons."""
+        means = self._divide_sums(self._sum_seasons(values), self._weight_sums)
+        return values[:, self._length :] - means
+
+    def compute_forecasts(self, form: Form, effects: Float64Array) -> Float64Array:
+        """Return [sample, horizon], given the effects in the context and the horizon."""
+        if form == "offset":
+            means = self._divide_sums(self._target_sums, self._weight_sums)
+            return means + self.compute_contrasts(effects)
+        ratios = self._divide_sums(self._target_sums, self._sum_seasons(effects))
+        return ratios * effects[:, self._length :]
+
+
+def find_idle_windows(windows: Windows) -> NDArray[np.bool_]:
+    """Return whether each context has targets, and all of them are zero."""
+    return np.asarray(np.fmax.reduce(np.abs(windows.history), axis=1) == 0)
+
+
+def forecast_covariate_baseline(
+    effects: CovariateEffects, windows: Windows, season_length: int
+) -> Float64Array:
+    baseline = SeasonalBaseline(windows, season_length)
+    forecasts = baseline.compute_forecasts(effects.form, effects.compute_checked_values(windows))
+    offsets = CovariateEffects("offset", effects.idle_terms).compute_values(windows)
+    is_idle = find_idle_windows(windows)[:, None]
+    return np.where(is_idle, baseline.compute_contrasts(offsets), forecasts)

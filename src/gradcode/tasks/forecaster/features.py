@@ -1,0 +1,286 @@
+"""Turns windows into the forecaster's inputs, with bit-reproducible operations only."""
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.calendars.frequency import DAY, HOUR, WEEK, Frequency, IntegerArray
+from gradcode.dataset.covariates import encode_static_covariate, standardize_covariate
+from gradcode.dataset.reader import Covariate
+from gradcode.dataset.windows import Windows
+from gradcode.schema.task import FloatArray
+from gradcode.tasks.forecaster.effects import (
+    CovariateEffects,
+    find_idle_windows,
+    forecast_covariate_baseline,
+    remove_effects,
+)
+from gradcode.tasks.forecaster.outliers import choose_burst_length, replace_outliers
+
+MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
+MAX_TARGET = 100.0
+MIN_RELATIVE_SCALE = 0.01
+# With the lower limit, the growth of a smooth series is many scales long, and a network with few
+# examples applies it to noisy series too (journal/design/small-tables.md).
+SMALL_TABLE_MIN_RELATIVE_SCALE = 0.1
+MIN_SCALE = 1e-30
+# With data.missing = "zero", an absent covariate reveals the target, which it cannot in a forecast.
+MAX_ABSENT_FRACTION = 0.05
+MAX_CLOSED_WEEKDAY_COUNT = 2  # One week of context cannot tell more from irregular absences.
+YEAR = 31_556_952
+YEAR_KNOT_COUNT = 12
+LEVEL_FEATURE_COUNT = 3
+SEASON_COUNTS = {7: 8, 24: 7}  # By season length: 8 weeks of days, or 7 days of hours.
+_SEASON_WEIGHTS = np.array([[1], [2], [4], [8], [16], [32], [64], [128]], np.float32)
+_IDENTITY = np.eye(24, dtype=np.float32)
+
+
+class FeatureSpec(Struct, frozen=True, omit_defaults=True):
+    frequency: Frequency
+    season_length: int
+    context_length: int
+    horizon: int
+    static_covariates: tuple[Covariate, ...]
+    future_covariates: tuple[Covariate, ...]
+    # The network predicts the difference from a mean of the last seasons, so that weight decay
+    # shrinks the forecast toward that mean, for small tables (journal/design/small-tables.md).
+    has_seasonal_baseline: bool = False
+    min_relative_scale: float = MIN_RELATIVE_SCALE  # A window's least scale, over its mean.
+    covariate_effects: CovariateEffects | None = None
+    has_robust_baseline: bool = False  # See _limit_outliers.
+    min_outlier_ratio: float | None = None  # Of replace_outliers. None: outliers are kept.
+    hides_sparse_covariates: bool = False  # See _hide_sparse_covariates.
+
+    def replace_outliers(self, values: FloatArray) -> FloatArray:
+        if self.min_outlier_ratio is None:
+            return values
+        burst_length = choose_burst_length(self.frequency, self.context_length)
+        return replace_outliers(values, self.season_length, burst_length, self.min_outlier_ratio)
+
+    @property
+    def covariate_length(self) -> int:
+        """The time steps of each future covariate that are inputs: the horizon and one before."""
+        return 2 * self.horizon
+
+    @property
+    def feature_count(self) -> int:
+        calendar = compute_calendar_features(self.frequency, np.zeros(1, np.int64))
+        return (
+            2 * self.context_length
+            + LEVEL_FEATURE_COUNT
+            + sum(part.shape[1] for part in calendar)
+            + sum(len(covariate.categories) or 1 for covariate in self.static_covariates)
+            + len(self.future_covariates) * self.covariate_length
+        )
+
+
+class ForecastBatch(Struct, frozen=True):
+    """Inputs and targets; a value in the data's units is center + scale * its scaled value."""
+
+    features: FloatArray  # [sample, feature]
+    series: IntegerArray  # [sample]: the embedding row, or -1 for an unknown series.
+    centers: FloatArray  # [sample, 1], or [sample, horizon] with a seasonal baseline or effects.
+    scales: FloatArray  # [sample, 1], or [sample, horizon] with effects that are factors.
+    targets: FloatArray  # [sample, horizon], scaled; 0 where has_target is 0.
+    has_target: FloatArray  # [sample, horizon]
+
+
+def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpec:
+    """Return spec with the handling of outliers and sparse covariates of an earlier model."""
+    ratio, is_hidden = trained.min_outlier_ratio, trained.hides_sparse_covariates
+    return replace(spec, min_outlier_ratio=ratio, hides_sparse_covariates=is_hidden)
+
+
+def choose_context_length(season_length: int, horizon: int) -> int:
+    """Return a whole number of seasons that covers at least two seasons and two horizons.
+
+    A longer context overfits short monthly series (journal/design/forecaster.md).
+    """
+    least_length = max(SEASON_COUNTS.get(season_length, 2) * season_length, 2 * horizon, 8)
+    return season_length * -(-least_length // season_length)
+
+
+def _encode_one_hot(codes: IntegerArray, count: int) -> FloatArray:
+    return _IDENTITY[codes % count, :count]
+
+
+def compute_calendar_features(frequency: Frequency, origins: IntegerArray) -> list[FloatArray]:
+    """Return the position of each origin in the year, week and day, as far as it varies."""
+    if frequency.unit == "integer":
+        return []
+    times = frequency.compute_times(origins)
+    # Periodic hat functions replace sine and cosine, whose bits differ between CPUs.
+    positions = (times % YEAR / (YEAR / YEAR_KNOT_COUNT)).astype(np.float32)
+    distances = np.abs(positions[:, None] - np.arange(YEAR_KNOT_COUNT, dtype=np.float32))
+    features = [np.maximum(1 - np.minimum(distances, YEAR_KNOT_COUNT - distances), 0)]
+    if frequency.unit == "second" and frequency.step % WEEK:
+        features.append(_encode_one_hot(times // DAY, 7))
+    if frequency.unit == "second" and frequency.step % DAY:
+        features.append(_encode_one_hot(times // HOUR, 24))
+    return features
+
+
+def forecast_seasonal_naive(history: FloatArray, season_length: int, horizon: int) -> FloatArray:
+    """Repeat the last season. An absent value is taken from the latest season that has it, else
+    from the latest value of the history, else is 0."""
+    last_season = np.full((len(history), season_length), np.nan, np.float32)
+    for stop in range(history.shape[1], season_length - 1, -season_length):
+        np.copyto(last_season, history[:, stop - season_length : stop], where=np.isnan(last_season))
+    latest = history[np.arange(len(history)), -1 - np.isnan(history[:, ::-1]).argmin(axis=1)]
+    np.copyto(last_season, np.nan_to_num(latest)[:, None], where=np.isnan(last_season))
+    return last_season[:, np.arange(horizon) % season_length]
+
+
+def _limit_outliers(means: FloatArray, seasons: FloatArray, weights: FloatArray) -> FloatArray:
+    """Clip means, [sample, phase], to the range from the latest season to the seasons' median.
+
+    A trend leaves a mean in that range, and an outlier in an earlier season moves it out.
+    """
+    ordered = np.where(weights > 0, seasons, np.float32(np.inf)).swapaxes(0, 1)
+    ordered = ordered.reshape(len(ordered), -1)  # [season, sample * phase]
+    counts, columns = (ordered < np.inf).sum(axis=0), np.arange(means.size)
+    latest = means.ravel()
+    for season in ordered:
+        latest = np.where(season < np.inf, season, latest)
+    for start in range(len(ordered)):  # An odd-even sort, because np.sort is slow on short axes.
+        low, high = ordered[start % 2 : -1 : 2], ordered[start % 2 + 1 :: 2]
+        low[:], high[:] = np.minimum(low, high), np.maximum(low, high)
+    medians = (ordered[(counts - 1) // 2, columns] + ordered[counts // 2, columns]) / 2
+    limits = np.minimum(latest, medians), np.maximum(latest, medians)
+    return means.ravel().clip(*limits).reshape(means.shape)
+
+
+def _average_seasons(spec: FeatureSpec, lags: FloatArray, absent: FloatArray) -> FloatArray:
+    """Return [sample, horizon]: a mean of the last seasons, in which each weighs twice the one
+    before it. lags is 0 where absent is 1."""
+    season_count = min(spec.context_length // spec.season_length, len(_SEASON_WEIGHTS))
+    shape, length = (len(lags), season_count, -1), season_count * spec.season_length
+    weights = (1 - absent[:, -length:]).reshape(shape) * _SEASON_WEIGHTS[:season_count]
+    seasons = lags[:, -length:].reshape(shape)
+    means: FloatArray = (seasons * weights).sum(axis=1) / np.maximum(weights.sum(axis=1), 1)
+    if spec.has_robust_baseline and season_count > 2:  # Two seasons have no outlier.
+        means = _limit_outliers(means, seasons, weights)
+    return means[:, np.arange(spec.horizon) % spec.season_length]
+
+
+def _find_closed_weekdays(
+    windows: Windows, frequency: Frequency, is_absent_zero: np.ndarray
+) -> np.ndarray:
+    """Return [sample, column, context]: the weekdays whose targets are all in is_absent_zero."""
+    offsets = np.arange(-windows.history.shape[1], 0)
+    weekdays = frequency.compute_times(windows.origins[:, None] + offsets) // DAY % 7
+    masks = (weekdays[:, None] == np.arange(7)[:, None]) & ~np.isnan(windows.history)[:, None]
+    has_target = masks.any(axis=2)[:, None]
+    is_closed = has_target & ~(masks[:, None] & ~is_absent_zero[:, :, None]).any(axis=3)
+    limits = MAX_CLOSED_WEEKDAY_COUNT * has_target.sum(axis=2, keepdims=True) // 7
+    is_closed &= is_closed.sum(axis=2, keepdims=True) <= limits
+    return np.take_along_axis(is_closed, weekdays[:, None], axis=2)
+
+
+def _find_sparse_covariates(windows: Windows, spec: FeatureSpec) -> np.ndarray:
+    """Return [sample, column]: whether the zeros of the context often lack that covariate.
+
+    The choice depends only on the context, so it is the same in training and in a forecast. A phase
+    that lacks it in every season, such as a closed Sunday, reveals nothing and does not count.
+    """
+    history = windows.history[:, None]
+    is_absent_zero = np.isnan(windows.covariates[:, :, : history.shape[2]]) & (history == 0)
+    if not is_absent_zero.any():
+        return np.zeros(windows.covariates.shape[:2], bool)
+    has_target, season_length = ~np.isnan(history), spec.season_length
+    if spec.frequency.unit == "second" and spec.frequency.step < DAY:  # A weekday is no phase.
+        is_open = ~_find_closed_weekdays(windows, spec.frequency, is_absent_zero)
+        is_absent_zero, has_target = is_absent_zero & is_open, has_target & is_open
+    padding = (0, 0), (0, 0), (-history.shape[2] % season_length, 0)
+    absent_counts, target_counts = (
+        np.pad(mask, padding).reshape(*mask.shape[:2], -1, season_length).sum(axis=2)
+        for mask in (is_absent_zero, has_target)
+    )
+    is_counted = absent_counts < np.maximum(target_counts, 2)
+    limits = MAX_ABSENT_FRACTION * (target_counts * is_counted).sum(axis=2)
+    return np.asarray((absent_counts * is_counted).sum(axis=2) > limits)
+
+
+def fill_sparse_covariates(windows: Windows, spec: FeatureSpec) -> Windows:
+    """Forward-fill sparse covariates in the horizon, where predict has no absent value."""
+    values, length = windows.covariates, windows.history.shape[1]
+    indices = np.arange(values.shape[2])
+    is_filled = _find_sparse_covariates(windows, spec)[:, :, None] & (indices >= length)
+    source_indices = np.maximum.accumulate(np.where(np.isnan(values), 0, indices), axis=2)
+    filled_values = np.take_along_axis(values, source_indices, axis=2)
+    return replace(windows, covariates=np.where(is_filled, filled_values, values))
+
+
+def _hide_sparse_covariates(windows: Windows, spec: FeatureSpec) -> FloatArray:
+    """Return the covariates, with NaN in each window's sparse columns."""
+    if not (is_sparse := _find_sparse_covariates(windows, spec)).any():
+        return windows.covariates
+    return np.where(is_sparse[:, :, None], np.float32(np.nan), windows.covariates)
+
+
+def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
+    inputs = (
+        _hide_sparse_covariates(windows, spec)
+        if spec.hides_sparse_covariates
+        else windows.covariates
+    )
+    if spec.covariate_effects is None:
+        return _scale_windows(spec, replace(windows, covariates=inputs))
+    adjusted_windows, effects = remove_effects(spec.covariate_effects, windows)
+    batch = _scale_windows(spec, replace(adjusted_windows, covariates=inputs))
+    if spec.covariate_effects.form == "offset":
+        batch = replace(batch, centers=batch.centers + effects)
+    else:
+        batch = replace(batch, centers=batch.centers * effects, scales=batch.scales * effects)
+    if (is_idle := find_idle_windows(windows)).any():
+        forecasts = forecast_covariate_baseline(spec.covariate_effects, windows, spec.season_length)
+        batch.centers[is_idle] = forecasts[is_idle]
+        batch.scales[is_idle] = batch.targets[is_idle] = batch.has_target[is_idle] = 0
+    return batch
+
+
+def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
+    """Scale each window by the mean and the mean absolute deviation of its own history."""
+    history = spec.replace_outliers(windows.history)
+    is_absent = np.isnan(history)
+    absent = is_absent.astype(np.float32)
+    counts = np.maximum(spec.context_length - absent.sum(axis=1, keepdims=True), 1)
+    lags = np.where(is_absent, np.float32(0), history)
+    centers = lags.sum(axis=1, keepdims=True) / counts
+    lags -= centers
+    lags[is_absent] = 0
+    magnitudes = np.abs(centers)
+    deviations = np.abs(lags).sum(axis=1, keepdims=True) / counts
+    scales = np.maximum(deviations, spec.min_relative_scale * magnitudes)
+    # A history of zeros has no scale: its forecast is zero, and it does not enter the loss.
+    has_scale = scales > MIN_SCALE
+    divisors = np.where(has_scale, scales, np.float32(1))
+    lags /= divisors
+    roots = np.sqrt(magnitudes)
+    parts = [
+        lags,
+        # Weight decay moves the bias into these flags, so there they must be 1 in a full context.
+        1 - absent if spec.has_seasonal_baseline else absent,
+        np.ones_like(centers),  # The network has no other bias.
+        2 * centers / (magnitudes + divisors),
+        2 * roots / (roots + 4),
+        *compute_calendar_features(spec.frequency, windows.origins),
+    ]
+    for index, covariate in enumerate(spec.static_covariates):
+        texts = [values[index] for values in windows.static_values]
+        parts.append(encode_static_covariate(covariate, texts))
+    for index, covariate in enumerate(spec.future_covariates):
+        values = windows.covariates[:, index, -spec.covariate_length :]
+        parts.append(standardize_covariate(covariate, values))
+    features = np.concatenate(parts, axis=1)
+    features.clip(-MAX_INPUT, MAX_INPUT, out=features)
+    has_target = ~np.isnan(windows.targets) & has_scale
+    if spec.has_seasonal_baseline:
+        centers = centers + scales * _average_seasons(spec, lags, absent)
+    limits = MAX_TARGET * divisors
+    targets = (
+        np.clip(np.where(has_target, windows.targets - centers, 0), -limits, limits) / divisors
+    )
+    return ForecastBatch(
+        features, windows.series, centers, scales, targets, has_target.astype(np.float32)
+    )

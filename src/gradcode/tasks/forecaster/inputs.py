@@ -1,0 +1,234 @@
+"""The forecaster's job inputs: its dataset, architecture and warm start."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.dataset.covariates import normalize_label, respell_categories
+from gradcode.dataset.reader import FORMAT_VERSION, Dataset, decode_document, list_uploaded_blobs
+from gradcode.errors import InputError
+from gradcode.ingest.sources import resolve_dataset
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs
+from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.stores.blobs import write_blob, write_chunks
+from gradcode.tasks.forecast_model import ForecastModel, load_model
+from gradcode.tasks.forecaster.effect_fit import fit_covariate_effects
+from gradcode.tasks.forecaster.effects import EffectTerm
+from gradcode.tasks.forecaster.features import (
+    SMALL_TABLE_MIN_RELATIVE_SCALE,
+    FeatureSpec,
+    choose_context_length,
+    restore_input_filters,
+)
+from gradcode.tasks.forecaster.network import Architecture, Network, choose_architecture
+from gradcode.tasks.forecaster.outliers import fit_outlier_ratio
+from gradcode.tasks.forecaster.regularization import choose_weight_decay, estimate_table_size
+
+logger = logging.getLogger("gradcode.data")
+MANIFEST_PREFIX = b'{"task":"forecaster"'
+
+
+class PreviousModel(Struct, frozen=True):
+    """What the initial weights need to give the forecasts of model.warm_start."""
+
+    features: FeatureSpec  # With the series indices of the job's dataset.
+    has_negative_target: bool
+    seasonal_naive_weight: float = 0.0
+
+
+class ForecastManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="forecaster"):
+    format_version: int
+    dataset: str
+    architecture: Architecture
+    initial_weights: list[str]  # The chunks of a warm start; empty for random weights.
+    previous_model: PreviousModel | None = None  # Of a warm start, from revision 4.
+
+
+def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> ForecastManifest:
+    return decode_document(read_blob(inputs.manifest), ForecastManifest, "the job manifest")
+
+
+def choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
+    manifest, horizon = dataset.manifest, config.data.horizon
+    if manifest.max_series_length < 2 * horizon:
+        raise InputError(
+            f"data.horizon = {horizon} needs a series of at least {2 * horizon} time steps for "
+            f"training and validation, but the longest has {manifest.max_series_length}"
+        )
+    season_length = config.data.season_length or manifest.frequency.season_length
+    context_length = config.model.context_length or choose_context_length(season_length, horizon)
+    # Seasonal naive needs one season, and the future covariates one earlier horizon.
+    minimum = max(season_length, horizon if manifest.future_covariates else 1)
+    if context_length < minimum:
+        raise InputError(f"model.context_length = {context_length} is below the minimum {minimum}")
+    return FeatureSpec(
+        manifest.frequency,
+        season_length,
+        context_length,
+        horizon,
+        manifest.static_covariates,
+        manifest.future_covariates,
+    )
+
+
+def may_lack_covariates(dataset: Dataset) -> bool:
+    """Return whether a zero can lack a future covariate, as an absent row or an empty cell."""
+    return bool(dataset.manifest.future_covariates)
+
+
+def _check_quantiles(quantiles: tuple[float, ...]) -> None:
+    if 0.5 not in quantiles or list(quantiles) != sorted(set(quantiles)):
+        raise InputError(f"model.quantiles = {list(quantiles)} must increase and include 0.5")
+
+
+def _list_settings(
+    features: FeatureSpec, parameters: int, quantiles: tuple[float, ...]
+) -> dict[str, object]:
+    return {
+        "model.quantiles": list(quantiles),
+        "model.parameters": parameters,
+        "data.horizon": features.horizon,
+        "data.frequency": str(features.frequency),
+        "data.season_length": features.season_length,
+        "data.static_columns": [covariate.name for covariate in features.static_covariates],
+        "data.future_columns": [covariate.name for covariate in features.future_covariates],
+        "model.context_length": features.context_length,
+    }
+
+
+def _adapt_model(
+    model: ForecastModel, config: JobConfig, features: FeatureSpec, dataset: Dataset, revision: int
+) -> tuple[Network, FloatArray] | None:
+    """Return model with one embedding row per series of dataset, matched by series id."""
+    architecture = model.description.architecture
+    old_settings = _list_settings(
+        architecture.features, model.description.parameters, architecture.quantiles
+    )
+    settings = _list_settings(features, config.model.parameters, config.model.quantiles)
+    if config.model.context_length is None:
+        del settings["model.context_length"]
+    if architecture.features.frequency.slots != features.frequency.slots:
+        del settings["data.season_length"]  # One append, such as a first Saturday, can change it.
+    for key, value in settings.items():
+        if value != old_settings[key]:
+            raise InputError(
+                f"{key} is {value}, but model.warm_start = {config.model.warm_start!r} was "
+                f"trained with {old_settings[key]}"
+            )
+    if features.season_length > architecture.features.context_length:
+        logger.warning(
+            "The new season exceeds the context of model.warm_start; its weights are unused."
+        )
+        return None
+    # The covariates keep the encoding that the weights were trained on.
+    static_covariates = respell_categories(
+        architecture.features.static_covariates, dataset.manifest
+    )
+    # The effects are fitted anew, unless the network has had to learn them without weight decay.
+    trained = architecture.features
+    uses_effects = trained.has_seasonal_baseline or trained.covariate_effects is not None
+    features = replace(
+        trained,
+        frequency=features.frequency,
+        season_length=features.season_length,
+        static_covariates=static_covariates,
+        covariate_effects=features.covariate_effects if uses_effects else None,
+        min_outlier_ratio=features.min_outlier_ratio,
+        hides_sparse_covariates=features.hides_sparse_covariates,
+    )
+    series_ids = dataset.list_series_ids()
+    network = Network(replace(architecture, features=features, series_count=len(series_ids)))
+    weights = network.create_weights(config.seed)
+    dense_size = network.regions[0].size
+    weights[:dense_size] = model.weights[:dense_size]
+    old_rows = {series_id: row for row, series_id in enumerate(model.description.series_ids)}
+    rows = [row for row, series_id in enumerate(series_ids) if series_id in old_rows]
+    old_embedding = model.network.split_weights(model.weights)["embedding"]
+    embedding = network.split_weights(weights)["embedding"]
+    if revision >= 4:  # As in predict, so that version 0 is the previous model.
+        embedding[:] = 0
+    embedding[rows] = old_embedding[[old_rows[series_ids[row]] for row in rows]]
+    return network, weights
+
+
+def _describe_previous_model(
+    model: ForecastModel, features: FeatureSpec, dataset: Dataset
+) -> PreviousModel:
+    """Restore the fields of features, from _adapt_model, that the job has fitted anew."""
+    description, trained = model.description, model.description.architecture.features
+    rows = {series_id: row for row, series_id in enumerate(dataset.list_series_ids())}
+
+    def translate_term(term: EffectTerm) -> EffectTerm:
+        by_id = {description.series_ids[row]: values for row, values in term.series_values.items()}
+        term = replace(term, series_values={rows[i]: v for i, v in by_id.items() if i in rows})
+        if dataset.manifest.format_version == 1:
+            return term
+        by_category = {normalize_label(text): v for text, v in term.category_values.items()}
+        return replace(term, category_values=by_category)
+
+    if (effects := trained.covariate_effects) is not None:
+        terms, idle_terms = (
+            tuple(map(translate_term, part)) for part in (effects.terms, effects.idle_terms)
+        )
+        effects = replace(effects, terms=terms, idle_terms=idle_terms)
+        has_phases = any(t.moderator and t.moderator.column is None for t in terms + idle_terms)
+        if has_phases and trained.frequency.slots != features.frequency.slots:
+            effects = features.covariate_effects  # The phases are those of another calendar.
+    features = replace(restore_input_filters(features, trained), covariate_effects=effects)
+    naive_weight = description.seasonal_naive_weight or 0.0
+    return PreviousModel(features, description.has_negative_target, naive_weight)
+
+
+def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
+    if config.model.arguments:
+        raise InputError("model.arguments is set, but model.factory is not")
+    if config.model.files:
+        raise InputError("model.files is set, but model.factory is not")
+    _check_quantiles(config.model.quantiles)
+    location = str(work_directory.resolve())
+    try:
+        model = None if config.model.warm_start is None else load_model(config.model.warm_start)
+    except InputError as error:
+        raise InputError(f"model.warm_start: {error}") from error
+    dataset, dataset_location = resolve_dataset(config.data, work_directory)
+    features = choose_features(config, dataset)
+    size = estimate_table_size(dataset, features.season_length)
+    if revision > 1 and size.is_small:
+        scale = SMALL_TABLE_MIN_RELATIVE_SCALE
+        features = replace(features, has_seasonal_baseline=True, min_relative_scale=scale)
+        features = replace(features, has_robust_baseline=revision >= 4)
+    effects = fit_covariate_effects(dataset, features, size.target_count, revision)
+    features = replace(features, covariate_effects=effects)
+    if revision >= 4:
+        ratio = 1.0 if size.is_small else fit_outlier_ratio(dataset, features.context_length)
+        features = replace(features, min_outlier_ratio=ratio)
+        features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
+    adapted = None if model is None else _adapt_model(model, config, features, dataset, revision)
+    if adapted is None:
+        shape = dataset.manifest.series_count, dataset.manifest.max_series_length
+        network = Network(
+            choose_architecture(features, *shape, config.model.parameters, config.model.quantiles)
+        )
+        chunks = []
+    else:
+        network, weights = adapted
+        chunks = write_chunks(location, weights.data)
+    manifest = ForecastManifest(FORMAT_VERSION, dataset.digest, network.architecture, chunks)
+    if model is not None and adapted is not None and revision >= 4:
+        previous_model = _describe_previous_model(model, network.architecture.features, dataset)
+        manifest = replace(manifest, previous_model=previous_model)
+    digest = write_blob(location, msgspec.json.encode(manifest))
+    has_baseline = network.architecture.features.has_seasonal_baseline
+    weight_decay = choose_weight_decay(config.training, size, has_baseline) if revision > 1 else 0.0
+    inputs = JobInputs(digest, network.regions, location, dataset_location, weight_decay)
+    return replace(inputs, ignores_warm_start=model is not None and adapted is None)
+
+
+def list_forecast_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:
+    manifest = read_manifest(inputs, read_blob)
+    dataset_blobs = list_uploaded_blobs(manifest.dataset, inputs, read_blob)
+    return [inputs.manifest, *manifest.initial_weights], dataset_blobs

@@ -1,0 +1,201 @@
+"""Draws and collates the batches of a user's dataset, and passes a batch to the model."""
+
+import inspect
+from collections.abc import Callable, Iterator, Mapping
+from functools import cache
+from types import NoneType
+from typing import Any
+
+import numpy as np
+import torch
+from torch.utils import data
+from torch.utils._pytree import tree_leaves
+from torch.utils.data._utils.collate import collate, default_collate_fn_map
+
+from gradcode.errors import InputError
+from gradcode.tasks.forecaster.features import build_batch
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
+from gradcode.torch import Training, WindowDataset
+
+VALIDATION_BATCH_SIZE = 256
+WHOLE_BATCH = slice(None)
+
+
+def _collate_by_default(samples: list[Any]) -> Any:
+    """Like default_collate, but a field that is None in every sample stays None."""
+
+    def collate_none(values: list[Any], **_: Any) -> None:
+        if any(value is not None for value in values):
+            raise TypeError("a field is None in only some samples")
+
+    try:
+        return collate(samples, collate_fn_map={**default_collate_fn_map, NoneType: collate_none})
+    except (RuntimeError, TypeError) as error:
+        raise InputError(
+            f"the samples cannot be stacked ({error}); pass a collate_fn, such as one that pads"
+        ) from error
+
+
+def list_tensors(tree: Any) -> list[torch.Tensor]:
+    leaves = tree_leaves(dict(tree) if hasattr(tree, "keys") else tree)
+    return [leaf for leaf in leaves if isinstance(leaf, torch.Tensor)]
+
+
+class BatchSource:
+    """A dataset with its collate function and sampling weights, which a DataLoader may supply."""
+
+    def __init__(self, dataset: Any, collate_fn: Callable[..., Any] | None, field: str) -> None:
+        self.dataset, self.collate_fn, self._field = dataset, collate_fn, field
+        self._batch_size = VALIDATION_BATCH_SIZE
+        self.cumulative_weights: np.ndarray | None = None
+        if isinstance(dataset, WindowDataset) and field == "dataset":
+            if collate_fn is not None:
+                raise InputError("collate_fn does not apply to history.create_windows")
+            return
+        self._check_dataset(dataset.dataset if isinstance(dataset, data.DataLoader) else dataset)
+        if isinstance(dataset, data.DataLoader):
+            self._adopt_loader(dataset)
+
+    def _check_dataset(self, dataset: Any) -> None:
+        is_map_style = hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__")
+        if not is_map_style or isinstance(dataset, data.IterableDataset):
+            kind = type(dataset).__name__
+            raise InputError(f"the {self._field} is a {kind}, not a map-style dataset")
+        if not len(dataset):
+            raise InputError(f"the {self._field} is empty")
+
+    def _adopt_loader(self, loader: data.DataLoader) -> None:
+        self.dataset, sampler = loader.dataset, loader.sampler
+        subject = f"the DataLoader of the {self._field}"
+        if type(loader).__iter__ is not data.DataLoader.__iter__:
+            raise InputError(
+                f"{subject} is not iterated, so {type(loader).__name__}.__iter__ would have no "
+                "effect; move its code to a collate_fn"
+            )
+        if loader.batch_size is None:
+            raise InputError(f"{subject} has a batch_sampler or batch_size=None; pass a batch_size")
+        self._batch_size = loader.batch_size
+        if loader.collate_fn is not data.default_collate:
+            if self._field == "dataset" and self.collate_fn not in (None, loader.collate_fn):
+                raise InputError(f"{subject} and Training have different values of collate_fn")
+            self.collate_fn = loader.collate_fn
+        if type(sampler) is data.WeightedRandomSampler and self._field == "dataset":
+            weights = sampler.weights.numpy()
+            if not sampler.replacement:
+                raise InputError(f"{subject} has a WeightedRandomSampler with replacement=False")
+            if len(weights) > len(self.dataset) or weights.min() < 0 or not weights.sum() > 0:
+                raise InputError(f"{subject} needs one non-negative weight for each sample")
+            self.cumulative_weights = np.cumsum(weights)
+            return
+        indices: Any = sampler
+        if type(sampler) is data.SubsetRandomSampler:
+            indices = sampler.indices
+        elif type(sampler) is data.RandomSampler or type(sampler) is data.SequentialSampler:
+            indices = range(len(sampler.data_source))
+        elif not isinstance(sampler, list | tuple | range | np.ndarray):
+            raise InputError(f"{subject} has the unsupported sampler {type(sampler).__name__}")
+        if not isinstance(indices, range) or indices != range(len(self.dataset)):
+            self.dataset = data.Subset(self.dataset, [int(index) for index in indices])
+            self._check_dataset(self.dataset)
+
+    def count_samples(self) -> int | None:
+        return None if isinstance(self.dataset, WindowDataset) else len(self.dataset)
+
+    def read_batch(self, indices: list[int], seed: int, policy: OperatorPolicy) -> Any:
+        dataset, collate_fn = self.dataset, self.collate_fn or _collate_by_default
+        # Revision 1 runs the dataset's code with PyTorch's own choice of kernels.
+        with seed_generators(seed) if policy.revision == 1 else compute_reproducibly(seed, policy):
+            if type(dataset) is data.TensorDataset and self.collate_fn is None:
+                return dataset[torch.tensor(indices)]
+            if getattr(dataset, "__getitems__", None):
+                return collate_fn(dataset.__getitems__(indices))
+            return collate_fn([dataset[index] for index in indices])
+
+    def draw_batch(
+        self,
+        sample_count: int,
+        seed: int,
+        policy: OperatorPolicy,
+        part: slice | list[int] = WHOLE_BATCH,
+        augmentation_seed: int | None = None,
+    ) -> Any:
+        """Return part of a batch drawn with replacement from all samples, a function of seed."""
+        if isinstance(dataset := self.dataset, WindowDataset):
+            series = range(dataset.reader.dataset.manifest.series_count)
+            windows = dataset.reader.sample_windows(series, sample_count, seed)
+            tensors = dataset.build_tensors(build_batch(dataset.features, windows))
+            return [tensor[part] for tensor in tensors]
+        bits = np.random.PCG64(seed).random_raw(sample_count)[part]
+        if (weights := self.cumulative_weights) is None:
+            indices = bits % np.uint64(len(dataset))
+        else:
+            indices = weights.searchsorted((bits >> 12) * 2.0**-52 * weights[-1], side="right")
+        return self.read_batch(indices.tolist(), augmentation_seed or seed, policy)
+
+    def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
+        """Yield every sample once, as batches with their sample counts."""
+        for start in range(0, len(self.dataset), self._batch_size):
+            indices = list(range(start, min(start + self._batch_size, len(self.dataset))))
+            yield self.read_batch(indices, start, policy), len(indices)
+
+
+def open_batch_sources(training: Training) -> tuple[BatchSource, BatchSource | None]:
+    """Return the sources for training and for validation."""
+    source = BatchSource(training.dataset, training.collate_fn, "dataset")
+    if training.validation is None:
+        return source, None
+    # The collate function of the training loader may augment, and a loader has its own.
+    is_loader = isinstance(training.validation, data.DataLoader)
+    collate_fn = training.collate_fn if is_loader else source.collate_fn
+    return source, BatchSource(training.validation, collate_fn, "validation dataset")
+
+
+@cache
+def _list_keywords(forward: Callable[..., Any]) -> list[str] | None:
+    """Return the parameters of forward, or None if it takes any keyword."""
+    parameters = inspect.signature(forward).parameters.values()
+    if any(item.kind is item.VAR_KEYWORD for item in parameters):
+        return None
+    return [item.name for item in parameters]
+
+
+def run_model(training: Training, batch: Any) -> tuple[Any, Any]:
+    """Return the model's outputs, and the second argument of the loss."""
+    model, has_loss = training.model, training.loss is not None
+    if isinstance(batch, tuple | list) and (len(batch) > 1 or not has_loss):
+        return (model(*batch[:-1]), batch[-1]) if has_loss else (model(*batch), None)
+    if has_loss and isinstance(batch, tuple | list | torch.Tensor):
+        raise InputError("a sample must be a tuple (*inputs, targets) or a dictionary")
+    if not isinstance(batch, Mapping):
+        return model(batch), batch
+    keywords = _list_keywords(getattr(model.forward, "__func__", model.forward))
+    inputs = {key: value for key, value in batch.items() if keywords is None or key in keywords}
+    outputs = model(**inputs) if inputs else model(batch)
+    if not str(getattr(training.loss, "__module__", "")).startswith("torch."):
+        return outputs, batch
+    if len(other_keys := [key for key in batch if key not in inputs]) != 1:
+        raise InputError(
+            f"a loss of torch.nn takes the one key that forward does not, but those are "
+            f"{other_keys}; pass a function loss(outputs, batch)"
+        )
+    return outputs, batch[other_keys[0]]
+
+
+def compute_loss(training: Training, batch: Any) -> tuple[Any, torch.Tensor]:
+    """Return the model's outputs and the mean loss."""
+    outputs, targets = run_model(training, batch)
+    return outputs, apply_loss(training, outputs, targets)
+
+
+def apply_loss(training: Training, outputs: Any, targets: Any) -> torch.Tensor:
+    loss: Any
+    if training.loss is not None:
+        loss = training.loss(outputs, targets)
+    elif isinstance(outputs, Mapping):
+        loss = outputs.get("loss")
+    else:
+        loss = outputs[0] if isinstance(outputs, tuple) else getattr(outputs, "loss", outputs)
+    if not isinstance(loss, torch.Tensor) or loss.numel() != 1:
+        subject = "with loss=None, the model" if training.loss is None else "the loss"
+        raise InputError(f"{subject} must return the mean loss of the batch as a scalar tensor")
+    return loss.reshape(())

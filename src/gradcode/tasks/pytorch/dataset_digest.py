@@ -1,0 +1,166 @@
+"""Digests of a dataset, by which a resume notices that its content has changed."""
+
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import fields, is_dataclass
+from itertools import islice
+from types import SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.utils.data import Dataset
+
+from gradcode.common.hashing import compute_digest, compute_object_digest
+from gradcode.tasks.pytorch.batches import BatchSource, list_tensors
+from gradcode.tasks.pytorch.inspection import read_values
+from gradcode.tasks.pytorch.model import FlatModel
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_tensor_digest
+from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
+
+MAX_DIGESTED_BYTES = 1 << 30  # A larger array may be a mapped file, too slow to read whole.
+MAX_VISITED_COUNT = 500_000  # Of objects. Bounds the time for long lists and cyclic references.
+MAX_DEPTH = 8
+MAX_SETTING_COUNT = 16  # A module's container of so few numbers may hold a time or a CPU count.
+MAX_READ_SAMPLE_COUNT, MAX_READ_BYTES, READ_BATCH_SIZE = 4096, 256 << 20, 256
+# A scan stops once its projected time exceeds the timeout, but not before this fraction of that.
+MIN_SCAN_FRACTION = 0.05
+NUMBER_TYPES = (int, float, np.number)
+SCALAR_TYPES = (*NUMBER_TYPES, str)
+
+
+def _iterate_digests(value: Any, depth: int) -> Iterator[str]:
+    """Yield one item for each object. A single number may be a time, and a string a path."""
+    if isinstance(value, torch.Tensor):
+        is_plain = value.is_cpu and not (value.is_nested or value.is_quantized)
+        is_small = is_plain and value.numel() * value.itemsize <= MAX_DIGESTED_BYTES
+        yield compute_tensor_digest(value) if is_small else ""
+    elif isinstance(value, np.ndarray):
+        has_numbers = not value.dtype.hasobject and value.dtype.kind not in "SU"
+        is_small = has_numbers and value.nbytes <= MAX_DIGESTED_BYTES
+        yield compute_digest(value.tobytes()) if is_small else ""
+    else:
+        items = _list_items(value, depth) if depth < MAX_DEPTH else []
+        is_sequence = isinstance(value, list | tuple)
+        numbers = [item for item in items if isinstance(item, NUMBER_TYPES)] if is_sequence else []
+        yield compute_digest(repr(numbers).encode()) if numbers else ""
+        for item in items:
+            if not isinstance(item, SCALAR_TYPES):
+                yield from _iterate_digests(item, depth + 1)
+
+
+def _list_items(value: Any, depth: int) -> list[Any]:
+    if isinstance(value, list | tuple):
+        return list(value)
+    if isinstance(value, dict):
+        return list(value.values())
+    if type(value).__module__.partition(".")[0] == "pandas" and hasattr(value, "iloc"):
+        columns = [value] if value.ndim == 1 else [column for _, column in value.items()]
+        return [column.to_numpy() for column in columns]
+    if is_dataclass(type(value)) and not hasattr(value, "__dict__"):
+        return [getattr(value, field.name, None) for field in fields(value)]
+    is_map_style = hasattr(type(value), "__len__") and hasattr(type(value), "__getitem__")
+    is_shipped = type(value).__module__.startswith(PACKAGE_PREFIX)
+    has_samples = is_map_style or is_shipped or is_dataclass(type(value))
+    has_samples &= not isinstance(value, torch.nn.Module)  # Such as nn.Sequential.
+    is_dataset = depth == 0 or has_samples or isinstance(value, Dataset | SimpleNamespace)
+    return list(getattr(value, "__dict__", {}).values()) if is_dataset else []
+
+
+def _compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str | None:
+    """Return a digest of evenly spaced samples as the model gets them, or None if a read raises."""
+    if (sample_count := source.count_samples()) is None:
+        return None  # The manifest has the digest of a history.
+    count = min(sample_count, MAX_READ_SAMPLE_COUNT)
+    indices = [index * sample_count // count for index in range(count)]
+    batch_count, byte_count = -(-count // READ_BATCH_SIZE), 0
+    digests: list[str] = []
+    with suppress(Exception, SystemExit):  # A job fails only if it draws such a sample.
+        for start in range(batch_count):
+            tensors = list_tensors(source.read_batch(indices[start::batch_count], start, policy))
+            digests += map(compute_tensor_digest, tensors)
+            byte_count += sum(tensor.numel() * tensor.itemsize for tensor in tensors)
+            if byte_count >= MAX_READ_BYTES:
+                break
+        return compute_object_digest(digests)
+    return None
+
+
+def _compute_scan_digest(source: BatchSource, policy: OperatorPolicy, timeout: float) -> str | None:
+    """Return a digest of all samples, or None if a read raises or they take longer than timeout.
+
+    The process may be paused, so this omits the longest read and projects from the median read.
+    """
+    if (sample_count := source.count_samples()) is None or not timeout:
+        return None
+    starts = range(0, sample_count, READ_BATCH_SIZE)
+    digest, elapsed, max_duration, slow_read_count = "", 0.0, 0.0, 0
+    with suppress(Exception, SystemExit):
+        for read_count, start in enumerate(starts):
+            fraction = MIN_SCAN_FRACTION if 2 * slow_read_count > read_count else 1
+            if elapsed - max_duration > fraction * timeout:
+                return None
+            started_at = time.monotonic()
+            indices = list(range(start, min(start + READ_BATCH_SIZE, sample_count)))
+            batch = source.read_batch(indices, start, policy)
+            digest = compute_object_digest([digest, *list_memory_digests(batch)])
+            duration = time.monotonic() - started_at
+            elapsed, max_duration = elapsed + duration, max(max_duration, duration)
+            slow_read_count += duration * len(starts) > timeout
+        return digest
+    return None
+
+
+def list_memory_digests(value: Any) -> list[str]:
+    """Return a digest of each array and list of numbers in value. This calls none of its code."""
+    return list(filter(None, islice(_iterate_digests(value, 0), MAX_VISITED_COUNT)))
+
+
+def compute_dataset_digest(dataset: Any) -> str:
+    """Return a digest of the samples in memory."""
+    return compute_object_digest(list_memory_digests(dataset))
+
+
+def compute_constant_digest(model: FlatModel, source: BatchSource, package: str) -> str:
+    """Return a digest of the arrays of the sampler, the model, the loss and package's modules."""
+    digests = list_memory_digests(source.cumulative_weights)
+    model_paths = read_values(model, [], package=None).keys()
+    for path, value in read_values(model, [], package=package).items():
+        items = list(value.values()) if isinstance(value, dict) else value
+        is_pandas = type(value).__module__.partition(".")[0] == "pandas"
+        has_only_numbers = isinstance(items, list | tuple) and all(
+            isinstance(item, NUMBER_TYPES) for item in items
+        )
+        if has_only_numbers and len(items) <= MAX_SETTING_COUNT and path not in model_paths:
+            continue
+        if is_pandas or has_only_numbers or isinstance(value, torch.Tensor | np.ndarray):
+            digests += list_memory_digests(items)
+    return compute_object_digest(sorted(digests))
+
+
+def has_preallocated_cache(dataset: Any, initial_digests: list[str]) -> bool:
+    """Return whether reads have overwritten an array that had initial_digests before them."""
+    digests = list_memory_digests(dataset)
+    return len(digests) == len(initial_digests) and digests != initial_digests
+
+
+class SampleDigests(NamedTuple):
+    sample_count: int | None
+    spaced: str | None  # Of evenly spaced samples.
+    scan: str | None  # Of all samples.
+
+    def contradicts(self, earlier: "SampleDigests") -> bool:
+        return (
+            self.sample_count != earlier.sample_count
+            or earlier.spaced not in (None, self.spaced)
+            or (None not in (self.scan, earlier.scan) and self.scan != earlier.scan)
+        )
+
+
+def compute_sample_digests(
+    source: BatchSource, policy: OperatorPolicy, scan_timeout: float
+) -> SampleDigests:
+    spaced = _compute_sample_digest(source, policy)
+    scan = spaced and _compute_scan_digest(source, policy, scan_timeout)
+    return SampleDigests(source.count_samples(), spaced, scan)

@@ -1,0 +1,346 @@
+"""The entry points of a job whose model.factory builds a PyTorch model."""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from gradcode.common.hashing import compute_object_digest
+from gradcode.common.toml_literals import decode_literals
+from gradcode.dataset.covariates import respell_categories
+from gradcode.dataset.reader import FORMAT_VERSION, Dataset
+from gradcode.errors import InputError
+from gradcode.ingest.sources import resolve_dataset
+from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, JobSpec, Region
+from gradcode.schema.task import BlobReader, FloatArray, Task
+from gradcode.stores.blobs import write_blob, write_chunks
+from gradcode.tasks.forecast_model import ForecastModel
+from gradcode.tasks.forecaster.features import FeatureSpec, restore_input_filters
+from gradcode.tasks.forecaster.inputs import choose_features, may_lack_covariates
+from gradcode.tasks.forecaster.outliers import fit_outlier_ratio
+
+try:
+    import safetensors.torch
+    import torch
+except ModuleNotFoundError as error:
+    raise InputError("a PyTorch model needs: pip install 'gradcode[torch]'") from error
+
+from gradcode.tasks.pytorch.batches import open_batch_sources
+from gradcode.tasks.pytorch.class_weights import (
+    ClassWeightEstimator,
+)
+from gradcode.tasks.pytorch.dataset_digest import (
+    SampleDigests,
+    compute_constant_digest,
+    compute_dataset_digest,
+    compute_sample_digests,
+    has_preallocated_cache,
+    list_memory_digests,
+)
+from gradcode.tasks.pytorch.export import Export, check_file_names, load_export, read_export
+from gradcode.tasks.pytorch.files import FileSelection
+from gradcode.tasks.pytorch.manifest import ModelLayout, TorchManifest
+from gradcode.tasks.pytorch.model import (
+    FlatModel,
+    ParameterGroups,
+    Tensors,
+    call_factory,
+    copy_tensors,
+    uses_history,
+)
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, get_torch_version
+from gradcode.tasks.pytorch.optimizer import get_optimizer, translate_optimizer
+from gradcode.tasks.pytorch.passes import PassRunner, StatefulPassRunner, compute_state_digest
+from gradcode.tasks.pytorch.predict import load_torch_forecaster
+from gradcode.tasks.pytorch.purity import (
+    PURITY_ADVICE,
+    check_purity,
+    compute_trial_digest,
+    estimate_class_weights,
+)
+from gradcode.tasks.pytorch.source import (
+    Factory,
+    read_factory,
+    report_model_errors,
+    use_working_directory,
+)
+from gradcode.tasks.pytorch.state import encode_extra_state, read_extra_state
+from gradcode.tasks.pytorch.task import TorchTask, check_forecasts
+from gradcode.tasks.pytorch.trial import plan_layout
+from gradcode.torch import History, WindowDataset
+
+logger = logging.getLogger("gradcode.data")
+
+
+def _inherit_features(
+    features: FeatureSpec, export: Export | None, dataset: Dataset
+) -> FeatureSpec:
+    """Keep the encoding of the covariates that a warm start was trained on."""
+    if export is None or export.history is None:
+        return features
+    trained = export.history.features
+    for key, old, new in [
+        ("static_columns", trained.static_covariates, features.static_covariates),
+        ("future_columns", trained.future_covariates, features.future_covariates),
+    ]:
+        if (old_names := [item.name for item in old]) != [item.name for item in new]:
+            raise InputError(f"data.{key} differs from {old_names} of model.warm_start")
+    return replace(
+        features,
+        static_covariates=respell_categories(trained.static_covariates, dataset.manifest),
+        future_covariates=trained.future_covariates,
+    )
+
+
+def _has_new_slots(features: FeatureSpec | None, export: Export | None) -> bool:
+    """Return whether an append, such as a first Saturday, has changed the times of the week."""
+    if features is None or export is None or export.history is None:
+        return False
+    old, new = export.history.features.frequency, features.frequency
+    return str(old) == str(new) and old.slots != new.slots
+
+
+def _create_model(
+    history: History | None,
+    export: Export | None,
+    series_ids: list[str],
+    config: JobConfig,
+    revision: int,
+    factory: Factory,
+) -> FlatModel:
+    policy = OperatorPolicy(revision)
+    function = factory.load_function(policy)
+    model = FlatModel(
+        call_factory(function, factory.arguments, history, config.seed, policy), revision
+    )
+    if export is not None:
+        load_export(model, export, series_ids, allows_other_loss=True)
+    return model
+
+
+def _load_random_buffers(
+    model: FlatModel, export: Export, create_reseeded_model: Callable[[], FlatModel]
+) -> None:
+    """Load the non-persistent buffers that depend on the seed. The others follow the new job."""
+    buffers = {
+        name: buffer
+        for name, buffer in model.list_buffers().items()
+        if (trained := export.buffers.get(name)) is not None
+        and (trained.shape, trained.dtype) == (buffer.shape, buffer.dtype)
+        and compute_state_digest(trained) != compute_state_digest(buffer)
+    }
+    reseeded_buffers = create_reseeded_model().list_buffers() if buffers else {}
+    for name in buffers.keys() & reseeded_buffers.keys():
+        if compute_state_digest(buffers[name]) != compute_state_digest(reseeded_buffers[name]):
+            buffers[name].data = export.buffers[name].clone()
+
+
+def _detect_changing_buffers(
+    runner: PassRunner, weights: FloatArray, policy: OperatorPolicy
+) -> bool:
+    """The trial until revision 3. Its results are in the manifest, which a resume must match."""
+    compute_trial_digest(runner, open_batch_sources(runner.model.training)[0], weights, policy)
+    buffers = runner.model.list_buffers()
+    return any(not torch.equal(new, runner.buffers[name]) for name, new in buffers.items())
+
+
+def _run_first_trial(
+    model: FlatModel, groups: ParameterGroups | None, tensors: Tensors, policy: OperatorPolicy
+) -> tuple[ModelLayout, tuple[Region, ...], FloatArray, str]:
+    """Return the layout, the regions, the flat weights, and a digest."""
+    source = open_batch_sources(model.training)[0]
+    has_optimizer = get_optimizer(model.training) is not None
+    layout, conditions, initialized_values = plan_layout(
+        model, source, tensors, has_optimizer, policy
+    )
+    regions = model.plan_regions(groups, conditions)
+    layout, parameter_weights = (
+        replace(layout, parameters=model.list_shapes()),
+        model.read_weights(),
+    )
+    runner = StatefulPassRunner(model, tensors.copy, layout)
+    weights = np.concatenate([parameter_weights, runner.read_initial_state(initialized_values)])
+    regions += runner.list_state_regions()
+    return layout, regions, weights, compute_trial_digest(runner, source, weights, policy)
+
+
+def _run_second_trial(
+    model: FlatModel,
+    layout: ModelLayout,
+    weights: FloatArray,
+    tensors: Tensors,
+    policy: OperatorPolicy,
+    digest: str,
+) -> PassRunner:
+    """Check a model as a node builds it: from the shipped files, and with no earlier pass."""
+    model.select_parameters(list(layout.parameters))
+    if model.list_shapes() != layout.parameters:
+        raise InputError(f"two calls of the function built different models; {PURITY_ADVICE}")
+    source, validation_source = open_batch_sources(model.training)
+    runner = StatefulPassRunner(model, tensors.copy, layout)
+    check_purity(runner, source, weights, policy, digest)
+    if isinstance(source.dataset, WindowDataset):
+        check_forecasts(runner, weights)
+    if validation_source is not None:  # Fails now, not at the job's end.
+        values = next(validation_source.iterate_batches(OperatorPolicy()))[0]
+        runner.compute_validation_loss(weights, values, OperatorPolicy())
+    return runner
+
+
+def _check_arguments(arguments: dict[str, Any]) -> None:
+    """Raise InputError for a value of a JobConfig from Python that would change in the log."""
+    for name, value in decode_literals(arguments, str).items():
+        if (stored := msgspec.msgpack.decode(msgspec.msgpack.encode(value))) != value:
+            raise InputError(
+                f"the nodes would get model.arguments.{name} = {value!r} as {stored!r}"
+            )
+
+
+@use_working_directory()
+def prepare_torch_inputs(
+    config: JobConfig, work_directory: Path, revision: int, scan_timeout: float
+) -> JobInputs:
+    """Build and try the model, then store its source and its initial tensors as blobs."""
+    location, source = str(work_directory.resolve()), f"model.factory = {config.model.factory!r}"
+    with report_model_errors(source):
+        if revision >= 4:
+            _check_arguments(config.model.arguments)
+        factory = read_factory(str(config.model.factory), config.model.arguments, revision >= 4)
+        selection = FileSelection(factory, config.model.files)
+        has_history = uses_history(factory.load_function(OperatorPolicy(revision)))
+        if config.data.path is not None and not has_history:
+            raise InputError("data.path is set, but the function has no parameter named history")
+    try:
+        export = None if config.model.warm_start is None else read_export(config.model.warm_start)
+    except InputError as error:
+        raise InputError(f"model.warm_start: {error}") from error
+    dataset = dataset_location = features = history = None
+    if has_history:
+        dataset, dataset_location = resolve_dataset(config.data, work_directory)
+        features = _inherit_features(choose_features(config, dataset), export, dataset)
+        if revision >= 4:
+            ratio = fit_outlier_ratio(dataset, features.context_length)
+            features = replace(features, min_outlier_ratio=ratio)
+            features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
+        history = History(dataset, features, dataset.manifest.series_count)
+    series_ids = dataset.list_series_ids() if dataset and export else []
+    with report_model_errors(source):
+        with selection.record_opened_files():
+            try:
+                model = _create_model(history, export, series_ids, config, revision, factory)
+            except InputError:
+                if not _has_new_slots(features, export):
+                    raise
+                export = None
+                model = _create_model(history, export, series_ids, config, revision, factory)
+                logger.warning(
+                    "model.warm_start does not fit the new season; its weights are unused."
+                )
+            if export is not None and revision >= 4:
+                reseeded_config = replace(config, seed=config.seed ^ 1)
+                arguments = history, export, series_ids, reseeded_config, revision, factory
+                _load_random_buffers(model, export, partial(_create_model, *arguments))
+        first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
+        check_file_names(factory)
+        batch_source = open_batch_sources(model.training)[0]
+        sample_count = batch_source.count_samples()
+        constant_digest: str | None = None
+        if revision >= 4:
+            constant_digest = compute_constant_digest(model, batch_source, first_package)
+        groups = translate_optimizer(model.training, config.training)
+        regions = model.plan_regions(groups)
+        weights, buffers = model.read_weights(), copy_tensors(model.list_buffers())
+        frozen_parameters = copy_tensors(model.list_frozen_parameters())
+        extra_state = read_extra_state(model.module)
+        encoded_extra_state = encode_extra_state(extra_state)  # Fails now, not at the export.
+        policy, tensors = OperatorPolicy(revision, "refuse"), frozen_parameters | buffers
+        layout, has_changing_buffers, dataset_digest, class_weights = None, False, None, None
+        if revision < 4:
+            runner = PassRunner(model, tensors.copy)
+            has_changing_buffers = _detect_changing_buffers(runner, weights, policy)
+        else:
+            dataset_digest = compute_dataset_digest(batch_source.dataset)
+            policy.run_loss = (estimator := ClassWeightEstimator()).record_loss
+            layout, regions, weights, trial_digest = _run_first_trial(
+                model, groups, tensors, policy
+            )
+    samples = SampleDigests(sample_count, None, None)
+    if layout is not None:
+        digest_samples = partial(compute_sample_digests, policy=OperatorPolicy(revision))
+        if selection.locates_files:  # Only then can the nodes lack a file that the factory reads.
+            samples = digest_samples(batch_source, scan_timeout=scan_timeout)
+        selection.unload_local_modules()
+        with report_model_errors(source, selection.describe_missing_files()):
+            model = _create_model(history, export, series_ids, config, revision, factory)
+            batch_source = open_batch_sources(model.training)[0]
+            package = factory.get_package_name()
+            if compute_constant_digest(model, batch_source, package) != constant_digest:
+                constant_digest = None
+            memory_digests = list_memory_digests(batch_source.dataset)
+            is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
+            runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
+            class_weights = estimate_class_weights(
+                estimator, runner, layout, batch_source, weights, policy
+            )
+            first_samples = samples
+            samples = digest_samples(batch_source, scan_timeout=scan_timeout)
+            is_scanned = sample_count is None or bool(samples.scan and first_samples.scan)
+            if samples.contradicts(first_samples) or (
+                selection.unlisted_paths and not is_memory_equal and not is_scanned
+            ):
+                raise InputError("the datasets of two calls of the function have different samples")
+            if selection.unlisted_paths and constant_digest is None:
+                raise InputError("the models of two calls of the function hold different arrays")
+            if not is_memory_equal or (
+                samples.scan and has_preallocated_cache(batch_source.dataset, memory_digests)
+            ):
+                dataset_digest = None  # It may include uninitialized memory.
+        selection.warn_about_unlisted_files()
+    has_loaded_extra_state = bool(extra_state) and export is not None and revision > 1
+    manifest = TorchManifest(
+        FORMAT_VERSION,
+        get_torch_version(),
+        factory.file_name,
+        factory.function_name,
+        source=write_blob(location, factory.source),
+        initial_weights=write_chunks(location, weights.data),
+        frozen_parameters=write_chunks(location, safetensors.torch.save(frozen_parameters)),
+        buffers=write_chunks(location, safetensors.torch.save(buffers)),
+        has_changing_buffers=has_changing_buffers,
+        sample_count=sample_count,
+        dataset=dataset.digest if dataset else None,
+        features=features,
+        uses_c_library=policy.has_used_c_library,
+        extra_state=tuple(write_chunks(location, encoded_extra_state))
+        if has_loaded_extra_state
+        else (),
+        modules={path: write_chunks(location, data) for path, data in factory.modules.items()},
+        layout=layout,
+        dataset_digest=dataset_digest,
+        mean_class_weights=class_weights,
+        sample_digest=samples.spaced,
+        constant_digest=constant_digest,
+        scan_digest=samples.scan,
+    )
+    if export and export.history and features and revision >= 4:
+        previous_features = restore_input_filters(features, export.history.features)
+        manifest = replace(manifest, previous_features=previous_features)
+    digest = write_blob(location, msgspec.json.encode(manifest))
+    inputs = JobInputs(digest, regions, location, dataset_location)
+    return replace(inputs, ignores_warm_start=bool(config.model.warm_start) and export is None)
+
+
+def load_torch_model(location: str) -> ForecastModel:
+    """Run the Python files of the export at location, and return its model as a forecaster."""
+    with report_model_errors(f"the model in {location}"):
+        return load_torch_forecaster(location)
+
+
+def create_torch_task(spec: JobSpec, read_blob: BlobReader) -> Task:
+    return TorchTask(spec, read_blob)

@@ -1,0 +1,117 @@
+"""The manifest of a PyTorch job. A node reads it without importing PyTorch."""
+
+from itertools import chain
+from math import inf
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.dataset.reader import decode_document, list_uploaded_blobs
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.stores.blobs import open_input_reader, read_chunks, write_blob
+from gradcode.tasks.forecaster.features import FeatureSpec
+
+SCAN_TIMEOUT_SECONDS = 60.0  # For reading every sample of a new job's dataset.
+
+
+class Counter(Struct, frozen=True, array_like=True):
+    """A tensor of integers that is an exact function of the number of steps."""
+
+    first_increment: int
+    increment: int
+
+
+class ModelLayout(Struct, frozen=True):
+    """The flat weights: parameters, averages, modes, and the step count if there are counters."""
+
+    parameters: dict[str, list[int]]  # The shape of each.
+    averages: tuple[str, ...] = ()  # Their next value is the mean of the shards' results.
+    counters: dict[str, Counter] = {}
+    # The last averages, which only some passes change. They have a region of their own, because
+    # the noise of a sudden change would drown the small changes of the others.
+    sporadic_count: int = 0
+    # The averages that the first pass initializes. The initial weights hold its exact result on a
+    # trial batch, and the changes of step 1 are discarded.
+    initialized: tuple[str, ...] = ()
+    masks: tuple[str, ...] = ()  # The averages with values of -1, 0 and 1. Loading rounds them.
+    # The requires_grad with which a pass starts, for the parameters whose flag passes set.
+    initial_requires_grad: dict[str, bool] = {}
+    carries_modes: bool = False  # A pass starts with the modules' modes after the previous step.
+
+
+class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):
+    """The expected divisors of the calls of a weighted loss. See tasks.pytorch_class_weights."""
+
+    per_target: dict[str, float] = {}  # By the key of a call.
+    per_sample: dict[str, float] = {}
+    ragged_sites: tuple[str, ...] = ()  # Their target count varies, so they use per_sample.
+    unchanged_sites: tuple[str, ...] = ()  # Their calls keep PyTorch's divisor.
+
+
+class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
+    format_version: int
+    torch_version: str
+    file_name: str
+    function_name: str
+    source: str
+    # The chunks of the flat weights, and of safetensors files for the other tensors.
+    initial_weights: list[str]
+    frozen_parameters: list[str]
+    buffers: list[str]
+    has_changing_buffers: bool  # Until revision 3: the export needs calibration.
+    sample_count: int | None  # None for the windows of a history.
+    dataset: str | None
+    features: FeatureSpec | None
+    uses_c_library: bool = False  # The trial batch ran an operator whose bits depend on it.
+    extra_state: tuple[str, ...] = ()  # Chunks; only after a warm start.
+    modules: dict[str, list[str]] = {}  # The chunks of Factory.modules.
+    layout: ModelLayout | None = None  # This and the following fields exist from revision 4.
+    dataset_digest: str | None = None  # Of the samples in memory. It stops a resume on others.
+    mean_class_weights: ClassWeightMeans | None = None
+    sample_digest: str | None = None  # Of some collated samples. None if a read raised.
+    previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
+    constant_digest: str | None = None  # Of other arrays. None if two calls of the factory differ.
+    scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
+
+
+def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:
+    return decode_document(read_blob(inputs.manifest), TorchManifest, "the job manifest")
+
+
+def read_initial_weights(manifest: TorchManifest, read_blob: BlobReader) -> FloatArray:
+    return np.frombuffer(read_chunks(read_blob, manifest.initial_weights), np.float32).copy()
+
+
+def list_torch_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:
+    manifest = read_manifest(inputs, read_blob)
+    chunks = [*manifest.initial_weights, *manifest.frozen_parameters, *manifest.buffers]
+    chunks += [*manifest.extra_state, *chain(*manifest.modules.values())]
+    dataset_blobs = list_uploaded_blobs(manifest.dataset, inputs, read_blob)
+    return list(dict.fromkeys([inputs.manifest, manifest.source, *chunks])), dataset_blobs
+
+
+def choose_scan_timeout(stored: JobSpec, read_stored_blob: BlobReader) -> float:
+    """Return the timeout with which a resume reads every sample if, and only if, the job did."""
+    is_pytorch = bool(stored.config.model.factory)
+    return inf if is_pytorch and read_manifest(stored.inputs, read_stored_blob).scan_digest else 0
+
+
+def keep_factory_file_name(
+    inputs: JobInputs, stored: JobInputs, read_stored_blob: BlobReader
+) -> JobInputs:
+    """Return inputs, with the manifest of stored if only the name of the factory's file differs."""
+    old_manifest = read_manifest(stored, read_stored_blob)
+    new_manifest = read_manifest(inputs, open_input_reader(inputs))
+    if old_manifest.sample_digest is None:
+        new_manifest = replace(new_manifest, sample_digest=None)
+    # Uninitialized memory can be equal in one trial and differ in the next.
+    has_scan_instead = new_manifest.dataset_digest is None and old_manifest.scan_digest is not None
+    if old_manifest.dataset_digest is None or has_scan_instead:
+        new_manifest = replace(new_manifest, dataset_digest=old_manifest.dataset_digest)
+    if None in (old_manifest.constant_digest, new_manifest.constant_digest):
+        new_manifest = replace(new_manifest, constant_digest=old_manifest.constant_digest)
+    if replace(new_manifest, file_name=old_manifest.file_name) != old_manifest:
+        return inputs
+    return replace(inputs, manifest=write_blob(inputs.location, read_stored_blob(stored.manifest)))

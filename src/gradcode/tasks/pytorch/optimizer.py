@@ -1,0 +1,155 @@
+"""Translates a torch.optim optimizer and its scheduler into the settings of regions.
+
+Neither object runs during training (journal/design/pytorch-optimizer.md).
+"""
+
+import warnings
+from bisect import bisect_left
+from math import inf
+from typing import Any
+
+import torch
+from msgspec.structs import replace
+from torch import optim
+
+from gradcode.errors import InputError
+from gradcode.schema.config import TrainingConfig
+from gradcode.schema.job import OptimizerSettings
+from gradcode.torch import Training
+
+# A schedule is recorded past training.steps, up to both limits, so that a resume can raise that.
+MIN_SCHEDULE_LENGTH = 20_000
+MIN_SCHEDULE_PAIR_COUNT = 256
+# Of the piecewise linear rate: relative to the rate, plus relative to the initial rate.
+RELATIVE_TOLERANCE, ABSOLUTE_TOLERANCE = 1e-3, 1e-6
+OPTIMIZER_KEYS = (
+    "optimizer",
+    "learning_rate",
+    "betas",
+    "epsilon",
+    "momentum",
+    "weight_decay",
+    "warmup_steps",
+    "decay_steps",
+    "decay_schedule",
+)
+TRANSLATED_OPTIONS = {"lr", "betas", "eps", "weight_decay", "momentum", "nesterov"}
+TRANSLATED_OPTIONS |= {"decoupled_weight_decay"}
+KERNEL_OPTIONS = {"foreach", "fused", "capturable"}  # They do not change the algorithm.
+
+
+def get_optimizer(training: Training) -> optim.Optimizer | None:
+    scheduler, optimizer = training.scheduler, training.optimizer
+    if scheduler is not None:
+        is_supported = isinstance(scheduler, optim.lr_scheduler.LRScheduler)
+        if not is_supported or isinstance(scheduler, optim.lr_scheduler.ReduceLROnPlateau):
+            raise InputError(
+                f"the scheduler {type(scheduler).__name__} is not supported; pass a "
+                "torch.optim.lr_scheduler.LRScheduler whose rates depend only on the step"
+            )
+        if optimizer not in (None, scheduler.optimizer):
+            raise InputError("the scheduler belongs to another optimizer than Training.optimizer")
+        optimizer = scheduler.optimizer
+    if optimizer is not None and type(optimizer) not in (optim.AdamW, optim.Adam, optim.SGD):
+        raise InputError(
+            f"the optimizer {type(optimizer).__name__} is not supported; pass an instance of "
+            "torch.optim.AdamW, Adam or SGD"
+        )
+    return optimizer
+
+
+def _check_optimizer(optimizer: optim.Optimizer, config: TrainingConfig) -> None:
+    for key in OPTIMIZER_KEYS:
+        if getattr(config, key) != getattr(TrainingConfig(), key):
+            raise InputError(f"training.{key} has no effect, because the factory has an optimizer")
+    if optimizer.state:
+        raise InputError("the optimizer has state from earlier steps, which cannot be loaded")
+    if optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks:
+        raise InputError("the optimizer has a step hook, which is not supported")
+    for group in optimizer.param_groups:
+        for option in sorted(set(optimizer.defaults) - TRANSLATED_OPTIONS - KERNEL_OPTIONS):
+            if group[option]:
+                raise InputError(f"the optimizer's {option}={group[option]!r} is not supported")
+        if not 0 <= group.get("momentum", 0) < 1:
+            raise InputError(f"the optimizer's momentum={group['momentum']} is not below 1")
+
+
+def _read_settings(group: dict[str, Any]) -> OptimizerSettings:
+    """Return the settings of a parameter group, without its rate."""
+    settings = OptimizerSettings(
+        weight_decay=float(group["weight_decay"]),
+        is_decay_decoupled=group.get("decoupled_weight_decay", False),
+    )
+    if "betas" in group:
+        betas = float(group["betas"][0]), float(group["betas"][1])
+        return replace(settings, algorithm="adam", betas=betas, epsilon=float(group["eps"]))
+    momentum = float(group["momentum"])
+    return replace(settings, algorithm="sgd", momentum=momentum, is_nesterov=group["nesterov"])
+
+
+def _record_rates(optimizer: optim.Optimizer, scheduler: Any, steps: int) -> list[list[float]]:
+    """Return the rates of each group from the first step, with one scheduler.step() a step."""
+    groups = optimizer.param_groups
+    rates: list[list[float]] = [[] for _ in groups]
+    initial_settings = [_read_settings(group) for group in groups]
+    for index in range(1 if scheduler is None else max(steps, MIN_SCHEDULE_LENGTH)):
+        try:
+            if index:
+                scheduler.step()
+            values = [float(group["lr"]) for group in groups]
+            if not all(0 <= value < inf for value in values):
+                raise ValueError(f"the rates are {values}")
+        except Exception as error:
+            if index >= steps:
+                break
+            raise InputError(
+                f"the scheduler fails at step {index + 1} of training.steps = {steps}: {error}"
+            ) from error
+        if [_read_settings(group) for group in groups] != initial_settings:
+            raise InputError(
+                f"the scheduler {type(scheduler).__name__} changes more than the rate, which is "
+                "not supported; for OneCycleLR and CyclicLR, pass cycle_momentum=False"
+            )
+        for group_rates, value in zip(rates, values, strict=True):
+            group_rates.append(value)
+    return rates
+
+
+def _fit_schedule(factors: list[float], steps: int) -> tuple[tuple[int, float], ...]:
+    """Return few (version, factor) pairs whose interpolation is within the tolerances."""
+    # Rounding hides the last bits of the C library's cos and pow, so any machine can resume.
+    factors = [float(f"{round(factor, 12):.6g}") for factor in factors]
+    while len(factors) > 1 and factors[-1] == factors[-2]:
+        factors.pop()
+    corners, min_slope, max_slope = [0], -inf, inf
+    for index in range(1, len(factors)):
+        slope = (factors[index] - factors[corners[-1]]) / (index - corners[-1])
+        if not min_slope <= slope <= max_slope:
+            corners.append(index - 1)
+            slope, min_slope, max_slope = factors[index] - factors[index - 1], -inf, inf
+        margin = (RELATIVE_TOLERANCE * factors[index] + ABSOLUTE_TOLERANCE) / (index - corners[-1])
+        min_slope, max_slope = max(min_slope, slope - margin), min(max_slope, slope + margin)
+    corners = sorted({*corners, len(factors) - 1})
+    count = max(MIN_SCHEDULE_PAIR_COUNT, bisect_left(corners, steps - 1) + 1)
+    return tuple((index + 1, factors[index]) for index in corners[:count])
+
+
+def translate_optimizer(
+    training: Training, config: TrainingConfig
+) -> list[tuple[OptimizerSettings, list[torch.Tensor]]] | None:
+    """Return the settings and the parameters of each group, or None without an optimizer."""
+    if (optimizer := get_optimizer(training)) is None:
+        return None
+    _check_optimizer(optimizer, config)
+    with warnings.catch_warnings(action="ignore"):  # optimizer.step() is never called.
+        rates = _record_rates(optimizer, training.scheduler, config.steps)
+    groups = []
+    for group, group_rates in zip(optimizer.param_groups, rates, strict=True):
+        base_rate = float(group.get("initial_lr", group["lr"])) or 1.0
+        settings = replace(
+            _read_settings(group),
+            rate_factor=base_rate / config.learning_rate,
+            rate_schedule=_fit_schedule([rate / base_rate for rate in group_rates], config.steps),
+        )
+        groups.append((settings, group["params"]))
+    return groups

@@ -1,0 +1,155 @@
+"""Trial passes on a model as a node builds it: whether a gradient is a pure function."""
+
+from contextlib import suppress
+from copy import deepcopy
+from functools import cache
+from typing import Any
+
+import numpy as np
+import torch
+
+from gradcode.common.hashing import compute_parallel_digest
+from gradcode.errors import InputError
+from gradcode.schema.task import FloatArray
+from gradcode.tasks.pytorch.batches import (
+    BatchSource,
+    list_tensors,
+    run_model,
+)
+from gradcode.tasks.pytorch.class_weights import ClassWeightEstimator, estimate_all_steps
+from gradcode.tasks.pytorch.inspection import list_changed_paths, list_clock_calls, read_values
+from gradcode.tasks.pytorch.manifest import ClassWeightMeans, ModelLayout
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch.passes import (
+    Batch,
+    PassRunner,
+    compute_state_digest,
+)
+from gradcode.tasks.pytorch.trial import OTHER_BATCH_SIZE, PROBED_STEP_COUNTS, TRIAL_BATCH_SIZE
+
+DATASET_TRIAL_SIZE = 256
+NOISE_PERIOD, NOISE_AMPLITUDE = 4099, 0.1  # Of the perturbed weights.
+PURITY_ADVICE = (
+    "take random numbers only from the global generators of torch, numpy and random, read no "
+    "clock, and keep state only in persistent buffers (register_buffer)"
+)
+
+
+def compute_trial_digest(
+    runner: PassRunner,
+    source: BatchSource,
+    weights: FloatArray,
+    policy: OperatorPolicy,
+    sample_count: int = TRIAL_BATCH_SIZE,
+    seed: int = 0,
+) -> str:
+    """Draw a batch, and return a digest of its loss and its gradient."""
+    gradient = np.empty_like(weights)
+    batch = Batch(source.draw_batch(sample_count, seed, policy), 1, seed)
+    loss = runner.compute_gradient(weights, batch, 1, 1, gradient, policy)
+    if not (np.isfinite(loss) and np.isfinite(gradient).all()):
+        raise InputError(
+            f"the first loss ({loss}) or its gradient is not finite; if targets can be NaN, "
+            "wrap the loss in gradcode.torch.mask_loss"
+        )
+    return f"{loss.hex()} {compute_parallel_digest(gradient.data)}"
+
+
+def estimate_class_weights(
+    estimator: ClassWeightEstimator,
+    runner: PassRunner,
+    layout: ModelLayout,
+    source: BatchSource,
+    weights: FloatArray,
+    policy: OperatorPolicy,
+) -> ClassWeightMeans | None:
+    """policy must have passed the losses of the earlier trial batches to estimator."""
+
+    @cache
+    def compute_perturbed_weights() -> FloatArray:
+        noise = np.random.PCG64(0).random_raw(NOISE_PERIOD).view(np.int64) / 2**63
+        return 2 * weights + np.resize((NOISE_AMPLITUDE * noise).astype(np.float32), len(weights))
+
+    def run_pass(
+        recorder: ClassWeightEstimator,
+        step_count: int,
+        positions: list[int],
+        sample_seed: int,
+        seed: int,
+        is_perturbed: bool = False,
+    ) -> float:
+        policy.run_loss = recorder.record_loss
+        values = deepcopy(
+            source.draw_batch(max(positions) + 1, sample_seed, policy, positions, seed)
+        )
+        with (
+            runner.load_state(compute_perturbed_weights() if is_perturbed else weights, step_count),
+            compute_reproducibly(seed, policy),
+            torch.enable_grad(),
+        ):
+            return float(runner.compute_training_loss(values, policy).detach())
+
+    counts_steps = any(not name.endswith("num_batches_tracked") for name in layout.counters)
+    return estimate_all_steps(estimator, run_pass, PROBED_STEP_COUNTS if counts_steps else [])
+
+
+def _compute_tree_digests(tree: Any) -> list[Any]:
+    return list(map(compute_state_digest, list_tensors(tree)))
+
+
+def _compute_output_digests(runner: PassRunner, weights: FloatArray, values: Any) -> list[Any]:
+    """Return digests of the outputs in evaluation mode, which a model need not support."""
+    outputs, values = None, deepcopy(values)
+    with suppress(Exception), runner.load_for_evaluation(weights, OperatorPolicy()):
+        outputs = run_model(runner.model.training, values)[0]
+    return _compute_tree_digests(outputs)
+
+
+def check_purity(
+    runner: PassRunner,
+    source: BatchSource,
+    weights: FloatArray,
+    policy: OperatorPolicy,
+    expected_digest: str,
+) -> None:
+    """Raise InputError unless a pass is a function of only the weights and the batch's seed.
+
+    expected_digest is the trial digest of another instance of the model, after other batches.
+    """
+
+    def compute_digest(sample_count: int = TRIAL_BATCH_SIZE, seed: int = 0) -> str:
+        return compute_trial_digest(runner, source, weights, policy, sample_count, seed)
+
+    def take_snapshot() -> dict[str, Any]:
+        return read_values(runner.model, [source], summarizes=True)
+
+    def refuse(problem: str, *snapshots: dict[str, Any]) -> InputError:
+        paths = ", ".join(list_changed_paths(*snapshots)) if snapshots else ""
+        cause = f"; a pass changes {paths}" if paths else ""
+        return InputError(f"{problem}{cause}; {PURITY_ADVICE}")
+
+    initial_snapshot = take_snapshot()
+    values = source.draw_batch(TRIAL_BATCH_SIZE, 0, policy)
+    initial_outputs = _compute_output_digests(runner, weights, values)
+    first_digest = compute_digest()
+    compute_digest(OTHER_BATCH_SIZE, seed=1)
+    outputs = _compute_output_digests(runner, weights, values)
+    second_digest, second_snapshot = compute_digest(), take_snapshot()
+    clock_calls, third_snapshot = list_clock_calls(compute_digest), take_snapshot()
+    if clock_calls:
+        raise refuse(f"a pass calls {clock_calls[0]}, which differs between workers")
+    if list_changed_paths(second_snapshot, third_snapshot):
+        problem = "state outside the persistent buffers cannot be carried between steps"
+        raise refuse(problem, second_snapshot, third_snapshot)
+    if first_digest != second_digest:
+        problem = "two passes over one batch gave different gradients"
+        raise refuse(problem, initial_snapshot, third_snapshot)
+    if outputs != initial_outputs:
+        problem = "the outputs in evaluation mode depend on earlier passes, which no export records"
+        raise refuse(problem, initial_snapshot, third_snapshot)
+    batches = [source.draw_batch(DATASET_TRIAL_SIZE, 2, policy) for _ in range(2)]
+    if _compute_tree_digests(batches[0]) != _compute_tree_digests(batches[1]):
+        raise refuse("two reads of the same samples differ", third_snapshot, take_snapshot())
+    if first_digest != expected_digest:
+        problem = "the models of two calls of the function gave different gradients on one batch"
+        raise refuse(problem, initial_snapshot, third_snapshot)

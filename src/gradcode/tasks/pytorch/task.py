@@ -1,0 +1,392 @@
+"""The task that trains a user's PyTorch model."""
+
+import operator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from copy import copy, deepcopy
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+import safetensors.torch
+import torch
+from msgspec.structs import replace
+from torch.nn.modules.batchnorm import _BatchNorm
+
+from gradcode.common.hashing import compute_object_digest, derive_seed
+from gradcode.dataset.reader import Dataset
+from gradcode.dataset.windows import Windows
+from gradcode.errors import GradcodeError, InputError
+from gradcode.ingest.sources import merge_dataset_config
+from gradcode.schema.job import JobSpec, has_secret_arguments
+from gradcode.schema.task import BlobReader, FloatArray
+from gradcode.stores.blobs import read_chunks
+from gradcode.tasks.c_library import describe_c_library
+from gradcode.tasks.forecaster.features import (
+    FeatureSpec,
+    ForecastBatch,
+    build_batch,
+    fill_sparse_covariates,
+    restore_input_filters,
+)
+from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
+from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
+from gradcode.tasks.pytorch.class_weights import run_weighted_loss
+from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
+from gradcode.tasks.pytorch.export import HistoryDescription, write_export
+from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
+from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, call_factory, copy_tensors
+from gradcode.tasks.pytorch.numerics import (
+    OperatorPolicy,
+    check_numerics,
+    compute_reproducibly,
+    is_audited_release,
+)
+from gradcode.tasks.pytorch.passes import (
+    Batch,
+    PassRunner,
+    StatefulPassRunner,
+    list_state,
+)
+from gradcode.tasks.pytorch.source import Factory
+from gradcode.tasks.pytorch.state import decode_extra_state, select_loadable_state
+from gradcode.tasks.pytorch.trial import TRIAL_BATCH_SIZE
+from gradcode.tasks.validation import ForecastValidation
+from gradcode.torch import History, Training, WindowDataset
+
+# Jobs until revision 3 carry no buffers, so validation and export estimate them from these batches.
+CALIBRATION_BATCH_COUNT = 64
+CALIBRATION_BATCH_SIZE = 128
+
+Result = TypeVar("Result")
+
+
+def read_initial_tensors(read_blob: BlobReader, *files: list[str]) -> Tensors:
+    """Return the tensors of safetensors files, each given by its chunks."""
+    tables = [safetensors.torch.load(read_chunks(read_blob, chunks)) for chunks in files]
+    return {name: tensor for table in tables for name, tensor in table.items()}
+
+
+def get_quantiles(training: Training) -> tuple[float, ...]:
+    return (0.5,) if training.quantiles is None else tuple(map(float, training.quantiles))
+
+
+def compute_forecasts(training: Training, outputs: Any, batch: ForecastBatch) -> FloatArray | None:
+    """Return [sample, horizon, quantile] in the data's units, or None for other outputs."""
+    forecast = outputs if training.forecast is None else training.forecast(outputs)
+    shape = batch.targets.shape + (() if training.quantiles is None else (len(training.quantiles),))
+    if isinstance(forecast, torch.Tensor) and forecast.shape == shape:
+        values = forecast.float().numpy(force=True).reshape(*batch.targets.shape, -1)
+        return batch.centers[..., None] + batch.scales[..., None] * values
+    if training.forecast is not None or training.quantiles is not None:
+        subject = "the model" if training.forecast is None else "forecast"
+        raise InputError(f"{subject} must return a tensor of shape {list(shape)}")
+    return None
+
+
+def predict_batch(
+    training: Training, batch: ForecastBatch, policy: OperatorPolicy
+) -> FloatArray | None:
+    """Return the result of compute_forecasts for a batch whose targets are unknown."""
+
+    def run_pass(*target_values: float) -> Any:
+        *inputs, targets = training.dataset.build_tensors(batch)
+        inputs += [torch.full_like(targets, value) for value in target_values]
+        with compute_reproducibly(0, policy), torch.no_grad():
+            return compute_forecasts(training, training.model(*inputs), batch)
+
+    # A model that returns its own loss needs targets, but its forecast must not depend on them.
+    takes_targets = training.loss is None and training.forecast is not None
+    if takes_targets and np.array_equal(forecast := run_pass(1), run_pass(2), equal_nan=True):
+        return forecast
+    return run_pass()
+
+
+def compute_probe_forecast(training: Training, policy: OperatorPolicy) -> list[float]:
+    """Return the forecast of fixed inputs, by which predict recognizes the trained model."""
+    features, ones = training.dataset.features, np.ones((2, 1), np.float32)
+    inputs = np.arange(2 * features.feature_count, dtype=np.float32).reshape(2, -1) % 11 / 11
+    inputs[:, features.context_length : 2 * features.context_length] = 0  # No value is absent.
+    targets = np.ones((2, features.horizon), np.float32)
+    batch = ForecastBatch(inputs, np.zeros(2, np.int64), 0 * ones, ones, targets, targets)
+    forecast = predict_batch(training, batch, policy)
+    return [] if forecast is None else np.nan_to_num(forecast).reshape(-1).tolist()
+
+
+def check_forecasts(runner: PassRunner, weights: FloatArray) -> None:
+    """Raise InputError now, not at the job's end, if the outputs lack the declared shape."""
+    training = runner.model.training
+    reader = training.dataset.reader
+    windows = reader.sample_windows(range(reader.dataset.manifest.series_count), 2, 0)
+    batch = build_batch(training.dataset.features, windows)
+    with runner.load_for_evaluation(weights, OperatorPolicy()):
+        outputs = compute_loss(training, training.dataset.build_tensors(batch))[0]
+        compute_forecasts(training, outputs, batch)
+
+
+@contextmanager
+def _convert_exit() -> Iterator[None]:
+    """Keep sys.exit in the job's code from ending the process, or setting its exit status."""
+    try:
+        yield
+    except SystemExit as error:
+        raise RuntimeError(f"the model's code called sys.exit({error.code!r})") from error
+
+
+class TorchTask:
+    """Implements tasks.base.Task. Concurrent calls take turns on one module."""
+
+    @_convert_exit()
+    def __init__(
+        self,
+        spec: JobSpec,
+        read_blob: BlobReader,
+        call_function: Callable[[Callable[[], Any]], Any] = operator.call,
+    ) -> None:
+        """call_function runs all later calls of the job's code, so it can select their thread."""
+        self._spec, self._read_blob, self._call_function = spec, read_blob, call_function
+        self._manifest = manifest = read_manifest(spec.inputs, read_blob)
+        source, arguments = bytes(read_blob(manifest.source)), spec.config.model.arguments
+        modules = {path: read_chunks(read_blob, item) for path, item in manifest.modules.items()}
+        self._factory = Factory(
+            manifest.file_name, manifest.function_name, source, arguments, modules
+        )
+        self._dataset = history = None
+        if manifest.dataset is not None and manifest.features is not None:
+            self._dataset = Dataset(manifest.dataset, read_blob)
+            history = History(self._dataset, manifest.features, self._dataset.manifest.series_count)
+        self._factory_policy = OperatorPolicy(spec.revision, "digest")
+        self._training_policy = OperatorPolicy(spec.revision, "refuse", manifest.uses_c_library)
+        if manifest.mean_class_weights:
+            self._training_policy.run_loss = partial(run_weighted_loss, manifest.mean_class_weights)
+        self._validation_policy = OperatorPolicy(spec.revision)  # No worker signs its results.
+        function = self._factory.load_function(self._factory_policy)
+        self._training = call_factory(
+            function, arguments, history, spec.config.seed, self._factory_policy
+        )
+        self._source, self._validation_source = open_batch_sources(self._training)
+        self._model = FlatModel(self._training, spec.revision)
+        self._runner = self._create_runner()
+        self._sample_count = self._source.count_samples()
+        # A layer would otherwise normalize away whatever the series of one shard have in common.
+        self._mixes_series = spec.revision >= 4 and any(
+            isinstance(item, _BatchNorm) and (item.training or not item.track_running_stats)
+            for item in self._model.list_modules().values()
+        )
+        if manifest.extra_state:
+            module = self._model.module
+            state = decode_extra_state(read_chunks(read_blob, list(manifest.extra_state)))
+            module.load_state_dict(select_loadable_state(module, state), strict=False)
+
+    def _call_job_code(self, function: Callable[..., Result], *arguments: Any) -> Result:
+        with _convert_exit():
+            return self._call_function(partial(function, *arguments))
+
+    def _create_runner(self) -> PassRunner:
+        manifest, model = self._manifest, self._model
+        read_tensors = partial(
+            read_initial_tensors, self._read_blob, manifest.frozen_parameters, manifest.buffers
+        )
+        if manifest.layout is None:
+            if model.plan_regions() == self._spec.inputs.regions:
+                return PassRunner(model, read_tensors)
+        else:
+            model.select_parameters(list(manifest.layout.parameters))
+            if model.list_shapes() == manifest.layout.parameters:
+                return StatefulPassRunner(model, read_tensors, manifest.layout)
+        raise GradcodeError(f"{self._factory} builds a different model on this machine")
+
+    def describe_platform(self) -> dict[str, str]:
+        """Return what must be equal on all machines, although one gradient may not reveal it."""
+        if self._spec.revision == 1:
+            return {}
+        uses_c_library = self._manifest.uses_c_library or not is_audited_release(
+            self._spec.revision
+        )
+        return {
+            "C library": describe_c_library(uses_c_library),
+            "factory result": compute_object_digest(self._factory_policy.result_digests),
+        }
+
+    def describe_machine(self) -> dict[str, str]:
+        digest = self._call_job_code(compute_dataset_digest, self._source.dataset)
+        return describe_machine() | {DATASET_PROPERTY: digest}
+
+    def has_unreproducible_dataset(self) -> bool:
+        """Return whether the trial got two dataset digests, as for an uninitialized cache."""
+        return self._spec.revision >= 4 and self._manifest.dataset_digest is None
+
+    def create_weights(self) -> FloatArray:
+        return read_initial_weights(self._manifest, self._read_blob)
+
+    def load_batch(self, version: int, shard: int) -> Batch:
+        spec, config, dataset = self._spec, self._spec.config, self._training.dataset
+        if self._manifest.sample_count not in (None, self._sample_count):
+            raise GradcodeError(
+                f"the dataset of {self._factory} has {self._sample_count} samples on this "
+                f"machine, but {self._manifest.sample_count} when the job was prepared"
+            )
+        sample_count = spec.get_sample_count(shard)
+        values: Any
+        if isinstance(dataset, WindowDataset):
+            windows = dataset.reader.sample_batch(spec, version, shard, self._mixes_series)
+            values = dataset.build_tensors(build_batch(dataset.features, windows))
+        else:
+            batch_version = 0 if config.training.fixed_batches else version
+            seed = derive_seed("batch", config.seed, batch_version, shard)
+            arguments = (sample_count, seed, self._training_policy)
+            values = self._call_job_code(self._source.draw_batch, *arguments)
+        seed = derive_seed("dropout", config.seed, version, shard)
+        return Batch(values, sample_count, seed, version - 1)
+
+    def compute_gradient(self, weights: FloatArray, batch: Batch, gradient: FloatArray) -> float:
+        check_numerics(self._manifest.torch_version)
+        batch_size, shard_count = self._spec.batch_size, self._spec.shard_count
+        arguments = (weights, batch, batch_size, shard_count, gradient, self._training_policy)
+        return self._call_job_code(self._runner.compute_gradient, *arguments)
+
+    def _calibrate_buffers(self, weights: FloatArray) -> PassRunner:
+        """Until revision 3, return a runner with the buffers after fixed training batches."""
+        runner = copy(self._runner)
+        for index in range(CALIBRATION_BATCH_COUNT * self._manifest.has_changing_buffers):
+            seed = derive_seed("calibration", self._spec.config.seed, index)
+            values = self._source.draw_batch(CALIBRATION_BATCH_SIZE, seed, self._validation_policy)
+            with runner.load_state(weights, step_count=0):
+                with compute_reproducibly(seed, self._validation_policy), torch.no_grad():
+                    compute_loss(self._training, values)
+                runner.buffers = copy_tensors(self._model.list_buffers())
+        return runner
+
+    def _clear_evaluation_caches(self, weights: FloatArray) -> None:
+        """Run the trial's batch, since a model may expect a training pass before new weights."""
+        draw_batch = partial(self._source.draw_batch, TRIAL_BATCH_SIZE, 0, self._validation_policy)
+        has_windows = isinstance(self._training.dataset, WindowDataset)
+        values = draw_batch() if has_windows else self._call_job_code(draw_batch)
+
+        def run_pass() -> None:
+            with (
+                self._runner.load_state(weights, 0),
+                compute_reproducibly(0, self._validation_policy),
+            ):
+                compute_loss(self._training, deepcopy(values))
+
+        self._call_job_code(run_pass)
+
+    def evaluate(self, weights: FloatArray) -> dict[str, float]:
+        """Return validation_loss, and for a point forecast of a history also the two WAPEs."""
+        return self._evaluate_weights(weights, previous_features=None)
+
+    def evaluate_previous_model(self) -> dict[str, float]:
+        return self._evaluate_weights(self.create_weights(), self._manifest.previous_features)
+
+    def _evaluate_weights(
+        self, weights: FloatArray, previous_features: FeatureSpec | None
+    ) -> dict[str, float]:
+        dataset, source = self._training.dataset, self._validation_source
+        if source is None and not isinstance(dataset, WindowDataset):
+            return {}
+        self._clear_evaluation_caches(weights)
+        if source is None:
+            return self._evaluate_windows(dataset, weights, previous_features)
+        runner = self._call_job_code(self._calibrate_buffers, weights)
+        policy, total_loss = self._validation_policy, 0.0
+        batches = source.iterate_batches(policy)
+        while batch := self._call_job_code(lambda: next(batches, None)):
+            values, sample_count = batch
+            loss = self._call_job_code(runner.compute_validation_loss, weights, values, policy)
+            total_loss += loss * sample_count
+        return {"validation_loss": total_loss / len(source.dataset)}
+
+    def _evaluate_windows(
+        self, dataset: WindowDataset, weights: FloatArray, previous_features: FeatureSpec | None
+    ) -> dict[str, float]:
+        runner, features = self._call_job_code(self._calibrate_buffers, weights), dataset.features
+        policy, median_index = self._validation_policy, get_quantiles(self._training).index(0.5)
+        is_signed = dataset.reader.dataset.manifest.has_negative_target
+        total_loss, sample_count, validation = 0.0, 0, ForecastValidation(features)
+
+        if previous_features:  # The manifest lacks the context_length that the factory chose.
+            previous_features = restore_input_filters(features, previous_features)
+
+        def build_inputs(windows: Windows) -> ForecastBatch:
+            if previous_features and not previous_features.hides_sparse_covariates:
+                windows = fill_sparse_covariates(windows, previous_features)
+            return build_batch(previous_features or features, windows)
+
+        def run_batch(batch: ForecastBatch) -> tuple[float, FloatArray | None]:
+            with runner.load_for_evaluation(weights, policy):
+                outputs, loss = compute_loss(self._training, dataset.build_tensors(batch))
+                forecasts = compute_forecasts(self._training, outputs, batch)
+                if forecasts is not None and self._training.loss is None:  # It saw the targets.
+                    forecasts = predict_batch(self._training, batch, policy)
+                return loss.item(), forecasts
+
+        def forecast_medians(windows: Windows) -> FloatArray:
+            with runner.load_for_evaluation(weights, policy):
+                forecasts = predict_batch(self._training, build_inputs(windows), policy)
+            assert forecasts is not None
+            return forecasts[:, :, median_index]
+
+        for index, windows in dataset.reader.iterate_validation_windows(self._spec.revision):
+            loss, forecasts = self._call_job_code(run_batch, build_inputs(windows))
+            total_loss += loss * len(windows.ids)
+            sample_count += len(windows.ids)
+            if forecasts is not None:
+                median = forecasts[:, :, median_index]
+                has_negative_value = is_signed | (windows.history < 0).any(axis=1, keepdims=True)
+                median = np.where(has_negative_value, median, np.maximum(median, 0))
+                validation.add_forecasts(index, windows, median)
+        metrics = validation.compute_metrics(
+            dataset.reader, lambda windows: self._call_job_code(forecast_medians, windows)
+        )
+        return {"validation_loss": total_loss / max(sample_count, 1), **metrics}
+
+    def export(self, weights: FloatArray, output_directory: Path) -> None:
+        history = None
+        if self._dataset is not None and self._manifest.features is not None:
+            history = HistoryDescription(
+                replace(merge_dataset_config(self._dataset, self._spec.config.data), path=None),
+                self._manifest.features,
+                self._dataset.manifest.has_negative_target,
+                self._dataset.list_series_ids(),
+            )
+        self._call_job_code(self._write_export, weights, output_directory, history)
+
+    def _write_export(
+        self, weights: FloatArray, output_directory: Path, history: HistoryDescription | None
+    ) -> None:
+        runner, spec = self._calibrate_buffers(weights), self._spec
+        probe_forecast: list[float] = []
+        if history is not None and has_secret_arguments(spec):
+            # A model that predict cannot call is still exported.
+            with suppress(Exception), runner.load_for_evaluation(weights, self._validation_policy):
+                probe_forecast = compute_probe_forecast(self._training, self._validation_policy)
+        buffers = read_initial_tensors(self._read_blob, self._manifest.buffers)
+        with runner.load_state(weights):
+            for name, parameter in self._model.list_frozen_parameters().items():
+                if history is not None and name.startswith(LOSS_PREFIX):
+                    buffers |= copy_tensors({name: parameter})
+            write_export(
+                output_directory,
+                self._model.module,
+                self._factory,
+                history,
+                spec.revision,
+                self._list_loss_state(),
+                spec.config.seed,
+                buffers,
+                probe_forecast,
+            )
+
+    def _list_loss_state(self) -> Tensors:
+        """Return the tensors of the loss module that training changes."""
+        if (layout := self._manifest.layout) is None:
+            return {}
+        tensors = self._model.parameters | list_state(self._model)
+        names = [*layout.parameters, *layout.averages, *layout.counters]
+        return {
+            name.removeprefix(LOSS_PREFIX): tensors[name]
+            for name in names
+            if name.startswith(LOSS_PREFIX)
+        }
