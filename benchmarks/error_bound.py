@@ -15,7 +15,8 @@ from msgspec.structs import replace
 from gradcode.common.parallel import set_thread_count
 from gradcode.compression.quantizer import measure_energies
 from gradcode.job_file import load_job_config
-from gradcode.schema.job import JOB_REVISION, create_job_spec
+from gradcode.schema.job import create_job_spec
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training import chain

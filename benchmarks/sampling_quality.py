@@ -20,7 +20,8 @@ from gradcode.dataset import panel_stores, windows
 from gradcode.dataset import reader as dataset
 from gradcode.ingest.synthetic import generate_history
 from gradcode.job_file import load_job_config
-from gradcode.schema.job import JOB_REVISION, JobSpec, choose_code
+from gradcode.schema.job import JobSpec, choose_code
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint

@@ -16,7 +16,7 @@ import torch
 from torch import nn
 
 from gradcode.nodes.runtime import configure_allocator
-from gradcode.schema.job import JOB_REVISION
+from gradcode.schema.job_rules import JOB_REVISION
 
 CONTEXT_LENGTH, HORIZON = 56, 14
 

@@ -11,7 +11,8 @@ import pyarrow.parquet as pq
 from gradcode.cli.data_commands import add_commands
 from gradcode.ingest.prepare import prepare_dataset
 from gradcode.schema.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
-from gradcode.schema.job import JOB_REVISION, JobSpec, choose_code
+from gradcode.schema.job import JobSpec, choose_code
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task, prepare_inputs
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint

@@ -13,7 +13,8 @@ from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_sq
 from gradcode._native.depthwise import DepthwiseLayer
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import set_thread_count
-from gradcode.schema.job import JOB_REVISION, Region
+from gradcode.schema.job import Region
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 from gradcode.verification.fingerprint import compute_fingerprints

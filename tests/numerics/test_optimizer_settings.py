@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from numerics_fixtures import apply_total, create_spec
 
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JOB_REVISION, JobInputs, OptimizerSettings, Region, create_job_spec
+from gradcode.schema.job import JobInputs, OptimizerSettings, Region, create_job_spec
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training.numerics import Numerics
 from gradcode.training.step_builder import StepBuilder
 

@@ -6,7 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 from numerics_fixtures import create_spec
 
-from gradcode.schema.job import JOB_REVISION, Region
+from gradcode.schema.job import Region
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from numerics_fixtures import apply_total, create_spec
 
 from gradcode.protocol.manifests import list_slices
-from gradcode.schema.job import JOB_REVISION, Region
+from gradcode.schema.job import Region
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training.numerics import Numerics
 
 REGIONS = (Region("dense", 150_001), Region("shaped", 31_000, 0, ((300, 100), (1, 1000))))

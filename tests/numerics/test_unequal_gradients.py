@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 from numerics_fixtures import create_spec
 
-from gradcode.schema.job import JOB_REVISION, Region
+from gradcode.schema.job import Region
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 

@@ -17,7 +17,7 @@ from pytorch.operator_samples import RANDOM, REPLACED, compute_digests, compute_
 from torch_jobs import build_rounded_library, compute_gradient, load_task, prepare_job
 
 from gradcode.errors import InputError
-from gradcode.schema.job import JOB_REVISION
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.tasks.c_library import describe_c_library
 from gradcode.tasks.pytorch import dispatch as pytorch_dispatch
 from gradcode.tasks.pytorch import numerics as pytorch_numerics

@@ -27,6 +27,7 @@ from gradcode.jobs.queue import check_direct_start
 from gradcode.redaction import MASK
 from gradcode.schema.config import CodingConfig, JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec, raise_signer_count
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.stores.blobs import (
     has_remote_dataset,
@@ -181,7 +182,8 @@ def create_job_record(
         inherited_exclusions=exclusions,
         has_previous_model=bool(config.model.warm_start)
         and not spec.inputs.ignores_warm_start
-        and min((provenance or spec).revision, spec.revision) > 1,
+        and not spec.rules.holds_out_newest_horizon
+        and not get_job_rules((provenance or spec).revision).holds_out_newest_horizon,
         export_deadline=export_deadline,
     )
 

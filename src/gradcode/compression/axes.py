@@ -49,7 +49,8 @@ def list_shapes(spec: JobSpec) -> list[tuple[int, int]]:
     regions = spec.inputs.regions
     has_shapes = any(region.shapes or region.kind == "state" for region in regions)
     # A DIANA reference is a rotated vector, which a change of the factors would invalidate.
-    if spec.revision < 4 or not has_shapes or spec.config.compression.reference == "diana":
+    has_reference = spec.config.compression.reference == "diana"
+    if not spec.rules.has_axis_factors or not has_shapes or has_reference:
         return []
     return [shape for region in regions for shape in _list_region_shapes(region)]
 

@@ -69,7 +69,7 @@ class ScaleRule:
         self._value_limit = quantizer.value_limit
         self._has_axes = quantizer.axes.line_count > 0
         is_strict = spec.has_strict_bound and not self._has_axes
-        self._has_rounding_floor = is_strict and spec.revision >= 4
+        self._has_rounding_floor = is_strict and spec.rules.has_rounding_floor
         self._has_reference = spec.config.compression.reference == "diana"
         group_size, shard_count = spec.shards_per_group, spec.shard_count
         # The fraction of all pairs of shards that lie in one given group.
@@ -189,7 +189,7 @@ class ScaleRule:
         refinement_count is the number of earlier refinements of this step. A step terminates
         because it is limited, and each overflow in between moves a scale toward MAX_SCALE.
         """
-        if self._spec.revision == 1 or refinement_count >= MAX_REFINEMENT_COUNT:
+        if not self._spec.rules.refines_scales or refinement_count >= MAX_REFINEMENT_COUNT:
             return None
         units, bound = np.square(scales, dtype=np.float64), self._compute_bound(scales)
         if math.sqrt(math.fsum(total_energies * units)) >= MIN_NORM_TO_BOUND * bound:
@@ -227,7 +227,7 @@ class ScaleRule:
             # The shards' own variance is one step old; their covariance is current.
             own_variances = np.maximum(lagged - self._pair_fraction * state.previous_variances, 0)
             predicted = own_variances + self._pair_fraction * state.variances
-        if self._spec.revision > 1:
+        if self._spec.rules.raises_embedding_variances:
             predicted = self._raise_embedding_variances(predicted, state.scales)
         if self._has_axes:
             predicted = np.maximum(predicted, MIN_VARIANCE_WITH_AXES / self._spec.group_count)

@@ -3,6 +3,7 @@
 import numpy as np
 
 from gradcode.calendars.frequency import IntegerArray
+from gradcode.schema.job_rules import get_job_rules
 
 MAX_WINDOW_COUNT = 3
 HORIZONS_PER_WINDOW = 5  # A series has one validation window for this many horizons of length.
@@ -19,7 +20,7 @@ def compute_holdout(
     """
     lengths = ends - starts
     is_validated = lengths >= 2 * horizon
-    if revision == 1:
+    if get_job_rules(revision).holds_out_newest_horizon:
         return ends - horizon * is_validated, horizon * is_validated
     window_counts = np.minimum(lengths // (HORIZONS_PER_WINDOW * horizon), MAX_WINDOW_COUNT)
     # A series too short for a whole window keeps half of what precedes its newest horizon.

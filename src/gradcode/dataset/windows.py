@@ -16,6 +16,7 @@ from gradcode.dataset.holdout import MAX_WINDOW_COUNT, compute_holdout
 from gradcode.dataset.panel_stores import GroupStore
 from gradcode.dataset.reader import BLOCK_LENGTH, PANEL_CACHE_COUNT, PANEL_SIZE, Dataset, Panel
 from gradcode.schema.job import JobSpec
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
 
 # A batch is drawn from at most MAX_DRAW_COUNT blocks, which bounds what an auditor must read.
@@ -128,7 +129,7 @@ class WindowReader:
             return self.sample_windows(series, sample_count, seed, spec.revision, draw_count)
         series = get_shard_series(self.dataset.manifest.series_count, shard, spec.shard_count)
         is_large = len(series) >= MIN_GROUP_DRAW_SERIES and not self._is_small
-        if spec.revision < 4 or not is_large or not isinstance(store, GroupStore):
+        if not spec.rules.draws_from_one_group or not is_large or not isinstance(store, GroupStore):
             return self.sample_windows(series, sample_count, seed, spec.revision)
         reuse_count = min(max(spec.shard_count // SHARDS_PER_REUSE, 1), MAX_REUSE_COUNT)
         # Adding shard makes the shards replace their blocks at different versions.
@@ -297,7 +298,7 @@ class WindowReader:
                 part.targets[np.arange(self.horizon) >= target_counts] = np.nan
             return parts
 
-        window_count = 1 if revision == 1 else MAX_WINDOW_COUNT
+        window_count = 1 if get_job_rules(revision).holds_out_newest_horizon else MAX_WINDOW_COUNT
         stride = -(-self.dataset.panel_count // (MAX_VALIDATION_PANELS // window_count))
         for index in range(window_count):
             parts = chain.from_iterable(self.dataset.map_panels(partial(cut_panel, index), stride))

@@ -72,7 +72,8 @@ class ErrorRatios(NamedTuple):
 
         That is the true gradient, unless the user selected int16. In revision 1 it was the default.
         """
-        if self.reference is None or (spec.precision == "int16" and spec.revision > 1):
+        excludes_rounding = spec.precision == "int16" and spec.rules.selects_branches_in_float64
+        if self.reference is None or excludes_rounding:
             return self.quantization
         return self.reference
 

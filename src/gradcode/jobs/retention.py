@@ -90,7 +90,7 @@ def estimate_required_bytes(
     kept_count, snapshot_count = count_kept_files(storage, step_count)
     if usage and usage.snapshot_indices:
         snapshot_count = _count_added_snapshots(storage, usage, snapshot_count)
-    if _is_prunable(spec) and not storage.keep_versions:  # A lack of space prunes the rest.
+    if spec.rules.is_prunable and not storage.keep_versions:  # A lack of space prunes the rest.
         kept_count = min(kept_count, 2 * storage.snapshot_interval)
     state_bytes = STATE_BYTES_PER_PARAMETER + 4 * _count_references(spec)
     return int(
@@ -100,14 +100,9 @@ def estimate_required_bytes(
     )
 
 
-def _is_prunable(spec: JobSpec) -> bool:
-    """A job of revision 1 was submitted under the rule that nothing is deleted by default."""
-    return spec.revision > 1
-
-
 def _is_compactable(job: JobRecord) -> bool:
     """The last version of a job with an invalid version is not its final model."""
-    return _is_prunable(job.spec) and job.invalid_version is None
+    return job.spec.rules.is_prunable and job.invalid_version is None
 
 
 def _list_recent_ids(jobs: Sequence[JobRecord]) -> set[str]:

@@ -11,8 +11,8 @@ from gradcode.errors import InputError
 from gradcode.redaction import redact_struct
 from gradcode.schema.config import CodingConfig, JobConfig, Precision, Routing
 from gradcode.schema.defaults import MIN_DEFAULT_BATCH_SIZE, resolve_training_defaults
+from gradcode.schema.job_rules import JOB_REVISION, JobRules, get_job_rules
 
-JOB_REVISION = 4
 DEFAULT_GROUP_SIZE = 16
 PRECISE_PRIME = 4093
 PRECISE_STRIPE_COUNTS = range(3, 9)
@@ -113,23 +113,27 @@ class JobSpec(Struct, frozen=True):
     code: CodeParameters
     group_count: int
     shards_per_group: int
-    # Of the arithmetic and the sampling. A job keeps the revision that it was created with, so
-    # that it replays and resumes to the same digests in every later release. No release made a 2.
-    revision: int = 1
+    revision: int = 1  # Selects the rules.
+
+    @property
+    def rules(self) -> JobRules:
+        return get_job_rules(self.revision)
 
     @property
     def precision(self) -> Precision:
-        """Nothing bounds the rounding of int16 products, so only earlier revisions have them."""
-        return "float32" if self.revision >= 4 else self.config.model.precision or "mixed"
+        if not self.rules.allows_int16_products:
+            return "float32"
+        return self.config.model.precision or "mixed"
 
     @property
     def has_strict_bound(self) -> bool:
         """Whether the error bound is against a gradient whose every branch float64 selects."""
-        return self.revision > 1 and self.precision != "int16" and not self.config.model.factory
+        is_strict = self.rules.selects_branches_in_float64 and self.precision != "int16"
+        return is_strict and not self.config.model.factory
 
     @property
     def update_bits(self) -> int:
-        return 4 if self.revision < 4 else self.config.compression.update_bits or 2
+        return self.rules.fixed_update_bits or self.config.compression.update_bits or 2
 
     @property
     def routing(self) -> Routing:
@@ -178,7 +182,7 @@ class JobSpec(Struct, frozen=True):
     @property
     def clips_globally(self) -> bool:
         """Whether no range of a step can be optimized before all of its total is known."""
-        return self.revision >= 4 and bool(self.config.training.max_gradient_norm)
+        return self.rules.clips_global_norm and bool(self.config.training.max_gradient_norm)
 
     @property
     def contributor_count(self) -> int:

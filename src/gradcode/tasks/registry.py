@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from gradcode.schema.config import JobConfig
-from gradcode.schema.job import JOB_REVISION, JobInputs, JobSpec
+from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.schema.task import BlobReader, Task
 from gradcode.tasks.forecaster.inputs import (
     MANIFEST_PREFIX,

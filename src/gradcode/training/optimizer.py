@@ -80,7 +80,7 @@ class Optimizer:
         self._quantizer = quantizer
         self._layout = layout = quantizer.layout
         spec = quantizer.spec
-        self._has_gate = spec.revision >= 4
+        self._has_gate = spec.rules.has_noise_gate
         # _native/optimizer.h describes the words.
         has_second_words = self._has_gate or spec.config.training.optimizer == "adam"
         self.moment_length = layout.padded_length * (1 + has_second_words)
@@ -89,7 +89,7 @@ class Optimizer:
         self._update_offsets = offsets
         # A weights_id covers the digest of each chunk, so a job's revision fixes the chunks.
         chunk_count = max(MIN_CHUNK_COUNT, -(-self._update_size // TARGET_CHUNK_SIZE))
-        chunk_count = layout.segment_count if spec.revision >= 4 else chunk_count
+        chunk_count = layout.segment_count if spec.rules.has_chunk_per_segment else chunk_count
         self._chunk_segments = layout.split_slices(chunk_count, np.array(offsets))
         self._chunk_slices = [
             slice(offsets[s.start], offsets[s.stop]) for s in self._chunk_segments

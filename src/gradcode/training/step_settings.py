@@ -99,9 +99,11 @@ def compute_region_step(
         row_threshold=NOISE_ROW_THRESHOLD * deviation,
         clip_factor=clip_factor,
     )
-    if spec.revision < 4:
+    if not spec.rules.has_noise_gate:
+        step = step._replace(noise_deviation=0)
+    if not spec.rules.clips_global_norm:
         max_rms = (config.max_gradient_norm or inf) / sqrt(spec.inputs.parameter_count)
-        step = step._replace(noise_deviation=0, max_gradient_rms=max_rms)
+        step = step._replace(max_gradient_rms=max_rms)
     if (settings.algorithm or config.optimizer) == "sgd":
         return step
     first_decay, second_decay = settings.betas or config.betas

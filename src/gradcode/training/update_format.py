@@ -39,5 +39,5 @@ def create_update_formats(spec: JobSpec, layout: Layout) -> tuple[NDArray[np.int
             bits[segments] = PRECISE_UPDATE_BITS
     sizes = layout.lengths // BLOCK_LENGTH * (4 + BLOCK_LENGTH // 8 * bits)
     offsets = np.append(0, sizes.cumsum())
-    keeps_zero_sign = np.full(layout.segment_count, spec.revision >= 4)
+    keeps_zero_sign = np.full(layout.segment_count, spec.rules.keeps_zero_sign)
     return np.column_stack([offsets[:-1], bits, keeps_zero_sign]), offsets.tolist()

@@ -60,7 +60,6 @@ UNFINISHED_VERDICT_TIMEOUT_SECONDS = 30.0
 DEFERRED_VERDICT_TIMEOUT_SECONDS = 6 * 3600.0
 WEIGHTS_BLOB_SIZE = 32 << 20
 MAX_MESSAGE_LENGTH = 2000
-EXPORT_ARCHIVE_REVISION = 4  # From this JobSpec.revision on, a submission stores the archive.
 ARCHIVE_RETRY_SECONDS = 3600.0
 
 
@@ -281,7 +280,7 @@ class JobManager:
     def _is_archive_due(self, job: JobRecord) -> bool:
         spec = job.spec
         return (
-            spec.revision < EXPORT_ARCHIVE_REVISION
+            not spec.rules.archives_export_inputs
             and not spec.inputs.export_archive
             and time.monotonic() >= self._archive_retry_times.get(spec.job_id, 0)
             and has_remote_dataset(spec.inputs)

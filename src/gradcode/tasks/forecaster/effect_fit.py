@@ -14,6 +14,7 @@ from gradcode.calendars.frequency import IntegerArray
 from gradcode.common.hashing import derive_seed
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import SAMPLES_PER_DRAW, WindowReader, Windows, concatenate_windows
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.tasks.forecaster.effects import (
     CovariateEffects,
     EffectTerm,
@@ -323,7 +324,7 @@ def fit_covariate_effects(
     dataset: Dataset, features: FeatureSpec, target_count: int, revision: int
 ) -> CovariateEffects | None:
     """Return None if no future covariate lowers the error."""
-    if revision < 4 or not features.future_covariates:
+    if not get_job_rules(revision).fits_covariate_effects or not features.future_covariates:
         return None
     windows = _sample_windows(dataset, features, target_count, revision)
     batch, forms = build_batch(features, windows), get_args(Form)

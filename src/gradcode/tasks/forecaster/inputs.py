@@ -13,6 +13,7 @@ from gradcode.errors import InputError
 from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.stores.blobs import write_blob, write_chunks
 from gradcode.tasks.forecast_model import ForecastModel, load_model
@@ -149,8 +150,8 @@ def _adapt_model(
     rows = [row for row, series_id in enumerate(series_ids) if series_id in old_rows]
     old_embedding = model.network.split_weights(model.weights)["embedding"]
     embedding = network.split_weights(weights)["embedding"]
-    if revision >= 4:  # As in predict, so that version 0 is the previous model.
-        embedding[:] = 0
+    if get_job_rules(revision).describes_previous_model:
+        embedding[:] = 0  # As in predict, so that version 0 is the previous model.
     embedding[rows] = old_embedding[[old_rows[series_ids[row]] for row in rows]]
     return network, weights
 
@@ -189,7 +190,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     if config.model.files:
         raise InputError("model.files is set, but model.factory is not")
     _check_quantiles(config.model.quantiles)
-    location = str(work_directory.resolve())
+    location, rules = str(work_directory.resolve()), get_job_rules(revision)
     try:
         model = None if config.model.warm_start is None else load_model(config.model.warm_start)
     except InputError as error:
@@ -197,15 +198,16 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
     features = choose_features(config, dataset)
     size = estimate_table_size(dataset, features.season_length)
-    if revision > 1 and size.is_small:
+    if rules.regularizes_small_tables and size.is_small:
         scale = SMALL_TABLE_MIN_RELATIVE_SCALE
         features = replace(features, has_seasonal_baseline=True, min_relative_scale=scale)
-        features = replace(features, has_robust_baseline=revision >= 4)
+        features = replace(features, has_robust_baseline=rules.filters_outliers)
     effects = fit_covariate_effects(dataset, features, size.target_count, revision)
     features = replace(features, covariate_effects=effects)
-    if revision >= 4:
+    if rules.filters_outliers:
         ratio = 1.0 if size.is_small else fit_outlier_ratio(dataset, features.context_length)
         features = replace(features, min_outlier_ratio=ratio)
+    if rules.hides_sparse_covariates:
         features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
     adapted = None if model is None else _adapt_model(model, config, features, dataset, revision)
     if adapted is None:
@@ -218,12 +220,14 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
         network, weights = adapted
         chunks = write_chunks(location, weights.data)
     manifest = ForecastManifest(FORMAT_VERSION, dataset.digest, network.architecture, chunks)
-    if model is not None and adapted is not None and revision >= 4:
+    if model is not None and adapted is not None and rules.describes_previous_model:
         previous_model = _describe_previous_model(model, network.architecture.features, dataset)
         manifest = replace(manifest, previous_model=previous_model)
     digest = write_blob(location, msgspec.json.encode(manifest))
     has_baseline = network.architecture.features.has_seasonal_baseline
-    weight_decay = choose_weight_decay(config.training, size, has_baseline) if revision > 1 else 0.0
+    weight_decay = 0.0
+    if rules.regularizes_small_tables:
+        weight_decay = choose_weight_decay(config.training, size, has_baseline)
     inputs = JobInputs(digest, network.regions, location, dataset_location, weight_decay)
     return replace(inputs, ignores_warm_start=model is not None and adapted is None)
 

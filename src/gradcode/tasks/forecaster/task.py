@@ -46,7 +46,7 @@ class ForecastTask:
         self._manifest = read_manifest(spec.inputs, read_blob)
         self.features = self._manifest.architecture.features
         architecture, jump_limit = self._manifest.architecture, choose_jump_limit(spec)
-        self.network = Network(architecture, jump_limit, detects_cancellation=spec.revision >= 4)
+        self.network = Network(architecture, jump_limit, spec.rules.has_rounding_floor)
         self.dataset = Dataset(self._manifest.dataset, read_blob)
         self._previous_model: PreviousModel | None = None  # Set in the copy that scores it.
         self._reader = WindowReader(
@@ -79,7 +79,7 @@ class ForecastTask:
     def add_reference_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: NDArray[np.float64]
     ) -> None:
-        batch_size, is_strict = self._spec.batch_size, self._spec.revision > 1
+        batch_size, is_strict = self._spec.batch_size, self._spec.rules.selects_branches_in_float64
         add_reference_gradient(self.network, weights, batch, gradient, batch_size, is_strict)
 
     def iterate_validation_forecasts(
@@ -128,7 +128,7 @@ class ForecastTask:
         """Return the blend with the least validation error (journal/design/small-tables.md)."""
         features, errors = self.features, np.zeros(len(SEASONAL_NAIVE_WEIGHTS))
         # The gate judges the network alone, so from revision 4 nothing else is exported.
-        if not 1 < self._spec.revision < 4 or not features.has_seasonal_baseline:
+        if not self._spec.rules.blends_seasonal_naive or not features.has_seasonal_baseline:
             return 0.0
         if features.covariate_effects is not None:  # Seasonal naive would undo a part of them.
             return 0.0

@@ -103,8 +103,8 @@ class BatchSource:
 
     def read_batch(self, indices: list[int], seed: int, policy: OperatorPolicy) -> Any:
         dataset, collate_fn = self.dataset, self.collate_fn or _collate_by_default
-        # Revision 1 runs the dataset's code with PyTorch's own choice of kernels.
-        with seed_generators(seed) if policy.revision == 1 else compute_reproducibly(seed, policy):
+        is_controlled = policy.rules.controls_dataset_code
+        with compute_reproducibly(seed, policy) if is_controlled else seed_generators(seed):
             if type(dataset) is data.TensorDataset and self.collate_fn is None:
                 return dataset[torch.tensor(indices)]
             if getattr(dataset, "__getitems__", None):

@@ -11,6 +11,8 @@ from typing import Any, Protocol, cast
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode, _get_current_dispatch_mode
 
+from gradcode.schema.job_rules import JobRules
+
 KEY_NAME = "Fake"  # The only free key between autograd and the selection of a backend.
 # The releases in which nothing else uses the key, and the operator audit passes with it.
 KEY_RELEASES = ("2.13.0", "2.14.1")
@@ -25,7 +27,7 @@ NATIVE_OPERATORS = frozenset(_NATIVE_NAMES.split())
 
 
 class Handler(Protocol):
-    revision: int
+    rules: JobRules
 
     def is_decomposed(self, operator: Any) -> bool: ...
 
@@ -86,7 +88,7 @@ def get_current_handler() -> Handler | None:
 def intercept_operators(handler: Handler) -> Iterator[None]:
     """Pass this thread's operators to handler. Only one thread at a time may be in the block."""
     # Under a mode, PyTorch decomposes some operators differently, so older jobs need it.
-    if handler.revision < 4 or _fallback is None:
+    if not handler.rules.uses_dispatch_fallback or _fallback is None:
         with _Mode(handler):
             yield
         return

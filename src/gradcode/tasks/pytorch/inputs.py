@@ -18,6 +18,7 @@ from gradcode.errors import InputError
 from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec, Region
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import BlobReader, FloatArray, Task
 from gradcode.stores.blobs import write_blob, write_chunks
 from gradcode.tasks.forecast_model import ForecastModel
@@ -208,10 +209,13 @@ def prepare_torch_inputs(
 ) -> JobInputs:
     """Build and try the model, then store its source and its initial tensors as blobs."""
     location, source = str(work_directory.resolve()), f"model.factory = {config.model.factory!r}"
+    rules = get_job_rules(revision)
     with report_model_errors(source):
-        if revision >= 4:
+        if rules.ships_local_files:
             _check_arguments(config.model.arguments)
-        factory = read_factory(str(config.model.factory), config.model.arguments, revision >= 4)
+        factory = read_factory(
+            str(config.model.factory), config.model.arguments, rules.ships_local_files
+        )
         selection = FileSelection(factory, config.model.files)
         has_history = uses_history(factory.load_function(OperatorPolicy(revision)))
         if config.data.path is not None and not has_history:
@@ -224,9 +228,10 @@ def prepare_torch_inputs(
     if has_history:
         dataset, dataset_location = resolve_dataset(config.data, work_directory)
         features = _inherit_features(choose_features(config, dataset), export, dataset)
-        if revision >= 4:
+        if rules.filters_outliers:
             ratio = fit_outlier_ratio(dataset, features.context_length)
             features = replace(features, min_outlier_ratio=ratio)
+        if rules.hides_sparse_covariates:
             features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
         history = History(dataset, features, dataset.manifest.series_count)
     series_ids = dataset.list_series_ids() if dataset and export else []
@@ -242,7 +247,7 @@ def prepare_torch_inputs(
                 logger.warning(
                     "model.warm_start does not fit the new season; its weights are unused."
                 )
-            if export is not None and revision >= 4:
+            if export is not None and rules.describes_previous_model:
                 reseeded_config = replace(config, seed=config.seed ^ 1)
                 arguments = history, export, series_ids, reseeded_config, revision, factory
                 _load_random_buffers(model, export, partial(_create_model, *arguments))
@@ -251,7 +256,7 @@ def prepare_torch_inputs(
         batch_source = open_batch_sources(model.training)[0]
         sample_count = batch_source.count_samples()
         constant_digest: str | None = None
-        if revision >= 4:
+        if rules.has_model_layout:
             constant_digest = compute_constant_digest(model, batch_source, first_package)
         groups = translate_optimizer(model.training, config.training)
         regions = model.plan_regions(groups)
@@ -261,7 +266,7 @@ def prepare_torch_inputs(
         encoded_extra_state = encode_extra_state(extra_state)  # Fails now, not at the export.
         policy, tensors = OperatorPolicy(revision, "refuse"), frozen_parameters | buffers
         layout, has_changing_buffers, dataset_digest, class_weights = None, False, None, None
-        if revision < 4:
+        if not rules.has_model_layout:
             runner = PassRunner(model, tensors.copy)
             has_changing_buffers = _detect_changing_buffers(runner, weights, policy)
         else:
@@ -302,7 +307,7 @@ def prepare_torch_inputs(
             ):
                 dataset_digest = None  # It may include uninitialized memory.
         selection.warn_about_unlisted_files()
-    has_loaded_extra_state = bool(extra_state) and export is not None and revision > 1
+    has_loaded_extra_state = bool(extra_state) and export is not None and rules.loads_extra_state
     manifest = TorchManifest(
         FORMAT_VERSION,
         get_torch_version(),
@@ -328,7 +333,7 @@ def prepare_torch_inputs(
         constant_digest=constant_digest,
         scan_digest=samples.scan,
     )
-    if export and export.history and features and revision >= 4:
+    if export and export.history and features and rules.describes_previous_model:
         previous_features = restore_input_filters(features, export.history.features)
         manifest = replace(manifest, previous_features=previous_features)
     digest = write_blob(location, msgspec.json.encode(manifest))

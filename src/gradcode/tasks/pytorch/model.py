@@ -14,6 +14,7 @@ from gradcode.common.hashing import derive_seed
 from gradcode.common.toml_literals import decode_literals
 from gradcode.errors import InputError
 from gradcode.schema.job import OptimizerSettings, Region
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.torch import History, Training
@@ -102,15 +103,16 @@ class FlatModel:
 
     def __init__(self, training: Training, revision: int) -> None:
         self.training, self.module, self._revision = training, training.model, revision
+        self._rules = rules = get_job_rules(revision)
         self.roots = {"": training.model}  # By the prefix of their tensors' names.
         loss_owner = getattr(training.loss, "__self__", training.loss)
-        if revision >= 4 and isinstance(loss_owner, torch.nn.Module):
+        if rules.trains_loss_module and isinstance(loss_owner, torch.nn.Module):
             self.roots[LOSS_PREFIX] = loss_owner
         if not self.module.training:
             self.module.train()
         modules = self.list_modules().values()
         flags = [item.training for item in modules]
-        self._overrides_mode = revision >= 4 and any(map(_overrides_mode, modules))
+        self._overrides_mode = rules.calls_train_overrides and any(map(_overrides_mode, modules))
         if self._overrides_mode:
             self._set_mode(True)
         # A module stays in evaluation mode if the factory or an override of train put it there.
@@ -227,7 +229,7 @@ class FlatModel:
             Region(
                 f"dense.{index}" if index else "dense",
                 sum(tensor.numel() for tensor in tensors.values()),
-                shapes=list_matrix_shapes(tensors) if self._revision >= 4 else (),
+                shapes=list_matrix_shapes(tensors) if self._rules.has_axis_factors else (),
                 optimizer=group_settings,
                 is_conditional=condition is not None,
             )
@@ -254,7 +256,7 @@ class FlatModel:
         self.parameters = {name: parameters[name] for name in names if name in parameters}
         for parameter in self.list_frozen_parameters().values():
             parameter.requires_grad_(False)
-        self.tied_names = self._find_tied_names() if self._revision >= 4 else set()
+        self.tied_names = self._find_tied_names() if self._rules.tracks_tied_tensors else set()
 
     def _find_tied_names(self) -> set[str]:
         by_storage: defaultdict[int, dict[str, FloatArray]] = defaultdict(dict)

@@ -22,7 +22,7 @@ from torch.utils._pytree import tree_leaves
 
 from gradcode.common.hashing import compute_digest
 from gradcode.errors import GradcodeError, InputError
-from gradcode.schema.job import JOB_REVISION
+from gradcode.schema.job_rules import JOB_REVISION, get_job_rules
 from gradcode.tasks.pytorch import convolution, gru, kernels, lstm, operators
 from gradcode.tasks.pytorch.dispatch import get_current_handler, intercept_operators
 from gradcode.tasks.pytorch.recurrent import run_unmodified
@@ -115,10 +115,10 @@ def _run_function(operator: Any, function: Any, *arguments: Any, **options: Any)
 
 @cache
 def _select_replacement(operator: Any, revision: int) -> Callable[..., Any] | None:
-    name = get_operator_name(operator)
-    if revision >= 4 and operator in _LAYER_REPLACEMENTS:
+    name, rules = get_operator_name(operator), get_job_rules(revision)
+    if rules.replaces_layer_kernels and operator in _LAYER_REPLACEMENTS:
         return _LAYER_REPLACEMENTS[operator]
-    if revision >= 4 and name in kernels.HYPERBOLIC_FUNCTIONS:
+    if rules.replaces_layer_kernels and name in kernels.HYPERBOLIC_FUNCTIONS:
         return partial(_run_function, operator, kernels.HYPERBOLIC_FUNCTIONS[name])
     if replacement := _REPLACEMENTS.get(operator) or _LATER_REPLACEMENTS.get(operator):
         return replacement
@@ -181,12 +181,15 @@ class OperatorPolicy:
     run_loss: Callable[..., Any] | None = None
     pass_context: PassContext = field(default_factory=PassContext)
 
+    def __post_init__(self) -> None:
+        self.rules = get_job_rules(self.revision)
+
     def is_decomposed(self, operator: Any) -> bool:
         """Autograd normally decomposes a composite operator, but not in torch.inference_mode."""
-        return self.revision > 1 and _is_composite(operator)
+        return self.rules.checks_operator_portability and _is_composite(operator)
 
     def run_operator(self, operator: Any, arguments: Any, options: dict[str, Any]) -> Any:
-        if self.revision == 1:
+        if not self.rules.checks_operator_portability:
             return _select_first_revision(operator)(*arguments, **options)
         implementation, portability = select_implementation(
             operator, arguments, options, self.revision
@@ -236,7 +239,8 @@ def _is_composite(operator: Any) -> bool:
 
 
 def _run_composite(operator: Any, replacement: Callable[..., Any], *arguments: Any) -> Any:
-    is_replaced = (policy := get_current_handler()) is not None and policy.revision >= 4
+    policy = get_current_handler()
+    is_replaced = policy is not None and policy.rules.replaces_layer_kernels
     return replacement(*arguments) if is_replaced else run_unmodified(operator, *arguments)
 
 
@@ -291,10 +295,10 @@ def compute_reproducibly(seed: int, policy: OperatorPolicy) -> Iterator[None]:
         torch.backends.nnpack.flags(enabled=False),
         sdpa_kernel(SDPBackend.MATH),
         # TorchScript's optimizer replaces a function's operators after its first calls.
-        torch.jit.optimized_execution(policy.revision < 4),
+        torch.jit.optimized_execution(policy.rules.optimizes_torchscript),
         intercept_operators(policy),
     ):
-        if policy.revision > 1:  # No other thread of this process may draw from this generator.
-            random.seed(seed)
+        if policy.rules.controls_dataset_code:
+            random.seed(seed)  # No other thread of this process may draw from this generator.
         policy.pass_context = PassContext()
         yield

@@ -215,7 +215,7 @@ class Factory(Struct, frozen=True):
         """Run the source as a new module, and return the factory function."""
         files, package = self.list_files(), self.get_package_name()
         directory = self.source_directory or package
-        if self.source_directory is None and policy.revision >= 4:
+        if self.source_directory is None and policy.rules.ships_local_files:
             directory = str(_extract_files(files, package))
         files = {f"{package}/{path}": data for path, data in files.items()}
         with compute_reproducibly(0, policy):

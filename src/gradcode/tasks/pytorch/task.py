@@ -170,7 +170,7 @@ class TorchTask:
         self._runner = self._create_runner()
         self._sample_count = self._source.count_samples()
         # A layer would otherwise normalize away whatever the series of one shard have in common.
-        self._mixes_series = spec.revision >= 4 and any(
+        self._mixes_series = spec.rules.mixes_series_for_batch_norm and any(
             isinstance(item, _BatchNorm) and (item.training or not item.track_running_stats)
             for item in self._model.list_modules().values()
         )
@@ -199,7 +199,7 @@ class TorchTask:
 
     def describe_platform(self) -> dict[str, str]:
         """Return what must be equal on all machines, although one gradient may not reveal it."""
-        if self._spec.revision == 1:
+        if not self._spec.rules.checks_operator_portability:
             return {}
         uses_c_library = self._manifest.uses_c_library or not is_audited_release(
             self._spec.revision
@@ -215,7 +215,7 @@ class TorchTask:
 
     def has_unreproducible_dataset(self) -> bool:
         """Return whether the trial got two dataset digests, as for an uninitialized cache."""
-        return self._spec.revision >= 4 and self._manifest.dataset_digest is None
+        return self._spec.rules.has_model_layout and self._manifest.dataset_digest is None
 
     def create_weights(self) -> FloatArray:
         return read_initial_weights(self._manifest, self._read_blob)

@@ -1,0 +1,114 @@
+"""The behavior that differs between job revisions. No other module compares a job revision.
+
+A job keeps the revision that it was created with, so that it replays and resumes to the same
+digests in every later release. To change digests, add a field whose default is the new behavior,
+and give the previous revision the old value.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.errors import InputError
+
+JOB_REVISION = 5
+
+
+class JobRules(Struct, frozen=True, kw_only=True):
+    """The defaults are the rules of JOB_REVISION."""
+
+    # Quantization and the optimizer.
+    allows_int16_products: bool = False  # Nothing bounds their rounding.
+    selects_branches_in_float64: bool = True  # In the gradient that the error bound refers to.
+    refines_scales: bool = True
+    raises_embedding_variances: bool = True
+    has_rounding_floor: bool = True  # Scales stay above the float32 rounding of the gradient.
+    has_axis_factors: bool = True
+    clips_global_norm: bool = True  # Otherwise each segment is clipped by itself.
+    has_noise_gate: bool = True
+    fixed_update_bits: int | None = None  # Overrides compression.update_bits.
+    keeps_zero_sign: bool = True
+    has_chunk_per_segment: bool = True  # A weights_id covers the digest of each update chunk.
+
+    # Sampling and validation.
+    holds_out_newest_horizon: bool = False  # Otherwise the holdout precedes that horizon.
+    draws_from_one_group: bool = True  # The batch of a large shard comes from one stored group.
+
+    # Forecasts.
+    regularizes_small_tables: bool = True
+    blends_seasonal_naive: bool = False  # In the export, although the gate scores the network.
+    filters_outliers: bool = True
+    fits_covariate_effects: bool = True
+    hides_sparse_covariates: bool = True
+    describes_previous_model: bool = True  # Version 0 of a warm start gives its forecasts.
+
+    # PyTorch.
+    checks_operator_portability: bool = True
+    controls_dataset_code: bool = True  # Its operators are intercepted, and `random` is seeded.
+    loads_extra_state: bool = True  # Of model.warm_start.
+    uses_dispatch_fallback: bool = True  # A dispatch mode decomposes some operators differently.
+    replaces_layer_kernels: bool = True
+    optimizes_torchscript: bool = False
+    ships_local_files: bool = True  # Otherwise the nodes get only the factory's own file.
+    has_model_layout: bool = True  # The flat weights hold the state that a forward pass changes.
+    trains_loss_module: bool = True
+    calls_train_overrides: bool = True
+    tracks_tied_tensors: bool = True
+    mixes_series_for_batch_norm: bool = True
+
+    # Storage.
+    is_prunable: bool = True  # Otherwise nothing of the job is deleted by default.
+    archives_export_inputs: bool = True  # The submission stores JobInputs.export_archive.
+
+
+_RULES = {JOB_REVISION: JobRules()}
+_RULES[4] = replace(  # Release 0.3.0.
+    _RULES[5],
+)
+_RULES[3] = _RULES[2] = replace(  # Release 0.2.0. No release created revision 2.
+    _RULES[4],
+    allows_int16_products=True,
+    has_rounding_floor=False,
+    has_axis_factors=False,
+    clips_global_norm=False,
+    has_noise_gate=False,
+    fixed_update_bits=4,
+    keeps_zero_sign=False,
+    has_chunk_per_segment=False,
+    draws_from_one_group=False,
+    blends_seasonal_naive=True,
+    filters_outliers=False,
+    fits_covariate_effects=False,
+    hides_sparse_covariates=False,
+    describes_previous_model=False,
+    uses_dispatch_fallback=False,
+    replaces_layer_kernels=False,
+    optimizes_torchscript=True,
+    ships_local_files=False,
+    has_model_layout=False,
+    trains_loss_module=False,
+    calls_train_overrides=False,
+    tracks_tied_tensors=False,
+    mixes_series_for_batch_norm=False,
+    archives_export_inputs=False,
+)
+_RULES[1] = replace(  # Release 0.1.0.
+    _RULES[3],
+    selects_branches_in_float64=False,
+    refines_scales=False,
+    raises_embedding_variances=False,
+    holds_out_newest_horizon=True,
+    regularizes_small_tables=False,
+    blends_seasonal_naive=False,
+    checks_operator_portability=False,
+    controls_dataset_code=False,
+    loads_extra_state=False,
+    is_prunable=False,
+)
+
+
+def get_job_rules(revision: int) -> JobRules:
+    if revision not in _RULES:
+        raise InputError(
+            f"job revision {revision} is not one of {sorted(_RULES)}; upgrade gradcode"
+        )
+    return _RULES[revision]
