@@ -117,6 +117,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The leader lease](design/leader-lease.md)
 - [The best-placed coordinator leads](design/leader-handover.md)
 - [Replica recovery](design/replica-recovery.md)
+- [A resume reads the job's stored manifest](design/resume-from-manifest.md)
 - [What grows with churn and with versions](design/control-log.md)
 - [Which etcd releases are refused](design/etcd-releases.md)
 

@@ -308,13 +308,8 @@ def test_job_resumes_on_either_a_table_or_its_prepared_dataset(tmp_path, names):
     other_spec = create_spec(tmp_path / "other_run", tmp_path / names[1])
     assert np.array_equal(train_weights(other_spec, 1), train_weights(spec, 1))
     other_path = tmp_path / "other" / names[1]
-    if names[1] == "dataset":
-        with pytest.raises(InputError, match="the content of its inputs has changed"):
-            resume_inputs(spec, other_path, tmp_path / "work")
-    else:  # The caller refuses inputs with another manifest.
-        expected = create_spec(tmp_path / "changed_run", other_path).inputs.manifest
-        assert resume_inputs(spec, other_path, tmp_path / "work").manifest == expected
-        assert expected != spec.inputs.manifest
+    with pytest.raises(InputError, match="the content of its inputs has changed"):
+        resume_inputs(spec, other_path, tmp_path / "work")
 
 
 def test_job_on_a_table_of_format_1_resumes_on_its_own_copy(tmp_path, format_1_location):

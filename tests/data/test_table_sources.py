@@ -648,5 +648,7 @@ def test_job_of_an_earlier_release_resumes_on_an_escaped_partition(tmp_path, ser
     data = msgspec.structs.replace(spec.config.data, path=serve_escaped_partition(tmp_path, server))
     write_table(tmp_path / "hive/unique_id=a%2Fb/part.csv", rows[is_changed:], ("ds", "y"))
     config = msgspec.structs.replace(spec.config, data=data)
-    inputs = prepare_resumed_inputs(spec, config, tmp_path / "work", open_input_reader(spec.inputs))
-    assert (inputs.manifest != spec.inputs.manifest) == is_changed
+    read_blob = open_input_reader(spec.inputs)
+    with pytest.raises(InputError, match="has other rows") if is_changed else nullcontext():
+        inputs = prepare_resumed_inputs(spec, config, tmp_path / "work", read_blob)
+        assert inputs.manifest == spec.inputs.manifest

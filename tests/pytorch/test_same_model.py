@@ -9,11 +9,12 @@ import msgspec
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from pytorch.test_user_code import write_files
 from safetensors.torch import load_file, save_file
 from torch_jobs import compute_gradient, load_task, prepare_job, train_job, write_history
 
-from gradcode.client.submission import merge_stored_config, resume_job_spec
+from gradcode.client.submission import merge_stored_config
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_settings
 from gradcode.schema.job import JobSpec, create_job_spec
@@ -422,7 +423,7 @@ def resume_job(spec, directory, factory=None):
     settings = load_job_settings(None, [f"model.factory={factory or spec.config.model.factory}"])
     config = merge_stored_config(JobRecord(spec, 3, 16), settings)
     inputs = prepare_resumed_inputs(spec, config, directory, open_input_reader(spec.inputs))
-    return resume_job_spec(spec, config, inputs)
+    return replace(spec, config=config, inputs=inputs)
 
 
 def test_resume_accepts_a_renamed_factory_file_and_refuses_a_changed_data_file(tmp_path):
@@ -433,6 +434,22 @@ def test_resume_accepts_a_renamed_factory_file_and_refuses_a_changed_data_file(t
     rows[500, 1] = 2
     np.save(path, rows)
     with pytest.raises(InputError, match="the content of its inputs has changed"):
+        resume_job(spec, tmp_path / "resumed")
+
+
+def test_resume_runs_no_trial_and_refuses_other_code_or_another_warm_start(tmp_path, monkeypatch):
+    spec = prepare_model(tmp_path, "create_weighted_tasks", {"count": 2}, training=TRAINING)
+    train_job(spec, export := tmp_path / "export")
+    options = {"warm_start": export, "training": TRAINING}
+    spec = prepare_model(tmp_path / "new", "create_weighted_tasks", {"count": 2}, **options)
+    monkeypatch.delattr("gradcode.tasks.pytorch.inputs._run_first_trial")
+    assert resume_job(spec, tmp_path / "resumed").inputs.manifest == spec.inputs.manifest
+    shutil.rmtree(export)
+    train_job(spec, export)
+    with pytest.raises(InputError, match="export' has other weights"):
+        resume_job(spec, tmp_path / "resumed")
+    (path := tmp_path / "new/model.py").write_text(path.read_text() + "\nSCALE = 2\n")
+    with pytest.raises(InputError, match="ships other files"):
         resume_job(spec, tmp_path / "resumed")
 
 

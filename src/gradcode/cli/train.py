@@ -154,7 +154,7 @@ def _prepare_spec(
         )
     read_blob = open_input_reader(run.resolve_inputs(stored.inputs))
     inputs = prepare_resumed_inputs(stored, config, run.inputs, read_blob)
-    return submission.resume_job_spec(stored, config, _relocate_inputs(inputs, run))
+    return replace(stored, config=config, inputs=_relocate_inputs(inputs, run))
 
 
 def _run_job(

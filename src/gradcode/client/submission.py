@@ -26,7 +26,7 @@ from gradcode.jobs.export_archive import add_export_archive
 from gradcode.jobs.queue import check_direct_start
 from gradcode.redaction import MASK
 from gradcode.schema.config import CodingConfig, JobConfig
-from gradcode.schema.job import JobInputs, JobSpec, choose_code, create_job_spec, raise_signer_count
+from gradcode.schema.job import JobSpec, choose_code, create_job_spec, raise_signer_count
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.stores.blobs import (
@@ -96,7 +96,7 @@ def merge_stored_config(job: JobRecord, settings: JobSettings) -> JobConfig:
     """Return the configuration that resumes job.
 
     A key that settings omits keeps its stored value, except a deadline that has passed. PATH_KEYS
-    may change: resume_job_spec compares their content.
+    may change: prepare_resumed_inputs compares their content.
     """
     stored = job.spec if job.probe_checks else raise_signer_count(job.spec)  # As in a takeover.
     old_values = flatten_config(stored.config)
@@ -126,31 +126,14 @@ def merge_stored_config(job: JobRecord, settings: JobSettings) -> JobConfig:
     return config
 
 
-def resume_job_spec(stored: JobSpec, config: JobConfig, inputs: JobInputs) -> JobSpec:
-    """Return stored, whose shards and code stay fixed, with the new settings and locations.
-
-    config is a result of merge_stored_config.
-    """
-    if (inputs.manifest, inputs.regions) != (stored.inputs.manifest, stored.inputs.regions):
-        old_values, new_values = flatten_config(stored.config), flatten_config(config)
-        sources = ", ".join(
-            f"{key} = {new_values[key]!r}"
-            for key in PATH_KEYS
-            if old_values[key] or new_values[key]
-        )
-        raise InputError(
-            f"cannot resume job {stored.job_id}: the content of its inputs has changed ({sources})"
-        )
-    return replace(stored, config=config, inputs=inputs)
-
-
 def prepare_resumed_spec(
     client: "Client", stored: JobSpec, config: JobConfig, work_directory: Path
 ) -> JobSpec:
     """Raise InputError if the inputs of config differ from those of stored. Nothing is uploaded."""
-    read_blob = client.open_input_reader(stored)
+    job_inputs = replace(stored.inputs, dataset_location=None)  # The dataset may have moved.
+    read_blob = client.open_input_reader(replace(stored, inputs=job_inputs))
     inputs = prepare_resumed_inputs(stored, config, work_directory, read_blob)
-    return resume_job_spec(stored, config, inputs)
+    return replace(stored, config=config, inputs=inputs)
 
 
 def read_warm_start_provenance(config: JobConfig) -> Provenance | None:

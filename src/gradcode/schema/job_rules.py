@@ -56,6 +56,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     mixes_series_for_batch_norm: bool = True
 
     # Storage.
+    has_current_table_reader: bool = True  # An unchanged table gives the job's dataset again.
     is_prunable: bool = True  # Otherwise nothing of the job is deleted by default.
     archives_export_inputs: bool = True  # The submission stores JobInputs.export_archive.
 
@@ -63,6 +64,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
 _RULES = {JOB_REVISION: JobRules()}
 _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
+    has_current_table_reader=False,
 )
 _RULES[3] = _RULES[2] = replace(  # Release 0.2.0. No release created revision 2.
     _RULES[4],

@@ -1,27 +1,46 @@
-"""Prepares the inputs of a resumed job on the state of the dataset that it started with."""
+"""Restores the inputs of a resumed job from its stored manifest, and refuses changed sources.
+
+Nothing in the manifest is estimated again (journal/design/resume-from-manifest.md).
+"""
 
 import logging
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.dataset.reader import Dataset, find_dataset, split_state
+from gradcode.dataset.reader import Dataset, Panel, find_dataset, split_state
 from gradcode.errors import InputError, StoreUnavailable, UnsupportedTableError
+from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import DataConfig, JobConfig
 from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.task import BlobReader
-from gradcode.stores.blobs import is_http_url, write_blob
-from gradcode.tasks.pytorch.manifest import choose_scan_timeout, keep_factory_file_name
-from gradcode.tasks.registry import prepare_inputs
+from gradcode.stores.blobs import open_input_reader, read_chunks, write_blob
+from gradcode.tasks.forecast_model import load_model
+from gradcode.tasks.forecaster.inputs import read_manifest
+from gradcode.tasks.registry import list_blobs
 
 logger = logging.getLogger("gradcode.data")
 
 
 class _TaskManifest(Struct):
     dataset: str | None
+
+
+def _create_change_error(stored: JobSpec, change: str) -> InputError:
+    return InputError(
+        f"cannot resume job {stored.job_id}: the content of its inputs has changed; {change}"
+    )
+
+
+def _copy_blobs(digests: Iterable[str], read_blob: BlobReader, work_directory: Path) -> None:
+    for digest in digests:
+        if not (work_directory / "blobs" / digest).exists():
+            write_blob(str(work_directory), read_blob(digest))
 
 
 def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: Path) -> bool:
@@ -34,88 +53,109 @@ def _reproduce_job_dataset(expected: Dataset, dataset: Dataset, work_directory: 
     return copy.digest == expected.digest
 
 
-def _reproduce_escaped_dataset(expected: Dataset, config: DataConfig, work_directory: Path) -> bool:
-    """Return whether the HTTP table gives expected with the partition values of release 0.2.0."""
-    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+def _compute_target_checksum(dataset: Dataset) -> tuple[int, int]:
+    """Return a value that depends on the stored targets, but not on the calendar or the ids."""
 
-    if config.path is None or not is_http_url(config.path):
-        return False
-    options = PrepareOptions(expects_appends=False, keeps_escapes=True)
-    prepared = prepare_dataset(config.path, str(work_directory), config, options)
-    return prepared.dataset.digest == expected.digest
+    def sum_bits(panel: Panel) -> int:
+        start, stop = min(panel.header.starts), max(panel.header.ends)
+        planes = dataset.read_planes(panel, slice(None), start, stop)
+        targets = np.nan_to_num(dataset.store.layout.compute_channels(planes)[0])
+        return int(targets.view(np.uint32).sum(dtype=np.uint64))
+
+    return dataset.manifest.target_count, sum(dataset.map_panels(sum_bits))
 
 
-def _has_other_calendar(stored: Dataset, dataset: Dataset | None) -> bool:
-    """Return whether dataset has as many targets as stored, in other time steps."""
-    old, new = stored.manifest, (dataset or stored).manifest
-    calendars = {(manifest.frequency, manifest.incomplete_indices) for manifest in (old, new)}
-    return old.target_count == new.target_count and len(calendars) > 1
+def _restore_from_table(
+    stored: JobSpec, config: DataConfig, digest: str, work_directory: Path, read_blob: BlobReader
+) -> None:
+    """Write the job's dataset, which has the given digest, to work_directory."""
+    from gradcode.ingest.prepare import prepare_dataset
+
+    error = _create_change_error(stored, f"data.path = {config.path!r} has other rows")
+    copy = None if stored.inputs.dataset_location else Dataset(digest, read_blob)
+    # The output of `prepare` has other blocks than the dataset that a job makes of a table.
+    if config.path and (copy is None or copy.manifest.group_starts is not None):
+        prepared = prepare_dataset(config.path, str(work_directory), config)
+        if prepared.dataset.digest == digest:
+            return
+    if copy is None or (stored.rules.has_current_table_reader and copy.manifest.format_version > 1):
+        if resolve_dataset(config, work_directory)[0].digest != digest:
+            raise error
+        return
+    # An earlier release may have read the same table differently. No table gives format 1.
+    if copy.manifest.format_version > 1:
+        with suppress(UnsupportedTableError):
+            dataset = resolve_dataset(config, work_directory)[0]
+            if dataset.digest == digest:
+                return
+            if _compute_target_checksum(dataset) != _compute_target_checksum(copy):
+                raise error
+    _copy_blobs(copy.list_blobs(), read_blob, work_directory)
+    logger.warning("The job keeps the data that an earlier release read from data.path.")
+
+
+def _restore_dataset(
+    stored: JobSpec, config: DataConfig, digest: str, work_directory: Path, read_blob: BlobReader
+) -> str | None:
+    """Return the location of the job's dataset, or write it to work_directory and return None."""
+    if (path := config.path) is None or (current := find_dataset(path)) is None:
+        _restore_from_table(stored, config, digest, work_directory, read_blob)
+        return None
+    if current.digest != digest:
+        try:
+            current.read_blob(digest)
+        except (FileNotFoundError, PermissionError) as error:
+            if stored.inputs.dataset_location is None and _reproduce_job_dataset(
+                Dataset(digest, read_blob), current, work_directory
+            ):
+                return None
+            if isinstance(error, PermissionError):
+                raise StoreUnavailable(f"cannot read state {digest} of {path}: {error}") from error
+            change = f"data.path = {path!r} is another dataset, or its state {digest} was pruned"
+            raise _create_change_error(stored, change) from None
+        logger.info("The dataset has changed since the job started; the job keeps its state.")
+    config = replace(config, path=f"{split_state(path)[0]}@{digest}")
+    return resolve_dataset(config, work_directory)[1]
+
+
+def _has_forecaster_weights(location: str, inputs: JobInputs, read_blob: BlobReader) -> bool:
+    """Return whether the job started from the export at location. It maps the embedding rows."""
+    try:
+        dense_weights = load_model(location).weights[: inputs.regions[0].size]
+    except InputError as error:
+        raise InputError(f"model.warm_start: {error}") from error
+    initial_weights = read_chunks(read_blob, read_manifest(inputs, read_blob).initial_weights)
+    return initial_weights.startswith(dense_weights.data)
+
+
+def _describe_model_change(stored: JobSpec, spec: JobSpec) -> str | None:
+    old, new, read_blob = stored.config.model, spec.config.model, open_input_reader(spec.inputs)
+    for key in ("factory", "warm_start"):
+        if bool(getattr(old, key)) != bool(getattr(new, key)):
+            return f"model.{key} was {getattr(old, key)!r} and is now {getattr(new, key)!r}"
+    warm_start = None if spec.inputs.ignores_warm_start else new.warm_start
+    if new.factory:
+        from gradcode.tasks.pytorch.resume import describe_torch_change
+
+        return describe_torch_change(spec, warm_start, read_blob)
+    if warm_start and not _has_forecaster_weights(warm_start, spec.inputs, read_blob):
+        return f"model.warm_start = {warm_start!r} has other weights"
+    return None
 
 
 def prepare_resumed_inputs(
     stored: JobSpec, config: JobConfig, work_directory: Path, read_stored_blob: BlobReader
 ) -> JobInputs:
-    """Return the inputs of config, with data.path at the stored job's state of the dataset."""
-
-    def prepare(config: JobConfig) -> JobInputs:
-        scan_timeout = choose_scan_timeout(stored, read_stored_blob)
-        inputs = prepare_inputs(config, work_directory, stored.revision, scan_timeout)
-        if config.model.factory and stored.config.model.factory:
-            return keep_factory_file_name(inputs, stored.inputs, read_stored_blob)
-        return inputs
-
-    def prepare_state(location: str) -> JobInputs:
-        return prepare(replace(config, data=replace(config.data, path=f"{location}@{digest}")))
-
-    def prepare_copy() -> JobInputs:
-        return replace(prepare_state(str(work_directory)), dataset_location=None)
-
-    digest = msgspec.json.decode(
-        read_stored_blob(stored.inputs.manifest), type=_TaskManifest
-    ).dataset
-    path = config.data.path
-    if digest is None:
-        return prepare(config)
-    if path is not None and (current := find_dataset(path)):
-        if current.digest == digest:
-            return prepare(config)
-        try:
-            current.read_blob(digest)
-        except (FileNotFoundError, PermissionError) as error:
-            if stored.inputs.dataset_location is None and _reproduce_job_dataset(
-                Dataset(digest, read_stored_blob), current, work_directory
-            ):
-                return prepare_copy()
-            if isinstance(error, PermissionError):
-                raise StoreUnavailable(f"cannot read state {digest} of {path}: {error}") from error
-            raise InputError(
-                f"cannot resume job {stored.job_id}: the content of its inputs has changed; "
-                f"data.path = {path!r} is another dataset, or its state {digest} was pruned"
-            ) from None
-        logger.info("The dataset has changed since the job started; the job keeps its state.")
-        return prepare_state(split_state(path)[0])
-    dataset = None if stored.inputs.dataset_location else Dataset(digest, read_stored_blob)
-    if dataset is None or dataset.manifest.group_starts is not None:
-        # The job started on the output of `prepare`, which has other blocks than a job's copy.
-        from gradcode.ingest.prepare import prepare_dataset
-
-        prepared = prepare_dataset(path, str(work_directory), config.data) if path else None
-        return prepare_copy() if prepared and prepared.dataset.digest == digest else prepare(config)
-    if stored.revision >= 4 and dataset.manifest.format_version > 1:
-        return prepare(config)
-    if dataset.manifest.format_version > 1:
-        with suppress(UnsupportedTableError):
-            inputs = prepare(config)
-            current = find_dataset(str(work_directory))
-            if current is None or current.digest == digest:
-                return inputs
-            if not _has_other_calendar(dataset, current):
-                is_reproduced = _reproduce_escaped_dataset(dataset, config.data, work_directory)
-                return prepare_copy() if is_reproduced else inputs
-    # No table gives a dataset of format 1, or one that an earlier release misread. The job's own
-    # copy stands in for the table.
-    for blob_digest in dataset.list_blobs():
-        if not (work_directory / "blobs" / blob_digest).exists():
-            write_blob(str(work_directory), read_stored_blob(blob_digest))
-    logger.info("The job keeps the data that it started with; data.path is not read again.")
-    return prepare_copy()
+    """Return stored.inputs with their new locations, or raise InputError if config names others."""
+    manifest = msgspec.json.decode(read_stored_blob(stored.inputs.manifest), type=_TaskManifest)
+    inputs = replace(stored.inputs, location=str(work_directory.resolve()), export_archive=())
+    if (digest := manifest.dataset) is not None:
+        location = _restore_dataset(stored, config.data, digest, work_directory, read_stored_blob)
+        inputs = replace(inputs, dataset_location=location)
+    elif config.data.path is not None:
+        raise _create_change_error(stored, f"data.path was None and is now {config.data.path!r}")
+    _copy_blobs([inputs.manifest], read_stored_blob, work_directory)
+    _copy_blobs(list_blobs(inputs, open_input_reader(inputs))[0], read_stored_blob, work_directory)
+    if change := _describe_model_change(stored, replace(stored, config=config, inputs=inputs)):
+        raise _create_change_error(stored, change)
+    return inputs

@@ -107,7 +107,7 @@ def _has_new_slots(features: FeatureSpec | None, export: Export | None) -> bool:
     return str(old) == str(new) and old.slots != new.slots
 
 
-def _create_model(
+def create_model(
     history: History | None,
     export: Export | None,
     series_ids: list[str],
@@ -238,19 +238,19 @@ def prepare_torch_inputs(
     with report_model_errors(source):
         with selection.record_opened_files():
             try:
-                model = _create_model(history, export, series_ids, config, revision, factory)
+                model = create_model(history, export, series_ids, config, revision, factory)
             except InputError:
                 if not _has_new_slots(features, export):
                     raise
                 export = None
-                model = _create_model(history, export, series_ids, config, revision, factory)
+                model = create_model(history, export, series_ids, config, revision, factory)
                 logger.warning(
                     "model.warm_start does not fit the new season; its weights are unused."
                 )
             if export is not None and rules.describes_previous_model:
                 reseeded_config = replace(config, seed=config.seed ^ 1)
                 arguments = history, export, series_ids, reseeded_config, revision, factory
-                _load_random_buffers(model, export, partial(_create_model, *arguments))
+                _load_random_buffers(model, export, partial(create_model, *arguments))
         first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
         check_file_names(factory)
         batch_source = open_batch_sources(model.training)[0]
@@ -282,7 +282,7 @@ def prepare_torch_inputs(
             samples = digest_samples(batch_source, scan_timeout=scan_timeout)
         selection.unload_local_modules()
         with report_model_errors(source, selection.describe_missing_files()):
-            model = _create_model(history, export, series_ids, config, revision, factory)
+            model = create_model(history, export, series_ids, config, revision, factory)
             batch_source = open_batch_sources(model.training)[0]
             package = factory.get_package_name()
             if compute_constant_digest(model, batch_source, package) != constant_digest:

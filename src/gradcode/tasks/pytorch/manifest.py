@@ -1,16 +1,14 @@
 """The manifest of a PyTorch job. A node reads it without importing PyTorch."""
 
 from itertools import chain
-from math import inf
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gradcode.dataset.reader import decode_document, list_uploaded_blobs
-from gradcode.schema.job import JobInputs, JobSpec
+from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader, FloatArray
-from gradcode.stores.blobs import open_input_reader, read_chunks, write_blob
+from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.forecaster.features import FeatureSpec
 
 SCAN_TIMEOUT_SECONDS = 60.0  # For reading every sample of a new job's dataset.
@@ -90,28 +88,3 @@ def list_torch_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str
     chunks += [*manifest.extra_state, *chain(*manifest.modules.values())]
     dataset_blobs = list_uploaded_blobs(manifest.dataset, inputs, read_blob)
     return list(dict.fromkeys([inputs.manifest, manifest.source, *chunks])), dataset_blobs
-
-
-def choose_scan_timeout(stored: JobSpec, read_stored_blob: BlobReader) -> float:
-    """Return the timeout with which a resume reads every sample if, and only if, the job did."""
-    is_pytorch = bool(stored.config.model.factory)
-    return inf if is_pytorch and read_manifest(stored.inputs, read_stored_blob).scan_digest else 0
-
-
-def keep_factory_file_name(
-    inputs: JobInputs, stored: JobInputs, read_stored_blob: BlobReader
-) -> JobInputs:
-    """Return inputs, with the manifest of stored if only the name of the factory's file differs."""
-    old_manifest = read_manifest(stored, read_stored_blob)
-    new_manifest = read_manifest(inputs, open_input_reader(inputs))
-    if old_manifest.sample_digest is None:
-        new_manifest = replace(new_manifest, sample_digest=None)
-    # Uninitialized memory can be equal in one trial and differ in the next.
-    has_scan_instead = new_manifest.dataset_digest is None and old_manifest.scan_digest is not None
-    if old_manifest.dataset_digest is None or has_scan_instead:
-        new_manifest = replace(new_manifest, dataset_digest=old_manifest.dataset_digest)
-    if None in (old_manifest.constant_digest, new_manifest.constant_digest):
-        new_manifest = replace(new_manifest, constant_digest=old_manifest.constant_digest)
-    if replace(new_manifest, file_name=old_manifest.file_name) != old_manifest:
-        return inputs
-    return replace(inputs, manifest=write_blob(inputs.location, read_stored_blob(stored.manifest)))
