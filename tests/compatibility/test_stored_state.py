@@ -9,8 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir
 from importlib.metadata import version
 from importlib.util import find_spec
+from itertools import product
 from pathlib import Path
 
+import numpy as np
 import pytest
 from cli.cli_fixtures import read_json, run_command
 from safetensors.numpy import load_file
@@ -19,6 +21,7 @@ from gradcode import Client
 from gradcode.cli.main import main
 from gradcode.client.verification import verify_directory
 from gradcode.common.hashing import compute_digest
+from gradcode.dataset.reader import find_dataset
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials, get_peer_identity
 from gradcode.stores.blobs import open_input_reader
@@ -26,26 +29,43 @@ from gradcode.tasks.registry import create_task
 from gradcode.training.chain import advance_checkpoint, compute_step, create_checkpoint
 from gradcode.training.numerics import Numerics
 
-ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.xz"))
 SAVED_VERSION, RESUMED_VERSION = 5, 8
 needs_archived_torch = pytest.mark.skipif(
     not (find_spec("torch") and version("torch").startswith("2.13.0"))
     or platform.machine() != "x86_64",
     reason="a PyTorch job needs the PyTorch version and the architecture that prepared it",
 )
-RUNS = ["table", "warm_start", pytest.param("pytorch", marks=needs_archived_torch)]
+LONG_TORCH_MARKS = [pytest.mark.long, needs_archived_torch]
+# Their manifests hold fitted effects, closures, class weights and conditional regions.
+ESTIMATED_RUNS = [
+    ("0.3.0", "closures"),
+    ("0.3.0", "shipments"),
+    pytest.param("0.3.0", "pytorch_history", marks=LONG_TORCH_MARKS),
+    pytest.param("0.3.0", "class_weights", marks=LONG_TORCH_MARKS),
+]
+RUNS = [
+    *product(RELEASES, ["table", "warm_start"]),
+    *(pytest.param(release, "pytorch", marks=needs_archived_torch) for release in RELEASES),
+    *ESTIMATED_RUNS,
+]
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
-def digests(request, tmp_path):
+@pytest.fixture(params=RELEASES)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def digests(release, tmp_path):
     """Extract an archive into the working directory. Yield each run's digests from version 1."""
-    with tarfile.open(request.param) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
         archive.extractall(tmp_path, filter="data")
     with chdir(tmp_path):
         yield read_json(Path("digests.json"))
 
 
-@pytest.mark.parametrize("run", RUNS)
+@pytest.mark.parametrize(("release", "run"), RUNS)
 def test_run_opens_exports_and_replays(digests, run):
     client = Client(run)
     saved_digests = digests[run][:SAVED_VERSION]
@@ -71,7 +91,7 @@ def test_exclusion_keeps_its_evidence(digests):
     assert client.read_evidence(exclusion) == json.loads(evidence[exclusion.evidence])
 
 
-@pytest.mark.parametrize("run", RUNS)
+@pytest.mark.parametrize(("release", "run"), RUNS)
 def test_later_steps_have_the_released_digests(digests, run):
     spec = Client(run).get_ledger().get_job().spec
     with chdir(run):
@@ -96,6 +116,44 @@ def test_original_command_resumes_the_run(digests, run, options):
     arguments = [f"{run}.toml", "--relays=0", f"--output-dir={run}", *options]
     run_command("train", *arguments, f"--steps={RESUMED_VERSION}")
     assert [record.model_digest for record in Client(run).list_versions()] == digests[run]
+
+
+@pytest.mark.parametrize(("release", "run"), ESTIMATED_RUNS)
+@pytest.mark.long
+def test_original_command_resumes_a_run_with_estimated_inputs(digests, run):
+    test_original_command_resumes_the_run(digests, run, [])
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+@pytest.mark.parametrize(
+    ("run", "source", "expected_file"),
+    [
+        ("closures", "stores.csv", "closures-forecast.csv"),
+        ("shipments", "shipments-1.csv", "shipments-forecast.csv"),
+        ("shipments", "sums", "sums-forecast.csv"),
+        pytest.param(
+            "pytorch_history", "stores.csv", "pytorch-forecast.csv", marks=LONG_TORCH_MARKS
+        ),
+    ],
+)
+def test_export_with_future_covariates_gives_the_released_forecasts(
+    digests, run, source, expected_file
+):
+    options = ["--run-model-code"] if run.startswith("pytorch") else []
+    run_command("predict", f"{run}/model", f"--data={source}", "--output=actual.csv", *options)
+    assert Path("actual.csv").read_text() == Path(expected_file).read_text()
+
+
+def read_targets(location):
+    panel = (dataset := find_dataset(location)).read_panel(0)
+    return dataset.read_values(panel, slice(None), panel.starts.min(), panel.ends.max())[0]
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_sum_dataset_skips_a_stored_file_and_adds_a_new_one(digests):
+    for name in ("shipments-2.csv", "shipments-3.csv"):
+        assert main(["prepare", name, "sums", "--append"]) == 0
+    np.testing.assert_array_equal(read_targets("sums"), read_targets("appended-sums"))
 
 
 @pytest.mark.parametrize("source", ["history.csv", "dataset"])

@@ -6,12 +6,16 @@ Run it once for each release, with that release first on the path. Never rewrite
 The second argument is the module of the release that defines the validity of certificates.
 """
 
+import csv
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
 import tarfile
+from datetime import date, timedelta
+from itertools import product
 from pathlib import Path
 
 # A job stores absolute paths, so the directory's name is the same on every machine.
@@ -19,6 +23,11 @@ WORK_DIRECTORY = Path("/tmp/gradcode-archive")
 SAVED_VERSION, RESUMED_VERSION = 5, 8
 CODING = "[coding]\nmax_stragglers = 1\nmax_liars = 1\n"
 COVARIATES = 'horizon = 7\nstatic_columns = ["region"]\nfuture_columns = ["promotion"]\n'
+STORES = """[data]
+path = "stores.csv"
+horizon = 7
+future_columns = ["is_open", "promotion", "price"]
+"""
 FILES = {
     "table.toml": f"""{CODING}
 [model]
@@ -70,6 +79,71 @@ def create_model():
     layers = [nn.Linear(24, 16), nn.GELU(), nn.Dropout(0.1), nn.Tanh(), nn.Linear(16, 2)]
     return nn.Sequential(*layers), nn.MSELoss(), Samples()
 """,
+    "closures.toml": f"""{CODING}
+[model]
+parameters = 10000
+[training]
+batch_size = 32
+{STORES}""",
+    "shipments.toml": f"""{CODING}
+[model]
+parameters = 10000
+[training]
+batch_size = 32
+[data]
+path = "shipments-1.csv"
+horizon = 7
+future_columns = ["holiday"]
+duplicates = "sum"
+missing = "zero"
+""",
+    "pytorch_history.toml": f"""{CODING}
+[model]
+factory = "forecaster.py:create_model"
+[training]
+batch_size = 32
+{STORES}""",
+    "forecaster.py": """from torch import nn
+
+from gradcode.torch import mask_loss
+
+
+def create_model(history):
+    dataset = history.create_windows(inputs=["features"])
+    features = dataset.features
+    model = nn.Linear(features.feature_count, features.horizon)
+    return model, mask_loss(nn.L1Loss(reduction="none")), dataset
+""",
+    "class_weights.toml": f"""{CODING}
+[model]
+factory = "classifier.py:create_model"
+[training]
+batch_size = 32
+""",
+    "classifier.py": """import torch
+from layers import Classifier
+
+
+def create_model():
+    inputs = torch.randn(256, 8)
+    labels = (inputs[:, 0] > 0).long() + (inputs[:, 1] > 1).long()
+    loss = torch.nn.CrossEntropyLoss(torch.tensor([1.0, 2.0, 10.0]))
+    return Classifier(), loss, torch.utils.data.TensorDataset(inputs, labels)
+""",
+    "layers.py": """import torch
+from torch import nn
+
+
+class Classifier(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.branch, self.norm, self.head = nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 3)
+
+    def forward(self, inputs):
+        if torch.rand(()) < 0.5:
+            inputs = inputs + self.branch(inputs)
+        return self.head(self.norm(inputs))
+""",
     "liar.toml": '[[faults]]\nkind = "lie"\nworkers = ["worker-4"]\n',
 }
 # The command, with certificates that are valid for millennia, so that no test sees them expire.
@@ -84,7 +158,54 @@ RUN_OPTIONS = {
     "table": ["--workers=5", "--faults=liar.toml"],
     "warm_start": ["--workers=4"],
     "pytorch": ["--workers=4"],
+    "closures": ["--workers=4"],
+    "shipments": ["--workers=4"],
+    "pytorch_history": ["--workers=4"],
+    "class_weights": ["--workers=4"],
 }
+# The run and the data of each file of forecasts.
+FORECASTS = {
+    "forecast.csv": ("table", "history.csv"),
+    "closures-forecast.csv": ("closures", "stores.csv"),
+    "pytorch-forecast.csv": ("pytorch_history", "stores.csv"),
+    "shipments-forecast.csv": ("shipments", "shipments-1.csv"),
+    "sums-forecast.csv": ("shipments", "sums"),
+}
+
+
+def write_table(path, header, rows):
+    """The second value of each row is a number of days."""
+    with open(path, "w", newline="") as file:
+        dated_rows = ((key, date(2024, 1, 1) + timedelta(day), *rest) for key, day, *rest in rows)
+        csv.writer(file).writerows([header, *dated_rows])
+
+
+def iterate_store_rows(rng):
+    """Stores close on random days, and store 0 also for the 90 days before the horizon."""
+    for store, day in product(range(6), range(287)):
+        is_open = int(rng.random() > 0.12 and not (store == 0 and 190 <= day < 280))
+        promotion, price = int(rng.random() < 0.2), rng.choice([8, 10, 12])
+        mean = 1000 * (store + 1) * is_open * (1 + promotion) / price
+        target = round(mean * rng.uniform(0.9, 1.1)) if day < 280 else ""
+        yield f"store-{store}", day, target, is_open, promotion, price
+
+
+def iterate_shipment_rows(rng, days):
+    """A day has up to three shipments. The rows of the horizon have no target."""
+    for lane, day in product(range(4), range(days.start, days.stop + 7)):
+        targets = [rng.randint(1, 40) for _ in range(rng.randrange(4))] if day in days else [""]
+        yield from ((f"lane-{lane}", day, target, int(day % 11 == 0)) for target in targets)
+
+
+def write_sum_datasets(rng):
+    """appended-sums is the result of appending shipments-3.csv to sums."""
+    for index, days in enumerate([range(100), range(100, 110), range(110, 120)], 1):
+        rows = iterate_shipment_rows(rng, days)
+        write_table(f"shipments-{index}.csv", ["unique_id", "ds", "y", "holiday"], rows)
+    run_command("prepare", "shipments-1.csv", "sums", "--job=shipments.toml")
+    run_command("prepare", "shipments-2.csv", "sums", "--append")
+    shutil.copytree("sums", "appended-sums")
+    run_command("prepare", "shipments-3.csv", "appended-sums", "--append")
 
 
 def run_command(*arguments):
@@ -117,10 +238,15 @@ def write_archive(archive_path):
         Path(name).write_text(text)
     run_command("generate", "history.csv", "--series=4", "--days=70", "--covariates")
     run_command("prepare", "history.csv", "dataset", "--job=table.toml")
+    header = ["unique_id", "ds", "y", "is_open", "promotion", "price"]
+    write_table("stores.csv", header, iterate_store_rows(random.Random(0)))
+    write_sum_datasets(random.Random(1))
     Path("digests.json").write_text(json.dumps({name: write_run(name) for name in RUN_OPTIONS}))
     for path in Path("table").glob(f"replicas/*/snapshots/*/*0{SAVED_VERSION}-*"):
         path.unlink()  # Leaves an earlier snapshot and a payload, as an interrupted run does.
-    run_command("predict", "table/model", "--data=history.csv", "--output=forecast.csv")
+    for output, (run, data) in FORECASTS.items():
+        options = ["--run-model-code"] if run.startswith("pytorch") else []
+        run_command("predict", f"{run}/model", f"--data={data}", f"--output={output}", *options)
     addresses = [f"--coordinator=east=127.0.0.1:{port}" for port in (7000, 7010, 7020)]
     run_command("init", "cluster", *addresses)
     run_command("enroll", "worker-0", "--site=east", "--cluster=cluster")
