@@ -4,9 +4,10 @@ import numpy as np
 
 from fuzzing.buffers import allocate_exactly, copy_exactly, mutate_bytes
 from gradcode._native import kernels
+from gradcode.training.step_settings import TENSOR_STEP_TYPE, SegmentStep
 
 BLOCK_LENGTH = kernels.BLOCK_LENGTH
-SEGMENT_STEP_FIELD_COUNT = 13  # SegmentStep in kernels.h.
+SEGMENT_STEP_FIELD_COUNT = len(SegmentStep._fields)
 
 
 def create_table(generator):
@@ -87,6 +88,10 @@ def fuzz_optimizer_terms(generator):
     settings = generator.random((len(table), SEGMENT_STEP_FIELD_COUNT), np.float32)
     weights, new_weights = (allocate_exactly(weight_count, np.float32) for _ in range(2))
     moments, new_moments = (allocate_exactly(2 * length, np.uint32) for _ in range(2))
+    tensor_settings = allocate_exactly(generator.integers(4), TENSOR_STEP_TYPE)
+    for name in ("start", "stop"):
+        tensor_settings[name] = generator.integers(-length, 2 * length, len(tensor_settings))
+    tensor_settings["step"] = generator.integers(2, size=SEGMENT_STEP_FIELD_COUNT)
     size = kernels.optimize_segments(
         table,
         copy_exactly(generator.bytes(kernels.SIGN_TABLE_SIZE)),
@@ -105,6 +110,7 @@ def fuzz_optimizer_terms(generator):
         allocate_exactly(length // BLOCK_LENGTH * kernels.MAX_PACKED_BLOCK_SIZE, np.uint8),
         np.ones(weight_count, np.float32),
         allocate_exactly(weight_count, np.float32),
+        tensor_settings,
     )
     assert size >= 0 or not all(is_valid for _, is_valid in terms)
     return size >= 0

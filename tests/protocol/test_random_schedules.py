@@ -10,7 +10,7 @@ import pytest
 from protocol.protocol_fixtures import ONE_GROUP, finish_simulation, run_schedule
 from simulation.cluster import Simulation
 from simulation.promises import list_violations
-from simulation.schedule import Schedule, draw_schedule
+from simulation.schedule import FIRST_METADATA_SEED, Schedule, draw_schedule
 
 from gradcode.testing.faults import Lie
 
@@ -24,7 +24,9 @@ for seed in range(12):
 """
 
 
-@pytest.mark.parametrize("seed", range(100))
+@pytest.mark.parametrize(
+    "seed", [*range(100), *range(FIRST_METADATA_SEED, FIRST_METADATA_SEED + 30)]
+)
 def test_a_random_schedule_keeps_every_promise(seed):
     run_schedule(draw_schedule(seed))
 

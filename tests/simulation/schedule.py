@@ -47,6 +47,7 @@ WITHHELD_TYPES = {
 # In Fault.names: the coordinators that do not lead when the fault starts.
 FOLLOWER_ALIASES = ("follower-0", "follower-1")
 BUDGETS_AND_PRIMES = ((8.5, 251), (8.5, 251), (4, 61), (4.5, 61), (6, 61), (13, 4093), (24, 251))
+FIRST_METADATA_SEED = 1_000_000  # From this seed on, a job has gradient metadata.
 MERGED_SHARE = 0.25  # Of the schedules.
 # Idle; twice with a sum beyond the prime's range; beyond the range of a quantized value.
 AMPLITUDES = (0.0, 12.0, 40.0, 3000.0)
@@ -113,7 +114,8 @@ class Schedule:
         )
         code = choose_code(JobConfig(coding=self.coding, compression=self.compression))
         regions = [Region(f"region-{i}", SEGMENT_LENGTH) for i in range(self.segment_count)]
-        inputs = JobInputs("", tuple(regions), "")
+        has_metadata = self.seed >= FIRST_METADATA_SEED
+        inputs = JobInputs("", tuple(regions), "", has_gradient_metadata=has_metadata)
         # Framing and control traffic, which do not shrink with the model, come on top.
         message_bits = self.compression.bit_budget * inputs.parameter_count
         message_bits += 8 * (PART_HEADER_SIZE + RECORD_OVERHEAD) * 3 * self.segment_count

@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import raise_if_cancelled
+from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
@@ -40,11 +41,17 @@ class ScriptedTask:
         self, weights: FloatArray, batch: tuple[int, int], gradient: FloatArray
     ) -> float:
         version, offset = batch
+        # The last tensor is unused in every second step.
+        tensor_count = self._length // SEGMENT_LENGTH - (version % 2 == 0 or offset % 2)
+        self._metadata = GradientMetadata(100.1 * (offset % 7), 0.0, 2**tensor_count - 1)
         with np.errstate(all="ignore"):  # An unverified parent may hold any values.
             np.add(weights, _get_noise()[offset : offset + self._length], out=gradient)
             for segment, values in enumerate(gradient.reshape(-1, SEGMENT_LENGTH)):
                 values *= np.float32(self._amplitudes.get((version, segment), 1))
         return abs(float(gradient[0]))
+
+    def get_gradient_metadata(self) -> GradientMetadata:
+        return self._metadata
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         return {}

@@ -116,8 +116,15 @@ typedef struct {
 /* The settings of one segment in one step; training/step_settings.py describes them. */
 typedef struct {
   float is_adam, is_nesterov, learning_rate, first_decay, second_decay, epsilon, decay_fraction,
-      coupled_decay, noise_deviation, row_threshold, open_moment, max_gradient_rms, clip_factor;
+      coupled_decay, noise_deviation, row_threshold, open_moment, max_gradient_rms, gradient_factor,
+      is_skipped;
 } SegmentStep;
+
+/* Settings that override those of the segment for the flat weights from start to stop. */
+typedef struct {
+  int64_t start, stop;
+  SegmentStep step;
+} TensorStep;
 
 typedef struct {
   const float *weights;
@@ -131,6 +138,8 @@ typedef struct {
   const float *factors; /* Multiply the unrotated total. */
   float *signal;        /* Receives the gradient where the gate is open, and else zero. */
   long first_weight;
+  const TensorStep *tensor_steps; /* Disjoint and in ascending order. They require has_gate. */
+  long tensor_step_count;
 } Optimizer;
 
 /* The unread part of a vector of int32 values, either plain or as pack_integers writes it. */

@@ -189,6 +189,7 @@ def optimize_segments(
     packed_total: Buffer,
     factors: NDArray,
     signal: NDArray,
+    tensor_settings: NDArray,
     /,
 ) -> int:
     """Return the packed size, or -1. update, packed_total, factors and signal may be empty."""

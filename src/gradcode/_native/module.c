@@ -269,9 +269,9 @@ static int check_formats(const Py_buffer* formats, const Segment* segments, long
 BINDING(optimize_segments) {
   Optimizer optimizer;
   PyObject* terms;
-  PARSE("y*y*y*O!w*y*y*py*y*w*w*w*w*w*y*w*", &views[0], &views[1], &views[2], &PyTuple_Type, &terms,
-        &views[3], &views[11], &views[12], &optimizer.has_gate, &views[4], &views[5], &views[6],
-        &views[7], &views[8], &views[9], &views[10], &views[13], &views[14]);
+  PARSE("y*y*y*O!w*y*y*py*y*w*w*w*w*w*y*w*y*", &views[0], &views[1], &views[2], &PyTuple_Type,
+        &terms, &views[3], &views[11], &views[12], &optimizer.has_gate, &views[4], &views[5],
+        &views[6], &views[7], &views[8], &views[9], &views[10], &views[13], &views[14], &views[15]);
   long block_count = 0, size = 0;
   PARSE_ROTATION(LONG_MAX, views[4].len / 4);
   ALLOCATE_SCRATCH();
@@ -288,6 +288,9 @@ BINDING(optimize_segments) {
   optimizer.update = views[8].len ? views[8].buf : NULL;
   optimizer.factors = views[13].len ? views[13].buf : NULL;
   optimizer.signal = views[14].len ? views[14].buf : NULL;
+  REQUIRE(views[15].len % sizeof(TensorStep) == 0);
+  optimizer.tensor_steps = views[15].buf;
+  optimizer.tensor_step_count = views[15].len / sizeof(TensorStep);
   long stop = optimizer.first_weight = segments[0].weight_offset;
   for (long i = 0; i < segment_count; i++) {
     REQUIRE(segments[i].weight_offset == stop && (optimizer.moment_count == 2 || !steps[i].is_adam));

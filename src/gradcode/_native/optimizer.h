@@ -58,7 +58,7 @@ INLINE void compute_changes(SegmentStep step, float deviation, const float *rest
                             uint32_t *restrict words, float *restrict changes) {
   if (!step.is_adam) {
     for (int i = 0; i < BLOCK_LENGTH; i++) {
-      float value = gradient[i] * (factors[i] * step.clip_factor);
+      float value = gradient[i] * (factors[i] * step.gradient_factor);
       value = get_float(get_bits(value) & -(gates[i] != GATE_UNUSED));
       value += step.coupled_decay * weights[i];
       float momentum = get_float(moments[BLOCK_LENGTH + i] & ~GATE_MASK);
@@ -70,7 +70,7 @@ INLINE void compute_changes(SegmentStep step, float deviation, const float *rest
     return;
   }
   for (int i = 0; i < BLOCK_LENGTH; i++) {
-    float factor = factors[i] * step.clip_factor, noise = deviation * factor;
+    float factor = factors[i] * step.gradient_factor, noise = deviation * factor;
     float second = get_float(moments[BLOCK_LENGTH + i] & ~GATE_MASK);
     /* Noise is harmless beside a large second moment, and the sum of small values counts. */
     uint32_t is_passed = (gates[i] > GATE_CLOSED) | ((gates[i] == GATE_CLOSED) &
@@ -105,6 +105,23 @@ INLINE void compute_ungated_changes(SegmentStep step, const float *restrict grad
     }
 }
 
+/* Replace the results of compute_changes for the values of a block from start to stop by those of
+   step. A skipped value keeps its weight and its moments, like a parameter whose grad is None. */
+static void override_changes(SegmentStep step, long start, long stop, float deviation,
+                             const float *gradient, const float *factors, const uint32_t *gates,
+                             const float *weights, const uint32_t *moments, uint32_t *words,
+                             float *changes) {
+  float own_changes[BLOCK_LENGTH] ALIGNED;
+  uint32_t own_words[2 * BLOCK_LENGTH] ALIGNED;
+  compute_changes(step, deviation, gradient, factors, gates, weights, moments, own_words,
+                  own_changes);
+  const uint32_t *new_words = step.is_skipped ? moments : own_words;
+  for (long i = start; i < stop; i++) {
+    changes[i] = step.is_skipped ? 0 : own_changes[i] - step.decay_fraction * weights[i];
+    words[i] = new_words[i], words[BLOCK_LENGTH + i] = new_words[BLOCK_LENGTH + i];
+  }
+}
+
 /* Return values if count is a whole block, or else a copy in buffer that ends in zeros. */
 INLINE const float *pad_block(const float *values, long count, float *buffer) {
   if (count == BLOCK_LENGTH) return values;
@@ -127,6 +144,7 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
   uint8_t *is_signal = memset(gradient + MAX_SEGMENT_LENGTH, 0, segment->length);
   if (segment->row_length)
     classify_rows(segment, step.row_threshold * scale, deviation, gradient, is_signal);
+  long first_tensor = 0; /* The earlier tensor_steps end before the current block. */
   for (long i = 0; i < segment->length; i += BLOCK_LENGTH) {
     float changes[BLOCK_LENGTH] ALIGNED, buffers[2][BLOCK_LENGTH] ALIGNED;
     uint32_t words[2 * BLOCK_LENGTH] ALIGNED, gates[BLOCK_LENGTH] ALIGNED;
@@ -137,8 +155,8 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
     const uint32_t *moments = optimizer->moments + moment_offset;
     const float *weights = pad_block(optimizer->weights + offset, weight_count, buffers[0]);
     prefetch_ahead(moments, moment_count * BLOCK_LENGTH * sizeof(float));
+    const float *factors = ones;
     if (optimizer->has_gate) {
-      const float *factors = ones;
       if (optimizer->factors)
         factors = pad_block(optimizer->factors + line_offset, weight_count, buffers[1]);
       advance_gates(gradient + i, is_signal + i, deviation, moments + BLOCK_LENGTH, gates);
@@ -154,6 +172,16 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
     }
     if (step.decay_fraction != 0)
       for (long j = 0; j < weight_count; j++) changes[j] -= step.decay_fraction * weights[j];
+    for (long j = first_tensor; optimizer->has_gate && j < optimizer->tensor_step_count; j++) {
+      const TensorStep *tensor = &optimizer->tensor_steps[j];
+      if (tensor->start >= offset + weight_count) break;
+      if (tensor->stop <= offset)
+        first_tensor = j + 1;
+      else
+        override_changes(tensor->step, MAX(tensor->start, offset) - offset,
+                         MIN(tensor->stop - offset, weight_count), deviation, gradient + i, factors,
+                         gates, weights, moments, words, changes);
+    }
     uint8_t *block = optimizer->update + format.offset + get_update_size(i, format.bits);
     encode_update_block(changes, format.bits, words, block);
     stream_bytes(optimizer->new_moments + moment_offset, words,

@@ -21,6 +21,7 @@ class QuantizedShard:
     stored_values: NDArray  # int16, or int8 and undefined within wide_segments.
     energies: FloatArray  # The sum of squares of values, per segment.
     wide_segments: Mapping[int, WideSegment] = field(default_factory=dict, kw_only=True)
+    metadata: bytes = field(default=b"", kw_only=True)  # See schema.gradient_metadata.
 
     @property
     def values(self) -> NDArray[np.int16]:

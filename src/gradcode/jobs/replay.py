@@ -93,11 +93,12 @@ def check_step(
     """Recompute the step from parent. Raise HistoryError if payload or record differs."""
     version = record.version
     result = compute_step(numerics, task, parent)
-    for name in ("scales", "total", "group_ratios", "group_sums"):
+    for name in ("scales", "total", "group_ratios", "group_sums", "metadata"):
         if not np.array_equal(getattr(payload, name), getattr(result.payload, name)):
             raise HistoryError(f"the saved {name} of version {version} differs from the recomputed")
     bounds = numerics.compute_error_bounds(payload.scales)
-    if not math.isclose(record.error_bound, bound := float(np.linalg.norm(bounds)), rel_tol=1e-6):
+    bound = numerics.combine_segment_errors(bounds, payload.metadata)
+    if not math.isclose(record.error_bound, bound, rel_tol=1e-6):
         raise HistoryError(
             f"version {version} states the error bound {record.error_bound}; expected {bound}"
         )

@@ -242,7 +242,8 @@ class Assign(Message, frozen=True):
 class Progress(Message, frozen=True):
     step_id: bytes
     shard: int
-    checksum: bytes  # Of the quantized shard. Senders are chosen among copies that agree on it.
+    # Of the quantized shard, with its metadata. Senders are chosen among copies that agree on it.
+    checksum: bytes
     fetched_slices: tuple[int, ...] = ()  # Those of the parent's update that no relay pushed.
     is_reused: bool = False  # An earlier attempt computed it, so its time is no measurement.
     earlier_bytes: int = 0  # That the worker has sent in other attempts at this version.
@@ -409,6 +410,8 @@ class RouteOrder(Message, frozen=True):
     step_id: bytes
     revision: int  # Of the step: the highest of any slice.
     routes: tuple[SliceRoute, ...]  # Of every slice, since an owner may have missed an order.
+    # The step's gradient metadata. Owners wait while it is None. A change reopens every slice.
+    metadata: bytes | None = b""
 
 
 class SliceReport(Struct, frozen=True, array_like=True, gc=False):

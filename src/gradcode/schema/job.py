@@ -58,7 +58,7 @@ class Region(Struct, frozen=True, omit_defaults=True):
     # (old - new) / shard_count, and a step subtracts the total without any optimizer setting.
     kind: Literal["parameter", "state"] = "parameter"
     optimizer: OptimizerSettings = OptimizerSettings()
-    # Some passes give its tensors no gradient. The optimizer skips a segment whose total is zero.
+    # Revision 4: some passes do not use it. The optimizer skips a segment whose total is zero.
     is_conditional: bool = False
 
 
@@ -73,6 +73,7 @@ class JobInputs(Struct, frozen=True):
     # The chunks of a copy of the blobs that an export reads from dataset_location.
     export_archive: tuple[str, ...] = ()
     ignores_warm_start: bool = False  # The weights of model.warm_start did not fit a new season.
+    has_gradient_metadata: bool = False  # The task is a schema.task.MetadataTask.
 
     @property
     def parameter_count(self) -> int:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.common.hashing import Buffer
+from gradcode.schema.gradient_metadata import GradientMetadata
 
 FloatArray = NDArray[np.float32]
 # Returns the content with the given digest, already checked against it. May block.
@@ -74,6 +75,13 @@ class CancellationTask(Protocol):
 
         Otherwise return zero. Every machine must return the same value.
         """
+
+
+class MetadataTask(Protocol):
+    """A task whose loss has its own divisor, or whose passes may leave tensors unused."""
+
+    def get_gradient_metadata(self) -> GradientMetadata:
+        """Return the metadata of this thread's last gradient, with equal bits on every machine."""
 
 
 @runtime_checkable

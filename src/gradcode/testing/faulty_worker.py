@@ -107,7 +107,9 @@ class FaultyWorkerCore(SlowWorkerCore):
             honest = inputs.honest if needs_honest else None
         except GradientUnavailable:
             return super().compute_result(step, weights, shard)
-        shard_pair = ForgedShard(forged.quantized.values, forged.quantized.energies, honest)
+        quantized = forged.quantized
+        metadata = quantized.metadata or bytes(self.job.numerics.metadata_format.size)
+        shard_pair = ForgedShard(quantized.values, quantized.energies, honest, metadata=metadata)
         return ShardResult(shard_pair, forged.loss)
 
     def encode_slice(

@@ -50,9 +50,11 @@ class ShardInputs:
         return self.honest.quantized.values
 
     def replace_values(self, values: NDArray) -> ShardResult:
-        """Return the honest loss with values and their true energies."""
+        """Return the honest loss and metadata with values and their true energies."""
         energies = measure_energies(self.job.layout, values.astype(np.int32)).astype(np.float32)
-        return ShardResult(QuantizedShard(values.astype(np.int16), energies), self.honest.loss)
+        metadata = self.honest.quantized.metadata
+        quantized = QuantizedShard(values.astype(np.int16), energies, metadata=metadata)
+        return ShardResult(quantized, self.honest.loss)
 
 
 def add_one_unit(inputs: ShardInputs) -> ShardResult:

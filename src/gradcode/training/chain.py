@@ -18,7 +18,10 @@ from gradcode.training.numerics import (
     TrainingState,
 )
 from gradcode.training.serialization import decode_sections, encode_sections, read_array
+from gradcode.training.shard import read_shard_metadata
 from gradcode.training.step_builder import StepBuilder
+
+MAX_PROBE_COUNT = 16  # A shard without targets does not show the magnitude of the gradient.
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,8 +42,12 @@ def create_checkpoint(numerics: Numerics, task: Task) -> Checkpoint:
     """Return version 0."""
     weights = task.create_weights()
     probe_gradient = np.empty_like(weights)
-    task.compute_gradient(weights, task.load_batch(1, 0), probe_gradient)
-    state = numerics.create_state(weights, probe_gradient)
+    for shard in range(min(numerics.spec.shard_count, MAX_PROBE_COUNT)):
+        task.compute_gradient(weights, task.load_batch(1, shard), probe_gradient)
+        metadata = read_shard_metadata(numerics, task)
+        if not metadata or numerics.metadata_format.decode_metadata(metadata).has_targets:
+            break
+    state = numerics.create_state(weights, probe_gradient, metadata)
     return Checkpoint(state, compute_parallel_digest(weights.data))
 
 
@@ -48,7 +55,9 @@ def advance_checkpoint(
     numerics: Numerics, checkpoint: Checkpoint, payload: Payload | PackedPayload
 ) -> Checkpoint:
     """Return the version that payload produces. Raise ValueError if its total is malformed."""
-    builder = StepBuilder(numerics, checkpoint.state, checkpoint.weights_id, payload.scales)
+    builder = StepBuilder(
+        numerics, checkpoint.state, checkpoint.weights_id, payload.scales, payload.metadata
+    )
     builder.apply_total(payload.total)
     candidate = builder.finish(payload.group_sums)
     return Checkpoint(
@@ -80,9 +89,10 @@ def _sum_shards(
     sums = [np.zeros(layout.padded_length, np.int32) for _ in range(len(state.references) or 1)]
     energies = np.zeros((spec.shard_count, layout.segment_count), np.float32)
     overflows: set[int] = set()
-    loss = 0.0
+    loss, shard_metadata = 0.0, []
     for shard in range(spec.shard_count):
         loss += task.compute_gradient(state.weights, task.load_batch(version, shard), gradient)
+        shard_metadata.append(read_shard_metadata(numerics, task))
         try:
             if isinstance(task, CancellationTask):
                 numerics.check_rounding_floor(scales, task.get_cancelled_term_rms())
@@ -97,7 +107,9 @@ def _sum_shards(
         raise QuantizationOverflow(sorted(overflows))
     total = sum(sums[1:], sums[0])
     ratios = numerics.compute_group_ratios(measure_energies(layout, total), energies)
-    payload = Payload(scales, total, ratios, sums if state.references else None)
+    metadata = numerics.metadata_format.add_metadata(shard_metadata)
+    payload = Payload(scales, total, ratios, sums if state.references else None, metadata)
+    loss *= numerics.metadata_format.compute_gradient_factor(metadata)
     return StepResult(payload, loss, unquantized_gradient)
 
 

@@ -16,6 +16,7 @@ from gradcode.compression.quantized_shard import QuantizedShard
 from gradcode.compression.quantizer import NonFiniteGradient, QuantizationOverflow, Quantizer
 from gradcode.compression.reference import advance_reference, round_reference
 from gradcode.compression.scales import MAX_REFINEMENT_COUNT, ScaleRule, ScaleState
+from gradcode.schema.gradient_metadata import MetadataFormat
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 from gradcode.training.optimizer import Optimizer, OptimizerStep, Update
@@ -52,7 +53,7 @@ class TrainingState:
     # With clipping and axis factors: that total's norm, and the same within MAX_NORM_GROWTH.
     gradient_norm: float = 0.0
     limited_norm: float = 0.0
-    # The number of steps in which the optimizer has skipped each conditional segment.
+    # The number of steps in which the optimizer has skipped each of its skippable_indexes.
     skipped_counts: dict[int, int] = field(default_factory=dict, kw_only=True)
 
 
@@ -64,6 +65,7 @@ class Payload:
     total: NDArray[np.int32]
     group_ratios: FloatArray
     group_sums: list[NDArray[np.int32]] | None = None  # DIANA mode only.
+    metadata: bytes = b""  # The sum of the shards' GradientMetadata.
 
 
 @dataclass(frozen=True, eq=False)
@@ -74,6 +76,7 @@ class PackedPayload:
     total: memoryview
     group_ratios: FloatArray
     group_sums: list[NDArray[np.int32]] | None
+    metadata: bytes
 
 
 class Numerics(Quantizer):
@@ -84,21 +87,24 @@ class Numerics(Quantizer):
         self._scale_rule = ScaleRule(self)
         self.enlarge_scales = self._scale_rule.enlarge_scales
         self.find_coarse_segments = self._scale_rule.find_coarse_segments
-        self.optimizer = Optimizer(self)
+        self.metadata_format = MetadataFormat(spec)
+        self.optimizer = Optimizer(self, self.metadata_format)
         self._reference_count = spec.group_count * (spec.config.compression.reference == "diana")
         self._axis_rule = AxisRule(self.axes)
         self.needs_whole_total = spec.clips_globally
         self.chunk_sizes = self.optimizer.chunk_sizes
 
-    def create_state(self, weights: FloatArray, probe_gradient: FloatArray) -> TrainingState:
-        """Return version 0. probe_gradient is the gradient of shard 0 for version 1."""
+    def create_state(
+        self, weights: FloatArray, probe_gradient: FloatArray, probe_metadata: bytes = b""
+    ) -> TrainingState:
+        """Return version 0. probe_gradient is the gradient of one shard for version 1."""
         layout = self.layout
         if not np.isfinite(probe_gradient).all():
             raise NonFiniteGradient("the gradient of shard 0 is not finite")
         probe_norm = 0.0
         if self.needs_whole_total and self.axes.line_count:
             probe_gradient = probe_gradient.copy()
-            probe_norm = self._limit_probe_norm(probe_gradient)
+            probe_norm = self._limit_probe_norm(probe_gradient, probe_metadata)
         scales, segments = np.ones(self.scale_count, np.float32), range(layout.segment_count)
         for _ in range(2):  # The rows' factors depend on those of the columns.
             mean_squares = self.axes.measure_lines(probe_gradient, scales, segments, np.inf)
@@ -126,14 +132,17 @@ class Numerics(Quantizer):
             probe_norm,
         )
 
-    def _limit_probe_norm(self, gradient: FloatArray) -> float:
+    def _limit_probe_norm(self, gradient: FloatArray, metadata: bytes) -> float:
         """Clip the probe shard's gradient in place. Return the norm of a total of such shards."""
         spec, layout = self.spec, self.layout
         parts = np.split(gradient, layout.weight_offsets[1:-1])
         regions = zip(spec.inputs.regions, layout.region_segments, strict=True)
         parts = [part for region, s in regions if region.kind != "state" for part in parts[s]]
         square_sum = fsum(float(add_rows(np.square(part, dtype=np.float64))) for part in parts)
-        norm = spec.shard_count * sqrt(square_sum)
+        factor: float = spec.shard_count
+        if metadata:
+            factor = self.metadata_format.compute_gradient_factor(metadata)
+        norm = factor * sqrt(square_sum)
         limit = MAX_PROBE_NORM_RATIO * (spec.config.training.max_gradient_norm or np.inf)
         for part in parts if norm > limit else ():
             part *= np.float32(limit / norm)
@@ -263,6 +272,16 @@ class Numerics(Quantizer):
             skipped_counts=self.optimizer.count_skipped_steps(step),
         )
 
+    def combine_segment_errors(self, errors: NDArray[np.float64], metadata: bytes) -> float:
+        """Return the L2 error of a step's gradient, given that of each segment of its total."""
+        factors = np.ones(self.layout.segment_count)
+        for region, segments in zip(
+            self.spec.inputs.regions, self.layout.region_segments, strict=True
+        ):
+            if region.kind == "parameter":
+                factors[segments] = self.metadata_format.compute_gradient_factor(metadata)
+        return float(np.sqrt(np.sum(np.square(errors * factors))))
+
     def apply_update(self, weights: FloatArray, update: Sequence[Buffer]) -> FloatArray:
         """Return new weights, with the same bits as those of the candidate that has this update."""
         return self.optimizer.apply_update(weights, update)
@@ -273,34 +292,46 @@ class Numerics(Quantizer):
         ratios: FloatArray,
         total_parts: Sequence[Buffer],
         group_sums: Sequence[NDArray[np.int32]] | None,
+        metadata: bytes,
     ) -> list[memoryview]:
         """Return buffers to be stored back to back. total_parts make up the packed total."""
         vectors = group_sums or () if self._reference_count else ()
         sections: list[Sequence[Buffer | NDArray]] = [[scales], [ratios], total_parts]
-        return encode_sections(b"payload", [*sections, *map(pack_integer_parts, vectors)])
+        sections += map(pack_integer_parts, vectors)
+        return encode_sections(b"payload", [*sections, [metadata]] if metadata else sections)
 
     def encode_payload(self, payload: Payload) -> bytes:
         total_parts = pack_integer_parts(payload.total)
         return b"".join(
             self.encode_payload_parts(
-                payload.scales, payload.group_ratios, total_parts, payload.group_sums
+                payload.scales,
+                payload.group_ratios,
+                total_parts,
+                payload.group_sums,
+                payload.metadata,
             )
         )
 
     def decode_packed_payload(self, data: Buffer) -> PackedPayload:
         """Like decode_payload, but leave the total packed and unchecked."""
         layout = self.layout
-        sections = decode_sections(b"payload", data, 3 + self._reference_count)
+        size = self.metadata_format.size
+        sections = decode_sections(b"payload", data, 3 + self._reference_count + bool(size))
+        metadata = view_array(sections.pop(), np.uint8, size).tobytes() if size else b""
         scales = read_array(sections[0], np.float32, self.scale_count)
         ratios = read_array(sections[1], np.float32, layout.segment_count)
         group_sums = [unpack_integers(s, layout.padded_length) for s in sections[3:]]
-        return PackedPayload(self.check_scales(scales), sections[2], ratios, group_sums or None)
+        return PackedPayload(
+            self.check_scales(scales), sections[2], ratios, group_sums or None, metadata
+        )
 
     def decode_payload(self, data: Buffer) -> Payload:
         """Invert encode_payload. Raise ValueError if data is malformed."""
         packed = self.decode_packed_payload(data)
         total = unpack_integers(packed.total, self.layout.padded_length)
-        return Payload(packed.scales, total, packed.group_ratios, packed.group_sums)
+        return Payload(
+            packed.scales, total, packed.group_ratios, packed.group_sums, packed.metadata
+        )
 
     def encode_state(self, state: TrainingState) -> list[memoryview]:
         scale_state = state.scale_state
@@ -317,18 +348,18 @@ class Numerics(Quantizer):
         if self.axes.line_count:
             norms = np.array([state.gradient_norm, state.limited_norm])
             arrays.append(np.concatenate([*state.axis_state, state.line_mean_squares, norms]))
-        if segments := self.optimizer.conditional_segments:
-            arrays.append(np.array([state.skipped_counts.get(s, 0) for s in segments], np.int64))
+        if indexes := self.optimizer.skippable_indexes:
+            arrays.append(np.array([state.skipped_counts.get(i, 0) for i in indexes], np.int64))
         return encode_sections(b"state", [[array] for array in arrays])
 
     def decode_state(self, data: Buffer) -> TrainingState:
         """Invert encode_state. Raise ValueError if data is malformed."""
         layout = self.layout
         line_count, axis_count = self.axes.line_count, len(self.axes.line_counts)
-        segments = self.optimizer.conditional_segments
-        section_count = 7 + self._reference_count + bool(line_count) + bool(segments)
+        indexes = self.optimizer.skippable_indexes
+        section_count = 7 + self._reference_count + bool(line_count) + bool(indexes)
         sections = decode_sections(b"state", data, section_count)
-        counts = read_array(sections.pop(), np.int64, len(segments)).tolist() if segments else []
+        counts = read_array(sections.pop(), np.int64, len(indexes)).tolist() if indexes else []
         section = sections.pop() if line_count else memoryview(b"")
         lengths = [line_count] * 3 + [axis_count] * 2 + [line_count, 2 * bool(line_count)]
         *axis_arrays, line_mean_squares, norms = np.split(
@@ -349,5 +380,5 @@ class Numerics(Quantizer):
             AxisState(*axis_arrays),
             line_mean_squares,
             *norms.tolist(),
-            skipped_counts=dict(zip(segments, counts, strict=True)),
+            skipped_counts=dict(zip(indexes, counts, strict=True)),
         )

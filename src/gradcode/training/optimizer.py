@@ -15,8 +15,9 @@ from gradcode._native.pool import ArrayPool
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.quantizer import Quantizer
+from gradcode.schema.gradient_metadata import MetadataFormat
 from gradcode.schema.task import FloatArray
-from gradcode.training.step_settings import compute_step_settings
+from gradcode.training.step_settings import compute_step_settings, compute_tensor_settings
 from gradcode.training.update_format import create_update_formats
 
 Update = list[memoryview]
@@ -65,6 +66,7 @@ class OptimizerStep:
 
     version: int
     settings: FloatArray
+    tensor_settings: NDArray  # They override those of their segments.
     scales: FloatArray
     weights: FloatArray
     moments: NDArray[np.uint32]
@@ -72,12 +74,13 @@ class OptimizerStep:
     new_moments: NDArray[np.uint32]
     update: NDArray[np.uint8]
     energies: NDArray[np.float64]  # Of each segment of the total.
-    skipped_counts: Mapping[int, int]  # Of the earlier steps, by conditional segment.
+    skipped_counts: Mapping[int, int]  # Of the earlier steps, by skippable index.
+    metadata: bytes
 
 
 class Optimizer:
-    def __init__(self, quantizer: Quantizer) -> None:
-        self._quantizer = quantizer
+    def __init__(self, quantizer: Quantizer, metadata_format: MetadataFormat) -> None:
+        self._quantizer, self._metadata_format = quantizer, metadata_format
         self._layout = layout = quantizer.layout
         spec = quantizer.spec
         self._has_gate = spec.rules.has_noise_gate
@@ -95,12 +98,14 @@ class Optimizer:
             slice(offsets[s.start], offsets[s.stop]) for s in self._chunk_segments
         ]
         self.chunk_sizes: list[int] = [part.stop - part.start for part in self._chunk_slices]
-        self.conditional_segments = [
+        self._conditional_segments = [
             segment
             for region, segments in zip(spec.inputs.regions, layout.region_segments, strict=True)
             if region.is_conditional
             for segment in range(segments.start, segments.stop)
         ]
+        # Of the tensors in a job with gradient metadata, and otherwise of segments.
+        self.skippable_indexes = range(len(metadata_format.tensors)) or self._conditional_segments
         self._weight_pool = ArrayPool(layout.parameter_count, np.float32)
         self._workspace = Workspace()
         self._moment_pool = ArrayPool(self.moment_length, np.uint32)
@@ -153,11 +158,12 @@ class Optimizer:
         version: int,
         scales: FloatArray,
         skipped_counts: Mapping[int, int],
+        metadata: bytes,
     ) -> OptimizerStep:
         """Allocate the results of the step that produces version."""
         return OptimizerStep(
             version,
-            compute_step_settings(self._quantizer.spec, self._layout, version, skipped_counts),
+            *self._compute_settings(version, skipped_counts, metadata),
             scales,
             weights,
             moments,
@@ -165,13 +171,32 @@ class Optimizer:
             self._update_pool.allocate_array(),
             np.empty(self._layout.segment_count),
             skipped_counts,
+            metadata,
+        )
+
+    def _compute_settings(
+        self,
+        version: int,
+        skipped_counts: Mapping[int, int],
+        metadata: bytes,
+        clip_factor: float = 1.0,
+    ) -> tuple[FloatArray, NDArray]:
+        """Return the settings of the segments, and those of the tensors that differ from them."""
+        spec, tensors = self._quantizer.spec, self._metadata_format.tensors
+        factor = clip_factor * self._metadata_format.compute_gradient_factor(metadata)
+        unused_tensors = self._metadata_format.list_unused_tensors(metadata)
+        return (
+            compute_step_settings(spec, self._layout, version, skipped_counts, factor),
+            compute_tensor_settings(spec, tensors, version, skipped_counts, unused_tensors, factor),
         )
 
     def count_skipped_steps(self, step: OptimizerStep) -> dict[int, int]:
         """Return the skipped_counts after step, whose ranges are all optimized."""
+        skipped = self._metadata_format.list_unused_tensors(step.metadata)
+        skipped.update(index for index in self._conditional_segments if step.energies[index] == 0)
         return {
-            segment: step.skipped_counts.get(segment, 0) + int(step.energies[segment] == 0)
-            for segment in self.conditional_segments
+            index: step.skipped_counts.get(index, 0) + (index in skipped)
+            for index in self.skippable_indexes
         }
 
     def clip_gradient(self, step: OptimizerStep, square_sums: NDArray[np.float64]) -> float:
@@ -180,9 +205,10 @@ class Optimizer:
         regions = zip(spec.inputs.regions, self._layout.region_segments, strict=True)
         parts = (square_sums[segments] for region, segments in regions if region.kind != "state")
         norm = sqrt(fsum(map(fsum, parts)))
+        norm *= abs(self._metadata_format.compute_gradient_factor(step.metadata))
         factor = min((spec.config.training.max_gradient_norm or np.inf) / (norm + 1e-6), 1)
-        step.settings[:] = compute_step_settings(
-            spec, self._layout, step.version, step.skipped_counts, factor
+        step.settings[:], step.tensor_settings[:] = self._compute_settings(
+            step.version, step.skipped_counts, step.metadata, factor
         )
         return norm
 
@@ -218,10 +244,11 @@ class Optimizer:
             packed_total,
             self._quantizer.axes.expand_factors(step.scales, segments),
             signal,
+            step.tensor_settings,
         )
         if size < 0:
             raise ValueError(f"a term is not a packed vector of {reader.length} integers")
-        for segment in filter(segments.__contains__, self.conditional_segments):
+        for segment in filter(segments.__contains__, self._conditional_segments):
             if is_applied and step.energies[segment] == 0:
                 self._skip_segment(step, segment)
         return size

@@ -3,8 +3,8 @@
 import threading
 import traceback
 from concurrent.futures import Future
-from dataclasses import dataclass
-from typing import Any, Literal
+from dataclasses import dataclass, replace
+from typing import Any, Literal, cast
 
 import numpy as np
 
@@ -18,6 +18,7 @@ from gradcode.schema.task import (
     FactoredTask,
     FloatArray,
     MachineDependentTask,
+    MetadataTask,
     Task,
 )
 from gradcode.training.numerics import (
@@ -42,6 +43,14 @@ class ShardFailure:
 class ShardResult:
     quantized: QuantizedShard
     loss: float
+
+
+def read_shard_metadata(numerics: Numerics, task: Task) -> bytes:
+    """Return the encoded metadata of the last gradient that task has computed on this thread."""
+    if not numerics.metadata_format.size:
+        return b""
+    metadata = cast(MetadataTask, task).get_gradient_metadata()
+    return numerics.metadata_format.encode_metadata(metadata)
 
 
 class JobResources:
@@ -109,7 +118,9 @@ class JobResources:
             if self._cancellation_task:
                 term_rms = self._cancellation_task.get_cancelled_term_rms()
                 self.numerics.check_rounding_floor(scales, term_rms)
-            return ShardResult(self.numerics.quantize_parts(parts, version, shard, scales), loss)
+            quantized = self.numerics.quantize_parts(parts, version, shard, scales)
+            metadata = read_shard_metadata(self.numerics, self.task)
+            return ShardResult(replace(quantized, metadata=metadata), loss)
         except QuantizationOverflow as overflow:
             segments = tuple(int(segment) for segment in overflow.segments)
             return ShardFailure("overflow", "a quantized value exceeds 16 bits", segments)

@@ -58,6 +58,7 @@ class Candidate:
     packed_total: list[PackedRange]  # In the order of the segments.
     group_sums: list[NDArray[np.int32]] | None  # DIANA mode only.
     scales: FloatArray  # Of the step.
+    metadata: bytes  # Likewise.
     _payloads: dict[bytes, list[memoryview]] = field(default_factory=dict)  # By their ratios.
 
     def compute_fingerprints(self, expanded_key: tuple[NDArray, NDArray]) -> NDArray[np.uint64]:
@@ -87,7 +88,7 @@ class Candidate:
         """
         if (key := ratios.tobytes()) not in self._payloads:
             self._payloads[key] = self.numerics.encode_payload_parts(
-                self.scales, ratios, self.list_total_buffers(), self.group_sums
+                self.scales, ratios, self.list_total_buffers(), self.group_sums, self.metadata
             )
         return self._payloads[key]
 
@@ -100,16 +101,23 @@ class StepBuilder:
     """
 
     def __init__(
-        self, numerics: Numerics, parent_state: TrainingState, parent_id: str, scales: FloatArray
+        self,
+        numerics: Numerics,
+        parent_state: TrainingState,
+        parent_id: str,
+        scales: FloatArray,
+        metadata: bytes = b"",
     ) -> None:
         self._numerics, self._optimizer = numerics, numerics.optimizer
         self._parent, self._parent_id = parent_state, parent_id
+        self._metadata = metadata
         self._step = self._optimizer.start_step(
             parent_state.weights,
             parent_state.moments,
             parent_state.version + 1,
             numerics.check_scales(scales),
             parent_state.skipped_counts,
+            metadata,
         )
         self._is_coarse = numerics.find_coarse_segments(scales)
         self._chunks = self._optimizer.split_update(self._step.update)
@@ -222,6 +230,7 @@ class StepBuilder:
             sorted(self._packed_total, key=lambda part: part.segments.start),
             list(group_sums) if group_sums else None,
             self._step.scales,
+            self._metadata,
         )
 
     def _apply_tile(

@@ -1,15 +1,17 @@
 """The learning rate and the other optimizer settings of each segment in one step."""
 
 from bisect import bisect_right
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence, Set
 from math import inf, pi, sqrt
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gradcode.compression.layout import Layout
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.defaults import get_decay_steps
+from gradcode.schema.gradient_metadata import TrainedTensor
 from gradcode.schema.job import JobSpec, Region
 from gradcode.schema.task import FloatArray
 
@@ -35,7 +37,14 @@ class SegmentStep(NamedTuple):
     row_threshold: float = 0.0  # In scale units.
     open_moment: float = 0.0
     max_gradient_rms: float = inf  # Before revision 4, each segment is clipped by itself.
-    clip_factor: float = 1.0
+    gradient_factor: float = 1.0  # Of the total: for clipping and for the loss's divisor.
+    is_skipped: bool = False  # Only in the settings of a tensor.
+
+
+# The TensorStep of _native/kernels.h.
+TENSOR_STEP_TYPE = np.dtype(
+    [("start", np.int64), ("stop", np.int64), ("step", np.float32, len(SegmentStep._fields))]
+)
 
 
 def _compute_power(base: float, exponent: int) -> float:
@@ -76,7 +85,11 @@ def _interpolate_schedule(schedule: tuple[tuple[int, float], ...], version: int)
 
 
 def compute_region_step(
-    spec: JobSpec, region: Region, version: int, clip_factor: float = 1.0, skipped_count: int = 0
+    spec: JobSpec,
+    region: Region,
+    version: int,
+    gradient_factor: float = 1.0,
+    skipped_count: int = 0,
 ) -> SegmentStep:
     """Return the settings of region in the step that produces version."""
     config, settings = spec.config.training, region.optimizer
@@ -97,7 +110,7 @@ def compute_region_step(
         coupled_decay=0 if settings.is_decay_decoupled else weight_decay,
         noise_deviation=deviation,
         row_threshold=NOISE_ROW_THRESHOLD * deviation,
-        clip_factor=clip_factor,
+        gradient_factor=gradient_factor,
     )
     if not spec.rules.has_noise_gate:
         step = step._replace(noise_deviation=0)
@@ -125,13 +138,33 @@ def compute_step_settings(
     layout: Layout,
     version: int,
     skipped_counts: Mapping[int, int],
-    clip_factor: float = 1.0,
+    gradient_factor: float = 1.0,
 ) -> FloatArray:
     """Return one SegmentStep per segment."""
     settings = np.empty((layout.segment_count, len(SegmentStep._fields)), np.float32)
     for region, segments in zip(spec.inputs.regions, layout.region_segments, strict=True):
-        settings[segments] = compute_region_step(spec, region, version, clip_factor)
+        settings[segments] = compute_region_step(spec, region, version, gradient_factor)
         for segment in range(segments.start, segments.stop) if region.is_conditional else ():
             if count := skipped_counts.get(segment):
-                settings[segment] = compute_region_step(spec, region, version, clip_factor, count)
+                settings[segment] = compute_region_step(
+                    spec, region, version, gradient_factor, count
+                )
     return settings
+
+
+def compute_tensor_settings(
+    spec: JobSpec,
+    tensors: Sequence[TrainedTensor],
+    version: int,
+    skipped_counts: Mapping[int, int],
+    unused_tensors: Set[int],
+    gradient_factor: float,
+) -> NDArray:
+    """Return a TENSOR_STEP_TYPE for each tensor that this or an earlier step has not used."""
+    rows = []
+    for index, (region_index, start, stop) in enumerate(tensors):
+        if (count := skipped_counts.get(index, 0)) or index in unused_tensors:
+            region = spec.inputs.regions[region_index]
+            step = compute_region_step(spec, region, version, gradient_factor, count)
+            rows.append((start, stop, step._replace(is_skipped=index in unused_tensors)))
+    return np.array(rows, TENSOR_STEP_TYPE)

@@ -19,10 +19,10 @@ CHECKSUM_SIZE, CHECKSUM_SAMPLE_COUNT = 8, 1024
 
 
 @cache
-def get_summary_type(segment_count: int) -> np.dtype:
+def get_summary_type(segment_count: int, metadata_size: int) -> np.dtype:
     shape = (segment_count,)
     vectors = [("fingerprints", "<u8", shape), ("energies", "<f4", shape)]
-    return np.dtype([*vectors, ("loss", "<f8"), ("checksum", f"V{CHECKSUM_SIZE}")])
+    return np.dtype([*vectors, ("loss", "<f8"), ("checksum", f"V{CHECKSUM_SIZE + metadata_size}")])
 
 
 def summarize_shard(layout: Layout, key: bytes, result: ShardResult) -> bytes:
@@ -30,21 +30,31 @@ def summarize_shard(layout: Layout, key: bytes, result: ShardResult) -> bytes:
     # The bits of a NaN differ between processors.
     loss = np.nan if np.isnan(result.loss) else result.loss
     fields = (fingerprints, result.quantized.energies, loss, compute_checksum(result.quantized))
-    return np.array(fields, get_summary_type(layout.segment_count)).tobytes()
+    summary_type = get_summary_type(layout.segment_count, len(result.quantized.metadata))
+    return np.array(fields, summary_type).tobytes()
 
 
 def compute_checksum(shard: QuantizedShard) -> bytes:
-    """Return a digest of the sums of squares and a few values. It only guides the scheduling."""
+    """Return a digest of the sums of squares and a few values, followed by the metadata."""
     sample = shard.sample_values(len(shard.stored_values) // CHECKSUM_SAMPLE_COUNT | 1)
-    return compute_short_digest(shard.energies.tobytes() + sample.tobytes())[:CHECKSUM_SIZE]
+    digest = compute_short_digest(shard.energies.tobytes() + sample.tobytes())
+    return digest[:CHECKSUM_SIZE] + shard.metadata
+
+
+def get_checksum_metadata(checksum: bytes) -> bytes:
+    return checksum[CHECKSUM_SIZE:]
 
 
 class Claims:
     """One summary of every shard, under key."""
 
-    def __init__(self, layout: Layout, key: bytes, summaries: Sequence[bytes]) -> None:
+    def __init__(
+        self, layout: Layout, key: bytes, summaries: Sequence[bytes], metadata_size: int = 0
+    ) -> None:
         self.key = key
-        table = np.frombuffer(b"".join(summaries), get_summary_type(layout.segment_count))
+        table = np.frombuffer(
+            b"".join(summaries), get_summary_type(layout.segment_count, metadata_size)
+        )
         self._fingerprints = table["fingerprints"]
         self.checksums: list[bytes] = table["checksum"].tolist()
         # By shard and segment.

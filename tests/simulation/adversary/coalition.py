@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from random import Random
 
 import numpy as np
 
@@ -69,7 +70,9 @@ class Coalition:
             return result
         layout = self.simulation.job.layout
         values = np.zeros(layout.padded_length, np.int16)
-        return ShardResult(QuantizedShard(values, np.zeros(layout.segment_count, np.float32)), 0.0)
+        energies = np.zeros(layout.segment_count, np.float32)
+        metadata = bytes(self.simulation.job.numerics.metadata_format.size)
+        return ShardResult(QuantizedShard(values, energies, metadata=metadata), 0.0)
 
     def create_error(self, plot: Plot) -> np.ndarray:
         """Return the forged gradient of the target shard minus the true one."""
@@ -99,4 +102,7 @@ class Coalition:
         values = (result.quantized.values + error).astype(np.int16)
         energies = result.quantized.energies * np.float32(1e6 if forgery == "energies" else 1)
         loss = FALSE_LOSS if forgery == "loss" else result.loss
-        return ShardResult(QuantizedShard(values, energies), loss)
+        metadata = result.quantized.metadata
+        if forgery in ("loss", "energies", "negation"):
+            metadata = Random(plot.plan.step_id).randbytes(len(metadata))
+        return ShardResult(QuantizedShard(values, energies, metadata=metadata), loss)

@@ -39,6 +39,8 @@ class Routes:
         self._attempt, placement = attempt, attempt.placement
         self.lanes = placement.lanes
         self.revision = 0
+        self.metadata = None if attempt.spec.inputs.has_gradient_metadata else b""
+        self._sent_metadata = self.metadata
         self.change_count = 0  # Of any slice's relays.
         indexes, owners = range(len(attempt.slices)), placement.owners
         self._slice_bytes = [self._estimate_slice_bytes(lane) for lane in self.lanes]
@@ -228,9 +230,10 @@ class Routes:
     def send_orders(self, live_steps: tuple[bytes, ...]) -> list[int]:
         """Tell owners and relays what has changed. Return those slices."""
         attempt, indexes, self._changed = self._attempt, sorted(self._changed), set()
-        if not indexes:
+        if not indexes and self.metadata == self._sent_metadata:
             return indexes
-        order = RouteOrder(attempt.step_id, self.revision, tuple(self.routes))
+        self._sent_metadata = self.metadata
+        order = RouteOrder(attempt.step_id, self.revision, tuple(self.routes), self.metadata)
         for name in self._coordinators:
             attempt.environment.send(name, order)
         for lane in filter(lambda lane: not lane.is_supplied, self.lanes):

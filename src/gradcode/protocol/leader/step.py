@@ -9,6 +9,7 @@ from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.correction import Accusations, Correction
 from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.hedger import Hedger
+from gradcode.protocol.leader.metadata import MetadataSelector
 from gradcode.protocol.leader.routes import Routes
 from gradcode.protocol.leader.senders import Senders, Upload
 from gradcode.protocol.leader.supplier import Supplier
@@ -43,6 +44,7 @@ class Step:
         self.senders = Senders(attempt, self.routes)
         self.verifier = Verifier(attempt, trusted)
         self._supplier = Supplier(attempt, self.routes)
+        self._metadata_selector = MetadataSelector(attempt.job.numerics.metadata_format)
         self._hedger = Hedger(attempt, self.routes, self.senders)
         self.accusations = Accusations(attempt, self.senders)
         self._correction: Correction | None = None
@@ -63,9 +65,11 @@ class Step:
 
     @property
     def match(self) -> Comparison | None:
-        """Set if every shard is verified and the sum has their fingerprints."""
+        """Set if every shard is verified and the sum has their fingerprints and metadata."""
         comparison = self.verifier.comparison
-        return None if comparison is None or comparison.wrong_segments else comparison
+        if comparison is None or comparison.wrong_segments or self.candidate is None:
+            return None
+        return comparison if comparison.metadata == self.candidate.metadata else None
 
     def handle_worker_report(
         self, name: str, report: Progress | BudgetSpent | ErrorReport | Attestation, payload: Buffer
@@ -158,6 +162,8 @@ class Step:
         if self._correction and self._correction.is_finished:
             self._supplier.discard_sums()  # Hidden state of a model may have changed a shard.
             self._reopen_slices(self._correction.slices)
+        if attempt.spec.inputs.has_gradient_metadata:
+            self._update_metadata()
         if self.match and "verification" not in self.milestones:
             self.milestones["verification"] = now
             record_span("verify", self.version, self.milestones["exchange"], now)
@@ -249,6 +255,23 @@ class Step:
         if bundles:
             self._reopen_slices(range(len(self.attempt.slices)))
         return bool(bundles)
+
+    def _update_metadata(self) -> None:
+        """Give the owners the reported metadata at the cut, and correct it when it proves wrong."""
+        attempt, routes, comparison = self.attempt, self.routes, self.verifier.comparison
+        if self.match or (routes.metadata is None and self.senders.list_short_uploads()):
+            return
+        if comparison:
+            self._metadata_selector.record_verified(comparison.claims.checksums)
+        # A fixed sum is verified and traced first, so that no report lets its senders escape.
+        if self.verifier.round and (comparison is None or comparison.wrong_segments):
+            return
+        supplied = self._supplier.shard_metadata
+        metadata = self._metadata_selector.select_metadata(attempt.tasks.majority, supplied)
+        if routes.metadata not in (None, metadata):
+            attempt.record_hedge("metadata_changes")
+            self._reopen_slices(range(len(attempt.slices)))
+        routes.metadata = metadata
 
     def _accept_candidate(self, candidate: Candidate, now: float) -> None:
         self.candidate, self.attempt.progressed_at = candidate, now

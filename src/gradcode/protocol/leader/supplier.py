@@ -31,6 +31,7 @@ class Supplier:
         self._attempt, self._routes = attempt, routes
         self._sums: dict[int, LaneSum] = {}  # By lane. A supplied lane never loses a bundle.
         self._sent: set[tuple[int, int, int]] = set()  # Lanes, slices and revisions.
+        self.shard_metadata: dict[int, bytes] = {}
 
     def advance(self, weights: FloatArray) -> tuple[int, ShardFailure] | None:
         """Return a shard that has no gradient, if any. weights are those of the parent."""
@@ -50,6 +51,7 @@ class Supplier:
                     if isinstance(result := results[shard], ShardFailure):
                         return shard, result
                     gradients[shard] = result.quantized
+                    self.shard_metadata[shard] = result.quantized.metadata
             if gradients and not item.is_adding:
                 self._add_gradients(item, gradients)
         return None

@@ -26,7 +26,12 @@ from gradcode.training.shard import ShardFailure, ShardResult
 from gradcode.training.step_builder import Candidate
 from gradcode.verification.check import KEY_SIZE, Check
 from gradcode.verification.fingerprint import compute_fingerprints, expand_key
-from gradcode.verification.summary import Claims, get_summary_type, summarize_shard
+from gradcode.verification.summary import (
+    Claims,
+    get_checksum_metadata,
+    get_summary_type,
+    summarize_shard,
+)
 
 
 @dataclass(frozen=True)
@@ -35,6 +40,7 @@ class Comparison:
     wrong_segments: tuple[int, ...]
     ratios: FloatArray
     check_revision: int
+    metadata: bytes  # The sum of that of the claims.
 
 
 class KeyRound:
@@ -69,7 +75,9 @@ class Verifier:
         self._reported_shards: dict[str, set[int]] = {}
         self._ignored_names: set[str] = set()
         self._byte_budget = attempt.spec.byte_budget
-        self._summary_size = get_summary_type(attempt.job.layout.segment_count).itemsize
+        self._metadata_format = attempt.job.numerics.metadata_format
+        sizes = attempt.job.layout.segment_count, self._metadata_format.size
+        self._summary_size = get_summary_type(*sizes).itemsize
 
     @property
     def comparison(self) -> Comparison | None:
@@ -346,7 +354,7 @@ class Verifier:
         current.is_comparing, summaries, revision = True, check.list_summaries(), check.revision
 
         def compare_sum() -> Comparison:
-            claims = Claims(attempt.job.layout, check.key, summaries)
+            claims = Claims(attempt.job.layout, check.key, summaries, self._metadata_format.size)
             compute_ratios = attempt.job.numerics.compute_group_ratios
             ratios = compute_ratios(candidate.total_energies, claims.energies)
             wrong = set(claims.find_wrong_segments(fingerprints))
@@ -356,7 +364,9 @@ class Verifier:
                 wrong.update(
                     claims.find_wrong_segments(actual, attempt.spec.get_group_shards(group))
                 )
-            return Comparison(claims, tuple(sorted(wrong)), ratios, revision)
+            shard_metadata = map(get_checksum_metadata, claims.checksums)
+            metadata = self._metadata_format.add_metadata(shard_metadata)
+            return Comparison(claims, tuple(sorted(wrong)), ratios, revision, metadata)
 
         def accept_comparison(comparison: Comparison) -> None:
             current.is_comparing, current.comparison = False, comparison

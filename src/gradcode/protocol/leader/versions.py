@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import msgspec
-import numpy as np
 
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.leader.step import Step
@@ -107,9 +106,10 @@ def create_record(step: Step, history: VersionHistory, term: int) -> VersionReco
         phase_start += phase_seconds[phase]
     ingress_bytes, egress_bytes = attempt.environment.take_traffic()
     joining_bytes, attempt.fleet.joining_bytes = attempt.fleet.joining_bytes, 0
+    numerics = attempt.job.numerics
     metrics = StepMetrics(
         saved_at=attempt.environment.get_unix_time(),
-        loss=match.claims.loss,
+        loss=match.claims.loss * numerics.metadata_format.compute_gradient_factor(match.metadata),
         refused_count=history.refused_count,
         worker_count=len(attempt.members),
         bits_mean=bits_per_byte * sum(sender_sizes) / max(len(sender_sizes), 1),
@@ -121,7 +121,8 @@ def create_record(step: Step, history: VersionHistory, term: int) -> VersionReco
         machine_bits_max=bits_per_byte * max(machine_sizes, default=0),
         joining_bytes=min(joining_bytes, MAX_STORED_INTEGER),
     )
-    bound = np.sqrt(np.sum(np.square(attempt.job.numerics.compute_error_bounds(attempt.scales))))
+    bounds = numerics.compute_error_bounds(attempt.scales)
+    bound = numerics.combine_segment_errors(bounds, match.metadata)
     return VersionRecord(
-        step.version, term, step.model_digest, candidate.weights_id, float(bound), metrics
+        step.version, term, step.model_digest, candidate.weights_id, bound, metrics
     )

@@ -68,6 +68,7 @@ class OwnedStep:
     segments: list[range]
     slices: dict[int, OwnedSlice] = field(default_factory=dict)
     revision: int = 0
+    metadata: bytes | None = None
     builder: StepBuilder | None = None
     started: set[int] = field(default_factory=set)  # The slices that builder has been given.
     applied: set[int] = field(default_factory=set)
@@ -246,7 +247,7 @@ class OwnerCore:
             item.is_requested = True
 
     def _set_routes(self, step: OwnedStep, order: RouteOrder) -> None:
-        step.revision = order.revision
+        step.revision, step.metadata = order.revision, order.metadata
         for index, route in enumerate(order.routes):
             item = step.slices.get(index)
             if item and item.route.revision == route.revision:
@@ -278,10 +279,12 @@ class OwnerCore:
         if index in step.started or (inputs := item.list_inputs()) is None:
             return
         if step.builder is None:
-            if (parent := self._find_parent(step)) is None:
+            if step.metadata is None or (parent := self._find_parent(step)) is None:
                 return
             scales = np.frombuffer(context.scales, np.float32)
-            step.builder = StepBuilder(self._numerics, parent, context.parent_id, scales)
+            step.builder = StepBuilder(
+                self._numerics, parent, context.parent_id, scales, step.metadata
+            )
         builder, segments = step.builder, step.segments[index]
         step.started.add(index)
 

@@ -110,7 +110,7 @@ def replay_job(directory: Path, output_directory: Path, stride: int = 1) -> int:
                 stated_bound = decode_entry(entry, VersionRecord).error_bound
                 error_ratio = max(
                     float(np.max(errors / numerics.compute_error_bounds(payload.scales))),
-                    float(np.linalg.norm(errors)) / stated_bound,
+                    numerics.combine_segment_errors(errors, payload.metadata) / stated_bound,
                 )
             checkpoint = advance_checkpoint(numerics, checkpoint, payload)
             digest = compute_digest(checkpoint.state.weights.data)[:16]
