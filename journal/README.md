@@ -98,6 +98,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [An honest gate for a model that trains on the newest rows](design/quality-gate.md)
 - [Calendars and ambiguous values](design/calendars.md)
 - [Tables that were misread, and faults that were taken for bad input](design/table-checks.md)
+- [Declared rules for overlapping files, HTTP tables, edge periods and omitted zeros](design/declared-ingest-rules.md)
 - [Dataset format 1 and prepare](design/dataset-format.md)
 - [Dataset format 2, and a parallel prepare](design/dataset-format-2.md)
 - [Batches that reuse their blocks](design/batch-reads.md)
@@ -170,22 +171,14 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 Some of these are fixed in part.
 
-- [A2: a month-to-date file was summed again each night; partial copies under a new name (open in part)](bugs/data/a2-grown-file-is-summed-again.md)
-- [A14: a download that ended early gave a shorter table (open in part)](bugs/data/a14-reset-truncates-download.md)
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
 - [clients3-7: rows on some days of each month gave a wrong last quarter (open in part)](bugs/forecaster/clients3-7-staggered-rows-misjudge-last-quarter.md)
-- [clients4-5: a file was refused if its new day had the volumes of the week so far (open in part)](bugs/data/clients4-5-equal-volumes-are-refused.md)
 - [clients4-8: one slow validation batch makes the leader resign (open)](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
 - [clients-17: a lane that reopened was forecast as zero (open in part)](bugs/forecaster/clients-17-reopened-lane-is-forecast-as-zero.md)
 - [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level (open)](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
 - [data2-3: lanes with absent rows lost their covariates, also in the previous model (open in part)](bugs/forecaster/data2-3-closed-weekday-hides-covariates.md)
-- [data4-2: URLs that differed only in their query counted as one file (open in part)](bugs/data/data4-2-queries-count-as-one-file.md)
-- [data4-9: an escaped partition value stayed escaped over HTTP (open in part)](bugs/data/data4-9-http-partition-value-stays-escaped.md)
-- [data4-12: a file that a token or an only link's query selects counts as an earlier one (open)](bugs/security/data4-12-token-or-only-link-selects-a-file.md)
-- [data4-13: the digest of a query could confirm a guess of a password (open in part)](bugs/security/data4-13-query-digest-confirms-a-secret.md)
-- [data4-15: a listing that redirects to a URL with a query can fail or be read twice (open)](bugs/data/data4-15-redirect-with-a-query.md)
 - [effect-1: zeros before a lane's launch lower its factor for a peak season (open)](bugs/forecaster/effect-1-zeros-before-launch-lower-seasonal-factor.md)
 - [forecast4-4: a large table applied a sparse column's factor to unaffected lanes (open in part)](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
@@ -193,7 +186,6 @@ Some of these are fixed in part.
 - [H6: three suspicions about the error bound (open in part)](bugs/protocol/h6-limits-of-the-bound.md)
 - [H8: faults that slow every step (open in part)](bugs/protocol/h8-suspected-slowdowns.md)
 - [H11: suspicions about credentials (open in part)](bugs/protocol/h11-credential-suspicions.md)
-- [H12: suspected faults of tables; the digest of converted sums (open)](bugs/protocol/h12-suspected-table-faults.md)
 - [H12a: an outage penalizes workers if the leader has cached their batch (open)](bugs/protocol/h12a-outage-penalizes-workers.md)
 - [H13: suspicions about the gate and the forecasts (open in part)](bugs/forecaster/h13-forecast-suspicions.md)
 - [H15: suspicions about PyTorch jobs (open in part)](bugs/pytorch/h15-pytorch-suspicions.md)
@@ -230,6 +222,7 @@ Some of these are fixed in part.
 ### Fixed or refuted
 
 - [A1: an append with a lower UTC offset moved the history](bugs/data/a1-new-utc-offset-moves-history.md)
+- [A2: a month-to-date file was summed again each night; partial copies under a new name](bugs/data/a2-grown-file-is-summed-again.md)
 - [A3: `--identical-files add` doubled a growing directory](bugs/data/a3-add-doubles-directory.md)
 - [A4: two concurrent appends both succeeded and lost rows](bugs/data/a4-concurrent-appends-lose-rows.md)
 - [A5: an append forgot `data.time_format`](bugs/data/a5-append-forgets-time-format.md)
@@ -241,6 +234,7 @@ Some of these are fixed in part.
 - [A11: `--commit` published pruned blobs](bugs/data/a11-commit-publishes-pruned-blobs.md)
 - [A12: each `--scan` part settled ambiguous numbers alone](bugs/data/a12-scan-settles-numbers-alone.md)
 - [A13: a replaced Parquet file was read as a mix](bugs/data/a13-replaced-file-is-mixed.md)
+- [A14: a download that ended early gave a shorter table](bugs/data/a14-reset-truncates-download.md)
 - [A15: a reset in an HTTP listing dropped a subdirectory](bugs/data/a15-reset-drops-subdirectory.md)
 - [A16: the partitions of an HTTP directory merged](bugs/data/a16-http-partitions-merge.md)
 - [A17: zip members were dropped or doubled](bugs/data/a17-zip-members-are-dropped.md)
@@ -317,6 +311,7 @@ Some of these are fixed in part.
 - [clients4-2: with class weights, a shard's padding changed its divisor](bugs/pytorch/clients4-2-padding-misweighs-shards.md)
 - [clients4-3: the nodes trained without a file that the factory had read](bugs/pytorch/clients4-3-unshipped-file-changes-samples.md)
 - [clients4-4: an HTTP listing lost its later pages if its URL had a password or redirected](bugs/data/clients4-4-listing-loses-later-pages.md)
+- [clients4-5: a file was refused if its new day had the volumes of the week so far](bugs/data/clients4-5-equal-volumes-are-refused.md)
 - [clients4-6: a weighted loss of pseudo-labels kept the untrained model's divisor](bugs/pytorch/clients4-6-pseudo-labels-keep-initial-divisor.md)
 - [clients4-7: a resume accepted changed weights that the loss holds](bugs/pytorch/clients4-7-resume-accepts-changed-loss-weights.md)
 - [clients-1: a validation loader got the training loader's collate function](bugs/pytorch/clients-1-validation-gets-training-collate.md)
@@ -366,15 +361,20 @@ Some of these are fixed in part.
 - [data2-6: names that start with `http`, and future rows above a header, were dropped](bugs/data/data2-6-readers-drop-rows.md)
 - [data2-7: an incomplete quarter counted as whole if the series reported on consecutive days](bugs/forecaster/data2-7-staggered-rows-hide-incomplete-quarter.md)
 - [data4-1: a paged SeaweedFS listing ended early if a name had `&`, `+`, `#`, `;` or `%20`](bugs/data/data4-1-unescaped-page-link-drops-files.md)
+- [data4-2: URLs that differed only in their query counted as one file](bugs/data/data4-2-queries-count-as-one-file.md)
 - [data4-3: a grown file was refused on a day of zeros](bugs/data/data4-3-zero-day-is-refused.md)
 - [data4-4: two late rows refused a whole file](bugs/operations/data4-4-late-rows-refuse-the-night.md)
 - [data4-5: a redirected subdirectory of a listing lost its rows](bugs/data/data4-5-redirected-subdirectory-loses-rows.md)
 - [data4-6: a listing with changing queries was refused, or summed again](bugs/data/data4-6-signed-listing-is-summed-again.md)
 - [data4-7: files behind a gateway that signs its redirects got 403](bugs/data/data4-7-signing-redirect-is-bypassed.md)
 - [data4-8: a subdirectory that redirected to an ancestor gave wrong rows](bugs/data/data4-8-redirect-to-ancestor.md)
+- [data4-9: an escaped partition value stayed escaped over HTTP](bugs/data/data4-9-http-partition-value-stays-escaped.md)
 - [data4-10: a file was refused or summed again when its listing gained or lost a link](bugs/data/data4-10-second-link-renames-the-first.md)
 - [data4-11: a table that had moved to an ancestor directory was refused](bugs/data/data4-11-table-moved-to-an-ancestor.md)
+- [data4-12: a file that a token or an only link's query selects counts as an earlier one](bugs/security/data4-12-token-or-only-link-selects-a-file.md)
+- [data4-13: the digest of a query could confirm a guess of a password](bugs/security/data4-13-query-digest-confirms-a-secret.md)
 - [data4-14: a redirect dropped the password of a URL that names its default port](bugs/security/data4-14-default-port-drops-the-password.md)
+- [data4-15: a listing that redirects to a URL with a query can fail or be read twice](bugs/data/data4-15-redirect-with-a-query.md)
 - [data4-16: a job of 0.2.0 on an escaped partition over HTTP could not resume](bugs/data/data4-16-resume-on-an-escaped-partition.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
 - [final-1: a `ds=` directory replaced the `timestamp` column of its files](bugs/data/final-1-date-partition-hides-timestamp-column.md)
@@ -417,6 +417,7 @@ Some of these are fixed in part.
 - [H7: suspected stalls, and a relay that was not restarted](bugs/protocol/h7-suspected-stalls.md)
 - [H9: a relay needed more memory than plan said](bugs/protocol/h9-memory-exceeds-plan.md)
 - [H10: suspicions about the clients](bugs/protocol/h10-client-suspicions.md)
+- [H12: suspected faults of tables; the digest of converted sums](bugs/protocol/h12-suspected-table-faults.md)
 - [H14: suspicions about the night and its units](bugs/operations/h14-night-suspicions.md)
 - [K1: a revoked operator started a job](bugs/security/k1-revoked-operator-starts-job.md)
 - [K2: a stale follower served a revoked operator](bugs/security/k2-stale-follower-serves-revoked-operator.md)

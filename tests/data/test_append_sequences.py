@@ -37,7 +37,7 @@ class AppendSequence:
         self.offsets = generator.choice([(2, 1), (2, 1), (1, 2), (-4, -5), (2, 0)])
         self.style = generator.choice(DATE_FORMATS), generator.choice(".,")
         self.files, self.next_step = {}, -70  # The latest rows by the name of a file.
-        options = [f"--set=data.duplicates={self.duplicates}"]
+        options = [f"--set=data.duplicates={self.duplicates}", "--set=data.overlap=replace"]
         if not self.is_hourly and generator.random() < 0.5:
             options.append(f"--set=data.time_format={self.style[0]}")
         self.files["history.csv"] = rows = [("a", -71, 0.5), *self.create_rows(66)]
@@ -72,7 +72,7 @@ class AppendSequence:
     def run_operation(self, operation):
         """Update self.files only if the append succeeds."""
         generator, name = self.generator, f"{self.next_step}.csv"
-        step_count, self.changes_earlier_times = generator.randint(1, 3), False
+        step_count = generator.randint(1, 3)
         if operation == "parallel":
             rows = self.create_rows(step_count)
             files = {f"{n}{name}": [row for row in rows if row[0] == n] for n in SERIES_IDS}
@@ -95,12 +95,9 @@ class AppendSequence:
         else:
             name = generator.choice([name for name in self.files if name.endswith(".csv")])
             rows = self.files[name] + (self.create_rows(step_count) if operation == "grown" else [])
-            last_step = max(step for _, step, _ in self.files[name])
             if operation == "corrected":
                 index = generator.randrange(len(rows))
                 rows[index] = (*rows[index][:2], rows[index][2] + 1)
-            new_rows = set(rows) - set(self.files[name])
-            self.changes_earlier_times = any(step <= last_step for _, step, _ in new_rows)
             table = self.write_file(name, rows)
         self.append_table(table, is_split=generator.random() < 0.3)
         self.files[name] = rows
@@ -127,8 +124,7 @@ def test_random_appends_equal_one_prepare_or_change_nothing(tmp_path, seed):
         try:
             sequence.run_operation(operation)
         except InputError as error:
-            is_correction = sequence.changes_earlier_times and sequence.duplicates == "sum"
-            assert is_correction or (has_foreign_file and "ambiguous" in str(error))
+            assert has_foreign_file and "ambiguous" in str(error)
             assert (sequence.location / "dataset.json").read_bytes() == pointer
         has_foreign_file |= operation == "foreign"
         sequence.assert_dataset_rows()

@@ -113,7 +113,10 @@ def test_random_files_and_appends_equal_the_whole_table(tmp_path, small_layout, 
     assert {name: sum(v.values()) for name, v in series.items()} == pytest.approx(totals, rel=1e-5)
     assert sum(map(len, series.values())) == len({row[:2] for row in rows})
 
-    config, location = DataConfig(duplicates=duplicates, **COLUMNS), tmp_path / "appended"
+    config, location = (
+        DataConfig(duplicates=duplicates, overlap="add", **COLUMNS),
+        tmp_path / "appended",
+    )
     tables = []
     first_row = rows.pop([None in row for row in rows].index(False))  # It has each covariate.
     for index, part in enumerate(
@@ -162,20 +165,18 @@ def test_late_shipment_is_added_once(tmp_path):
 
     rows = [("a", get_date(day), target) for day in range(20) for target in (60, 40)]
     run_command("prepare", write_csv(tmp_path / "old.csv", rows), location, *SUM_OPTIONS)
-    assert append_shipment("late.csv", 1, "--prune") == 101
+    with pytest.raises(InputError, match=r"data\.overlap"):
+        append_shipment("late.csv", 1)
+    assert append_shipment("late.csv", 1, "--prune", "--set=data.overlap=add") == 101
     assert append_shipment("late.csv", 1) == 101
-    with pytest.raises(InputError, match="give it another name"):
-        append_shipment("late.csv", 2)
     assert append_shipment("later.csv", 2) == 103
-    with pytest.raises(InputError, match=r"same rows as late\.csv.*--identical-files"):
-        append_shipment("copy.parquet", 1)
-    assert append_shipment("copy.parquet", 1, "--identical-files", "skip") == 103
-    assert append_shipment("copy.parquet", 1, "--identical-files", "add") == 104
+    assert append_shipment("copy.csv", 1, "--identical-files", "skip") == 103
+    assert append_shipment("copy.csv", 1, "--identical-files", "add") == 104
     assert append_shipment("correction.csv", 90, "--replace") == 90
 
 
 def test_grown_directory_adds_only_its_new_files(tmp_path):
-    for index, options in enumerate([SUM_OPTIONS, ["--append"]]):
+    for index, options in enumerate([SUM_OPTIONS, ["--append", "--set=data.overlap=add"]]):
         write_table(tmp_path / "tables" / f"{index}.csv", [("a", get_date(0), 10 + index)])
         run_command("prepare", tmp_path / "tables", tmp_path / "dataset", *options)
     assert read_series(find_dataset(str(tmp_path / "dataset"))) == {"a": {"2024-01-01": 21}}

@@ -188,7 +188,8 @@ def test_incomplete_months_are_left_out_until_they_are_complete(tmp_path, capsys
         "a": ["2024-06-01"]
     }
     assert prepare_days(range(155, 181), "--append") == [29, 31, 30, 31]
-    assert prepare_days([*range(19), 181], "--append") == [31, 29, 31, 30, 31, 30]
+    assert prepare_days(range(19), "--append") == [31, 29, 31, 30, 31]
+    assert prepare_days([181], "--append") == [31, 29, 31, 30, 31, 30]
 
 
 def test_month_that_ends_on_a_weekend_is_complete_on_friday(tmp_path):

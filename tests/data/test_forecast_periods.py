@@ -1,9 +1,5 @@
 """Forecasts of tables with time zones, incomplete periods and new times of the week."""
 
-import shutil
-from itertools import pairwise
-from pathlib import Path
-
 import pytest
 from data.data_fixtures import (
     build_rows,
@@ -194,21 +190,3 @@ def test_short_table_with_a_rule_of_absence_is_continued(tmp_path):
     table = write_csv(tmp_path / "table.csv", build_rows("a", days[:8]))
     forecasts = forecast_table(tmp_path, table, horizon=2)
     assert [row["ds"] for row in forecasts["a"]] == [str(get_date(day)) for day in days[8:]]
-
-
-def test_incomplete_week_after_sums_of_format_1_is_left_out(tmp_path):
-    """Release 0.1.0 summed build_rows("a", range(70)) by week."""
-    shutil.copytree(Path(__file__).parent / "format_1_weeks", tmp_path / "out")
-    for start, stop in pairwise([70, 71, 73, 77, 78, 84, 85, 91, 92]):
-        targets = read_series(append_rows(tmp_path, build_rows("a", range(start, stop))))["a"]
-        assert list(targets.values()) == [49 * week + 21 for week in range(stop // 7)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 1 stored no days of a week")
-def test_incomplete_first_week_of_format_1_is_left_out(tmp_path):
-    """These rows have the weekly sums of build_rows("a", range(70)), which release 0.1.0 stored."""
-    rows = [("a", get_date(3), sum(range(4))), *build_rows("a", range(4, 77))]
-    whole = read_series(prepare_rows(tmp_path, rows, frequency="week", duplicates="sum"))
-    shutil.rmtree(tmp_path / "out")
-    shutil.copytree(Path(__file__).parent / "format_1_weeks", tmp_path / "out")
-    assert read_series(append_rows(tmp_path, rows[-7:])) == whole

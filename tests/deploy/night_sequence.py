@@ -72,6 +72,10 @@ def create_rows(days):
     return [(name, get_date(day), draw_target(name, day)) for day in days for name in SERIES_IDS]
 
 
+def choose_overlap_rule(faults):
+    return "add" if "late_rows" in faults and "sliding_window" not in faults else "error"
+
+
 class NightSequence:
     def __init__(self, directory, store, cluster):
         self.directory, self.state = directory, directory / "state"
@@ -121,7 +125,7 @@ class NightSequence:
         if "repeated_table" in faults:
             self.deliver_table(*self.last_table, "appended")
         if "renamed_copy" in faults:
-            self.deliver_table(f"{stop}-copy.csv", self.last_table[1], "rejected")
+            self.deliver_table(f"{stop}-copy.csv", self.last_table[1], "appended")  # Skipped.
         if "malformed_table" in faults:
             rows = [*create_rows([day]), ("a", "yesterday", 1)]
             self.deliver_table(f"{stop}-bad.csv", rows, "rejected")
@@ -129,8 +133,10 @@ class NightSequence:
             rows = [row for row in create_rows(range(day - 5, stop)) if row[0] == "b"]
             self.deliver_table(f"{stop}-window.csv", rows, "rejected")
         if "late_rows" in faults:
-            self.rows += (rows := [("a", get_date(day - age), age) for age in (2, 3)])
-            self.deliver_table(f"{stop}-late.csv", rows, "appended")
+            rows = [("a", get_date(day - age), age) for age in (2, 3)]
+            is_added = choose_overlap_rule(faults) == "add"
+            self.rows += rows * is_added
+            self.deliver_table(f"{stop}-late.csv", rows, "appended" if is_added else "rejected")
         if "no_table" not in faults:  # Otherwise the next table has this day too.
             self.last_table, self.next_day = (f"{stop}.csv", create_rows(range(day, stop))), stop
             self.rows += self.last_table[1]
@@ -143,6 +149,7 @@ class NightSequence:
         command = [sys.executable, SCRIPT, self.job_file, f"--night={self.night}", *self.options]
         command += [f"--dataset={self.dataset}", f"--state-dir={self.state}", "--deadline=1h"]
         command += ["--retry-seconds=0", "--keep-nights=3", "--set=training.steps=10"]
+        command += [f"--set=data.overlap={choose_overlap_rule(faults)}"]
         command += ["--set=training.learning_rate=3"] * ("diverge" in faults)
         with (self.directory / f"{self.night}.log").open("a") as log, self.lock:
             self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)

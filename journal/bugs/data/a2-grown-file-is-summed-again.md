@@ -1,14 +1,12 @@
-# A2: a month-to-date file was summed again each night; partial copies under a new name (open in part)
+# A2: a month-to-date file was summed again each night; partial copies under a new name
 
 - **Found by:** independent test of documented limits.
 - **How it showed:** A forecast of 196 for a demand of 100, with exit status 0.
 - **Cause:** Only a file with exactly the rows of an earlier one was skipped.
-- **Fix:** `ingest/repeated_rows.py` looks for each earlier file among the first rows and the time ranges of a
+- **First fix (0.3.0, since removed):** `ingest/repeated_rows.py` looks for each earlier file among the first rows and the time ranges of a
   new one, by row count and fingerprint, and adds only the rest. Other targets within the times of an earlier
   version exit 2. Telling those apart would take a stored hash for each row.
-- **Test:** `tests/data/test_repeated_rows.py`: `test_month_to_date_file_counts_once`,
-  `test_corrected_file_is_refused_until_it_replaces_the_sums`.
-- **Cost:** A file's record gains its path and times. A file that overlaps stored times is read once more, and
+- **Cost in 0.3.0:** A file's record gains its path and times. A file that overlaps stored times is read once more, and
   a grown one twice more. Late rows under a reused name are now an error.
 - **Partial copies under a new name:** A sliding window of one series, or one whose last day was corrected,
   matched no record and was added whole. `ingest/stored_sums.py` now compares a new file's sums with the stored
@@ -28,8 +26,11 @@
     such a one. A `prepare` of 14M rows took 2.5 to 3.0 s of CPU time, and 2.4 to 2.9 s before (three runs).
   - A hash for every row shows that a row is equal, not that it is a copy, so it needs the same threshold.
     It would extend the comparison to the series and times outside the sample, at 8 bytes a row.
-- **Open:** One repeated row, or repeated constant values (`test_renamed_file_that_repeats_one_row_is_refused`).
+- **Left open in 0.3.0:** One repeated row, or repeated constant values (`test_renamed_file_that_repeats_one_row_is_refused`).
   No fix is possible: further equal shipments give the same file. Among the sums of several files, also a
   copy with few distinct values, outside the sample, or of a file that 0.2.0 or earlier summed
   (`test_few_repeated_rows_among_the_sums_of_several_files_are_refused`,
   `test_history_without_a_record_is_refused_after_other_files_added_to_it`).
+- **Fix:** Rows for a series and period that have a stored sum exit 2 until `data.overlap` is set.
+  See [the design](../../design/declared-ingest-rules.md).
+- **Test:** `tests/data/test_overlap.py`: `test_undeclared_overlap_is_refused`, `test_random_appends_follow_their_rules`.

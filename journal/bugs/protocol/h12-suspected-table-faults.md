@@ -1,4 +1,4 @@
-# H12: suspected faults of tables; the digest of converted sums (open)
+# H12: suspected faults of tables; the digest of converted sums
 
 Found by an independent test of tables. The tests are in `tests/data/`.
 
@@ -12,3 +12,7 @@ Found by an independent test of tables. The tests are in `tests/data/`.
 | Found on the way: that append adds a table again that 0.1.0 had summed | Fixed: rows for those times exit 2 without `--identical-files add` or `--replace`. | `test_times_that_format_1_summed_need_a_decision` |
 | `--prune` during another append | Reproduced, and fixed with A11. | `test_prune_fails_an_append_whose_blobs_it_deleted` |
 | `--prune` during a job | Tried once with `train`: the job waits and names the deleted blob. Four of seven workers got a probation of up to 80 s for that error, and none was excluded. The manual says that a job needs the blobs of its state. The probation repeats, and is [open](h12a-outage-penalizes-workers.md). | |
+
+- **Fix:** An append to a `sum` dataset of format 1 exits 2, and the tests of its conversion are gone.
+  See [the design](../../design/declared-ingest-rules.md).
+- **Test:** `tests/data/test_overlap.py`: `test_append_to_sums_of_format_1_is_refused`.

@@ -47,11 +47,14 @@ def list_utc_offsets(timestamps: IntegerArray) -> IntegerArray:
     return np.unique(get_utc_offsets(timestamps[timestamps % _OFFSET_CODE_COUNT != 0], 0))
 
 
+def get_resolution(frequency_name: str | None) -> int:
+    """Return the seconds that one result of round_timestamps stands for."""
+    return _RESOLUTIONS.get(frequency_name, DAY) if frequency_name else 1
+
+
 def round_timestamps(timestamps: IntegerArray, frequency_name: str | None) -> IntegerArray:
     """Round down to a resolution that bounds the number of distinct values."""
-    if frequency_name is None:
-        return timestamps
-    remainders = get_clock_times(timestamps) % _RESOLUTIONS.get(frequency_name, DAY)
+    remainders = get_clock_times(timestamps) % get_resolution(frequency_name)
     return timestamps - remainders * _OFFSET_CODE_COUNT
 
 
@@ -60,17 +63,6 @@ def convert_to_times(timestamps: IntegerArray, frequency: Frequency) -> IntegerA
     if reference is UNSET:
         return times
     return times - frequency.round_shifts(get_utc_offsets(timestamps, reference) - reference)
-
-
-def find_stop_instant(timestamps: IntegerArray, frequency: Frequency, stop_time: int) -> int:
-    """Return the instant at which the times before stop_time end, in the zones of timestamps."""
-    if not len(timestamps):
-        return stop_time
-    times, instants = convert_to_times(timestamps, frequency), convert_to_instants(timestamps)
-    westernmost_stop = stop_time + int((instants - times).max())
-    if times.min() < stop_time:
-        return westernmost_stop
-    return min(westernmost_stop, int(instants.min()))
 
 
 def compute_time_indices(timestamps: IntegerArray, frequency: Frequency) -> IntegerArray:
@@ -129,13 +121,6 @@ class TimeSummary(Struct, frozen=True):
 
     def list_arrays(self) -> list[IntegerArray]:
         return [self.timestamps, self.target_timestamps, self.sample_hashes, self.sample_timestamps]
-
-
-def find_target_range(summary: TimeSummary, frequency_name: str | None) -> tuple[int, int]:
-    """Return bounds on the instants of the targets before round_timestamps."""
-    instants = convert_to_instants(summary.target_timestamps)
-    resolution = _RESOLUTIONS.get(frequency_name, DAY) if frequency_name else 1
-    return int(instants.min()), int(instants.max()) + resolution - 1
 
 
 def merge_time_summaries(summaries: Sequence[TimeSummary]) -> TimeSummary:

@@ -88,8 +88,8 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--identical-files",
         choices=["error", "skip", "add"],
-        default="error",
-        help="for a file that contains the rows of a summed file of another name (default: error)",
+        help='with data.duplicates = "sum", for a file that has the bytes of another: "add" adds '
+        "every file at a new path (default: skip it, but refuse two such files in one TABLE)",
     )
     parser.add_argument(
         "--memory-mb",

@@ -11,7 +11,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.dataset.blocks import PlaneLayout
 from gradcode.dataset.groups import NO_END, Page
 from gradcode.errors import InputError
-from gradcode.schema.config import DataConfig
+from gradcode.schema.config import DataConfig, OverlapRule
 
 FORMAT_VERSION = 1  # Of job manifests and exports.
 DATASET_FORMAT_VERSION = 2
@@ -27,6 +27,8 @@ SCHEMA_KEYS = (
     "missing",
     "duplicates",
 )
+# The keys of DataConfig that an append inherits from the Pointer, and may change.
+POINTER_KEYS = ("max_gap_days", "overlap")
 
 Document = TypeVar("Document")
 
@@ -71,6 +73,8 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     file_lists: tuple[str, ...] = ()  # With data.duplicates = "sum": digests of the added files.
     mixed_columns: tuple[int, ...] = ()  # Indices into conventions: some file had another one.
     max_gap_days: int | None = None
+    overlap: OverlapRule | None = None
+    last_target_timestamp: int | None = None  # With data.duplicates = "sum". It is not rounded.
     encoding: str | None = None  # The first data.encoding other than UTF-8.
     last_converted_time: int | None = None  # Of the last target that format 1 stored.
     prune_id: str = ""  # Changes whenever blobs are deleted.

@@ -1,119 +1,149 @@
-"""Records the files whose rows a dataset has summed, so that no append adds them again."""
+"""Records the files whose targets a dataset has summed, so that no append adds them again."""
 
-import os
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from itertools import groupby
+from typing import Any, Literal
 
+import numpy as np
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
-from gradcode.common.hashing import compute_digest
-from gradcode.ingest.fingerprints import InstantRows, TargetBounds, merge_target_bounds
-from gradcode.ingest.row_samples import can_identify_copy, merge_samples
-from gradcode.ingest.table_scan import SplitSummary
+from gradcode.common.hashing import compute_digest, compute_object_digest
+from gradcode.errors import UnsupportedTableError
+from gradcode.ingest.overlap import merge_target_ranges
+from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
+from gradcode.ingest.table_scan import SplitSummary, TableSummary
 from gradcode.stores.blobs import open_blob_reader, write_blob
+from gradcode.tables.chunks import Chunk, hash_ids, mix_bits
 from gradcode.tables.table_files import TableFile
 
+logger = logging.getLogger("gradcode.data")
+IdenticalFiles = Literal["error", "skip", "add"]
 LIST_FILE_COUNT = 1024
-SELECTOR_PREFIX = "#query-"
 
 
-class AddedFile(Struct, frozen=True, array_like=True):
-    """One version of a file. Release 0.2.0 stored only a base name and the next two fields."""
-
-    name: str  # TableFile.relative_name
-    row_count: int
-    fingerprint: int
-    path: str = ""  # Absolute, or a URL without secrets, SELECTOR_PREFIX and a selector digest.
-    instant_range: tuple[int, int] | None = None  # Of all rows.
-    target_bounds: TargetBounds | None = None
-    row_sample: bytes = b""
-    is_only_link: bool = False  # TableFile.is_only_link
-
-    @property
-    def base_name(self) -> str:
-        return self.name.rpartition("/")[2]
-
-    @property
-    def plain_path(self) -> str:
-        return self.path.partition(SELECTOR_PREFIX)[0]
-
-    @property
-    def content(self) -> tuple[int, int]:
-        return self.row_count, self.fingerprint
+class AddedFile(Struct, frozen=True, omit_defaults=True):
+    path: str  # Absolute, or a URL without its secrets and its query. Release 0.2.0 stored none.
+    digest: str = ""
+    # In place of digest, releases 0.2.0 and 0.3.0 stored the row count and _sum_row_hashes.
+    row_checksum: tuple[int, int] | None = None
 
 
-# The files behind a dataset of format 1, which recorded none.
-UNKNOWN_FILES = AddedFile("", 0, 0)
+def _group_splits(splits: Sequence[SplitSummary]) -> dict[int, list[SplitSummary]]:
+    """Return splits, which are sorted by key, by file index."""
+    return {index: list(group) for index, group in groupby(splits, lambda split: split.key[0])}
 
 
-def has_same_path(earlier: AddedFile, file: AddedFile) -> bool:
-    """The query of a listing's only link to a path may change. An equal query always matches."""
-    paths = {item.plain_path if item.is_only_link else item.path for item in (earlier, file)}
-    return earlier.path == file.path or len(paths) == 1
+def list_added_files(summary: TableSummary, files: Sequence[TableFile]) -> dict[int, AddedFile]:
+    """Return, by file index, a record of each file that has a target."""
+    records = {}
+    for index, splits in _group_splits(summary.splits).items():
+        if target_range := merge_target_ranges(split.target_range for split in splits):
+            # Equal bytes are other rows if a NAME=VALUE directory supplies the id or the time.
+            first_id = min(split.id_range[0] for split in splits)
+            digest = compute_object_digest((summary.file_digests[index], first_id, target_range))
+            records[index] = AddedFile(files[index].absolute_name, digest)
+    return records
 
 
-def is_same_file(earlier: AddedFile, file: AddedFile) -> bool:
-    """Return whether file has the path of earlier, or else its name while that path is gone."""
-    if has_same_path(earlier, file):
-        return True
-    has_name = file.plain_path.endswith(f"/{earlier.name}") or earlier.path.endswith(
-        f"/{file.name}"
-    )
-    archive, suffix, _ = earlier.path.partition(".zip/")
-    paths = earlier.path, archive + suffix.rstrip("/")
-    return has_name and "://" not in earlier.path and not any(map(os.path.exists, paths))
+def _sum_row_hashes(chunk: Chunk) -> int:
+    hashes = hash_ids(chunk.ids).view(np.uint64).take(chunk.series_codes)
+    hashes ^= mix_bits(chunk.timestamps.view(np.uint64)).take(chunk.time_codes)
+    for values in chunk.values:
+        bits = np.where(np.isnan(values), np.nan, values + 0).astype(np.float32).view(np.uint32)
+        hashes = mix_bits(hashes) + bits
+    return int(mix_bits(hashes).sum())
 
 
-def list_added_files(
-    splits: Sequence[SplitSummary], table_files: Sequence[TableFile]
-) -> dict[int, AddedFile]:
-    """Return a record by file index. splits are sorted by key."""
-    files = {}
-    for index, group in groupby(splits, lambda split: split.key[0]):
-        parts = list(group)
-        instants = [instant for part in parts for instant in part.instant_range]
-        file, sample = table_files[index], merge_samples([part.row_sample for part in parts])
-        files[index] = AddedFile(
-            file.relative_name,
-            sum(part.row_count for part in parts),
-            sum(part.fingerprint for part in parts) % 2**64,
-            file.absolute_name + (file.selector_digest and SELECTOR_PREFIX + file.selector_digest),
-            (min(instants), max(instants)),
-            merge_target_bounds([part.target_bounds for part in parts]),
-            sample if can_identify_copy(sample) else b"",
-            file.is_only_link,
-        )
-    return files
-
-
-def upgrade_added_files(
-    earlier_files: Sequence[AddedFile], files: Iterable[AddedFile], target_range: tuple[int, int]
+def upgrade_records(
+    records: Sequence[AddedFile],
+    files: dict[int, AddedFile],
+    source: RowSource,
+    summary: TableSummary,
 ) -> list[AddedFile]:
-    """Complete the records of release 0.2.0 from an equal file, or else with target_range."""
-    known_files, equal_files = set(earlier_files), defaultdict(list)
-    for file in files:
-        if file not in known_files:
-            equal_files[file.base_name, file.content].append(file)
-    bounds = create_unknown_record(*target_range).target_bounds
+    """Return records, with the digest of a file of the table in place of its row_checksum."""
+    row_counts = {record.row_checksum[0] for record in records if record.row_checksum}
+    file_splits = _group_splits(summary.splits)
+    counts = {index: sum(split.row_count for split in file_splits[index]) for index in files}
+    conventions = {split.key: split.conventions for split in summary.splits}
 
-    def upgrade_file(file: AddedFile) -> AddedFile:
-        if candidates := equal_files[file.name, file.content]:
-            return candidates.pop(0)
-        return replace(file, target_bounds=file.target_bounds or bounds)
+    def hash_split(key: SplitKey, parse: SplitParser) -> tuple[int, int]:
+        chunks = filter(None, (batch.chunk for batch in parse(conventions[key])))
+        return key[0], sum(map(_sum_row_hashes, chunks))
 
-    return [file if file.path else upgrade_file(file) for file in earlier_files]
+    indices, totals = [index for index in files if counts[index] in row_counts], Counter[int]()
+    for index, total in map_splits(source, indices, conventions.__contains__, hash_split):
+        totals[index] += total
+    matches = defaultdict[object, list[AddedFile]](list)
+    for index, total in totals.items():
+        matches[counts[index], total % 2**64].append(files[index])
+
+    def upgrade_record(record: AddedFile) -> AddedFile:
+        if not (candidates := matches[record.row_checksum]):
+            return record
+        candidates.remove(file := max(candidates, key=lambda file: file.path == record.path))
+        return AddedFile(record.path or file.path, file.digest)
+
+    return list(map(upgrade_record, records))
 
 
-def create_unknown_record(first: int, last: int) -> AddedFile:
-    """Return the record of the files that a dataset of format 1 has between two instants."""
-    return replace(UNKNOWN_FILES, target_bounds=(InstantRows(first, 0, 0), InstantRows(last, 0, 0)))
+def _list_unrecorded_files(paths: dict[int, str], recorded_paths: list[str]) -> list[int]:
+    """Each record matches one file, because URLs that differ in their query share a path."""
+    counts, indices = Counter(recorded_paths), []
+    for index, path in paths.items():
+        counts[path] -= 1
+        if counts[path] < 0:
+            indices.append(index)
+    return indices
+
+
+def find_repeated_files(
+    files: dict[int, AddedFile], records: Sequence[AddedFile], rule: IdenticalFiles | None
+) -> tuple[set[int], list[AddedFile]]:
+    """Return the indices of the files to skip, and the records that the dataset gains.
+
+    Without a rule, each record stands for one file of the table, at any path.
+    """
+    stored_paths, groups = defaultdict[str, list[str]](list), defaultdict[str, list[int]](list)
+    for record in records:
+        stored_paths[record.digest].append(record.path)
+    for index, file in files.items():
+        groups[file.digest].append(index)
+    added, recorded = list[int](), list[int]()
+    for digest, indices in groups.items():
+        paths = stored_paths[digest]
+        unknown = _list_unrecorded_files({index: files[index].path for index in indices}, paths)
+        has_copy = len(indices) > max(len(paths), 1)
+        if (rule is None and has_copy) or (rule == "error" and unknown and (paths or has_copy)):
+            other_path = paths[0] if paths else files[unknown[0]].path
+            raise UnsupportedTableError(
+                f"{files[unknown[-1]].path} has the same bytes as "
+                f"{other_path}; run `gradcode prepare` with --identical-files skip if such files "
+                "are copies, or with --identical-files add if their rows are new"
+            )
+        new = unknown if rule == "add" else [] if paths else unknown[:1]
+        added += new
+        recorded += unknown if has_copy else new
+    if repeated := files.keys() - added:
+        message = "Skipped the files that the dataset already sums: %d, such as %s."
+        logger.info(message, len(repeated), files[min(repeated)].path)
+    return repeated, [files[index] for index in recorded]
+
+
+def _decode_record(item: AddedFile | list[Any]) -> AddedFile:
+    """A list is [name, row count, sum of row hashes], which release 0.3.0 follows with the path."""
+    if isinstance(item, AddedFile):
+        return item
+    path = item[3].partition("#query-")[0] if len(item) > 3 else ""
+    return AddedFile(path, row_checksum=(item[1], item[2]))
 
 
 def read_added_files(location: str, digests: Sequence[str]) -> list[AddedFile]:
-    lists = (msgpack.decode(open_blob_reader(location)(d), type=list[AddedFile]) for d in digests)
-    return [file for files in lists for file in files]
+    read_blob, decoder = open_blob_reader(location), msgpack.Decoder(list[AddedFile | list[Any]])
+    return [
+        _decode_record(item) for digest in digests for item in decoder.decode(read_blob(digest))
+    ]
 
 
 def write_added_files(

@@ -10,6 +10,7 @@ from itertools import compress
 import msgspec
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradcode.calendars.frequency import Frequency
 from gradcode.calendars.timestamps import compute_time_indices
@@ -31,6 +32,7 @@ from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, SCHEMA_KEYS, Manif
 from gradcode.dataset.reader import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.errors import InputError
 from gradcode.ingest.group_writer import GroupWriter, WriteSettings
+from gradcode.ingest.overlap import OverlapPlan
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.similar_ids import has_invisible_characters
 from gradcode.ingest.sorted_chunks import SortedChunk, collect_rows, sort_chunk
@@ -61,7 +63,7 @@ class WritePlan(Struct, frozen=True):
     frequency: Frequency
     first_incomplete: int | None  # The time indices of periods that the rows cover only in part.
     last_incomplete: int | None
-    replaces_values: bool = False  # Whether a new value replaces a stored sum.
+    overlap: OverlapPlan = OverlapPlan()
     group_starts: GroupStarts | None = None  # As in Manifest.
     is_exclusive: bool = True  # False: another command may need the blobs that this one wrote.
 
@@ -116,13 +118,13 @@ class PartWriter:
     ) -> None:
         self._source, self._summary, self._plan = source, summary, plan
         config, read_blob = plan.config, open_blob_reader(plan.location)
-        adds_values = config.duplicates == "sum" and not plan.replaces_values
         span_starts = compute_span_starts(plan.group_starts, plan.frequency)
-        self._has_new_spans = base is not None and span_starts != compute_span_starts(
+        has_new_spans = base is not None and span_starts != compute_span_starts(
             base.manifest.group_starts, plan.frequency
         )
+        self._rewrites_all_groups = has_new_spans or plan.overlap.cleared_bounds is not None
         self._settings = WriteSettings(
-            config, plan.frequency, adds_values, bool(base), read_blob, span_starts
+            config, plan.frequency, plan.overlap, bool(base), read_blob, span_starts
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
@@ -165,23 +167,29 @@ class PartWriter:
         return bytes.fromhex(digest)
 
     def _write_group(
-        self, index: int, chunks: list[SortedChunk], is_final: bool
+        self, index: int, chunks: list[SortedChunk], tile: Tile
     ) -> _GroupResult | None:
-        plan, key = self._plan, self._keys[index]
+        plan, key, is_final = self._plan, self._keys[index], tile.stop == NO_START
         next_key = self._keys[index + 1] if index + 1 < len(self._keys) else None
         new = collect_rows(chunks, key, next_key, plan.config, plan.frequency)
         entry, group, rows = self._read_old_group(index)
         if not new.ids and rows.start == rows.stop:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
-        if entry is None or new.ids or self._has_new_spans or rows != slice(0, len(group.ids)):
+        if (
+            entry is None
+            or new.ids
+            or self._rewrites_all_groups
+            or rows != slice(0, len(group.ids))
+        ):
             blobs = BlobBatch(plan.location, self._defers_sync)
             known_digests = set(list_group_blobs(entry, group.blocks) if entry else ())
             provisional = created if plan.is_exclusive and not is_final else None
             write_data = partial(self._write_data, blobs, known_digests, provisional)
-            entry, group = GroupWriter(
-                key, group, rows, new, self._settings, write_data
-            ).write_group()
+            settings = replace(
+                self._settings, overlap=plan.overlap.clip_bounds(tile.start, tile.stop)
+            )
+            entry, group = GroupWriter(key, group, rows, new, settings, write_data).write_group()
             if replaced_digests := created.difference(list_group_blobs(entry, group.blocks)):
                 delete_blobs(plan.location, replaced_digests)
                 created -= replaced_digests
@@ -196,11 +204,9 @@ class PartWriter:
         def read_split(key: SplitKey, parse: SplitParser) -> list[SortedChunk]:
             split, chunks, digests, row_count = splits[key], [], [], 0
             for chunk in filter(None, (batch.chunk for batch in parse(split.conventions))):
-                start, row_count = row_count, row_count + len(chunk.series_codes)
+                row_count += len(chunk.series_codes)
                 if split.chunk_digests:
                     digests.append(compute_chunk_digest(chunk))
-                if split.skipped_rows:
-                    chunk = split.skipped_rows.filter_chunk(chunk, start)
                 rows = select_tile_rows(chunk, tile, self._keys, frequency)
                 if rows and len(rows.series_codes):
                     chunks.append(sort_chunk(rows))
@@ -226,7 +232,7 @@ class PartWriter:
         def write_group(index: int) -> _GroupResult | None:
             is_overlap = (group_ranges[::2] <= index) & (index <= group_ranges[1::2])
             overlapping = list(compress(chunks, is_overlap))
-            return self._write_group(index, overlapping, tile.stop == NO_START)
+            return self._write_group(index, overlapping, tile)
 
         row_count = sum(len(chunk.time_codes) for chunk in chunks)
         cpu_seconds = len(tile.groups) * GROUP_SECONDS + row_count * ROW_SECONDS
@@ -249,7 +255,7 @@ class PartWriter:
         """cached has the chunks of the whole table, if they fit in memory_limit bytes."""
         splits, frequency = self._summary.splits, self._plan.frequency
         result = PartSummary([], [{} for _ in self._plan.config.static_columns])
-        if cached is not None and not any(split.skipped_rows for split in splits):
+        if cached is not None:
             chunks = [chunk for split in splits for chunk in cached[split.key]]
             self._write_tile(Tile(range(len(self._keys)), NO_END, NO_START, splits), chunks, result)
         else:

@@ -26,6 +26,7 @@ from gradcode.dataset.groups import (
 )
 from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
+from gradcode.ingest.overlap import OVERLAP_ADVICE, REPLACING_RULES, OverlapPlan
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
 from gradcode.tables.chunks import describe_static_conflict
@@ -54,7 +55,7 @@ class NewRows(Struct, frozen=True):
 class WriteSettings(Struct, frozen=True):
     config: DataConfig
     frequency: Frequency
-    adds_values: bool  # False: a new value replaces the stored one.
+    overlap: OverlapPlan
     replaces_static_values: bool
     read_blob: BlobReader
     span_starts: dict[int, int]  # See compute_block_bounds.
@@ -178,6 +179,16 @@ class GroupWriter:
             planes[-1, np.isnan(planes[: layout.channel_count]).all(axis=0)] = np.nan
         return planes.reshape(layout.plane_count, -1, length)
 
+    def _apply_overlap_rule(self, targets: Planes, old_targets: Planes, start: int) -> None:
+        """Refuse an undeclared overlap, and set the cleared sums to 0 in targets."""
+        overlap, length = self._settings.overlap, targets.shape[1]
+        if overlap.rule == "error" and (is_shared := ~np.isnan(targets + old_targets)).any():
+            problem = f"appended rows, from {overlap.file_name}, and a stored sum for"
+            self._raise_cell_error(int(is_shared.argmax()), start, length, problem, OVERLAP_ADVICE)
+        if overlap.cleared_bounds:
+            times = slice(*(max(bound - start, 0) for bound in overlap.cleared_bounds))
+            targets[:, times][np.isnan(targets[:, times]) & ~np.isnan(old_targets[:, times])] = 0
+
     def _merge_old_values(self, planes: Planes, start: int) -> None:
         """Combine planes with the stored values of the same cells, in place."""
         old, length, layout = self._old, planes.shape[2], self._layout
@@ -200,7 +211,8 @@ class GroupWriter:
             is_different = (planes[-1] != old_planes[-1]) & ~np.isnan(planes[0] + old_planes[0])
             if is_different.any():
                 self._raise_shift_error(is_different.argmax(), start, length)
-        if self._settings.adds_values:
+        self._apply_overlap_rule(planes[0], old_planes[0], start)
+        if self._settings.overlap.rule not in REPLACING_RULES:
             count = layout.plane_count - layout.has_shifts
             addends = old_planes[:count]
             np.add(planes[:count], addends, out=planes[:count], where=~np.isnan(addends))
@@ -251,6 +263,8 @@ class GroupWriter:
         compute_bounds = partial(compute_block_bounds, group.key, end, self._settings.span_starts)
         indices = [_list_distinct(records.indices, allows_superset=not self._old.blocks)]
         if self._old.blocks:
+            if cleared_bounds := self._settings.overlap.cleared_bounds:
+                indices[0] = np.union1d(indices[0], np.arange(*cleared_bounds))
             has_value = ~np.all([np.isnan(values) for values in records.values], axis=0)
             np.minimum.at(group.beginnings, records.rows[has_value], records.indices[has_value])
             new_starts = set(compute_bounds(indices[0])[0].tolist())

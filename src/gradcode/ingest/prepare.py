@@ -5,6 +5,8 @@ result depends on the set of rows, not on their format, their order or their spl
 """
 
 import logging
+import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -26,37 +28,56 @@ from gradcode.calendars.frequency import DAY, Frequency
 from gradcode.calendars.time_range import check_outliers, find_incomplete_periods
 from gradcode.calendars.timestamps import (
     TimeSummary,
-    convert_to_instants,
     decode_time_summary,
     encode_time_summary,
     fill_utc_offsets,
-    find_stop_instant,
-    find_target_range,
     get_clock_times,
+    get_resolution,
     merge_time_summaries,
+    pack_timestamps,
 )
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
 from gradcode.dataset.groups import NO_START
-from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, Pointer
+from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, POINTER_KEYS, Pointer
 from gradcode.dataset.pointer_file import PointerFile, lock_dataset
 from gradcode.dataset.reader import Dataset, read_pointer
 from gradcode.errors import InputError
 from gradcode.ingest import added_files
-from gradcode.ingest.added_files import AddedFile
+from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
-from gradcode.ingest.repeated_rows import IdenticalFiles, find_equal_downloads, skip_repeated_rows
-from gradcode.ingest.row_sources import DatasetSource, RowSource, TableSource
+from gradcode.ingest.overlap import (
+    REPLACING_RULES,
+    OverlapPlan,
+    TargetRange,
+    check_replaced_periods,
+    find_target_range,
+    merge_target_ranges,
+)
+from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import is_key_set, merge_dataset_config
-from gradcode.ingest.table_scan import Part, TableScanner, TableSummary, describe_timestamp_error
+from gradcode.ingest.table_scan import (
+    Part,
+    SplitSummary,
+    TableScanner,
+    TableSummary,
+    describe_timestamp_error,
+)
+from gradcode.redaction import MASK
 from gradcode.schema.config import DataConfig
-from gradcode.stores.blobs import is_remote_location, open_blob_reader, read_chunks, write_chunks
+from gradcode.stores.blobs import (
+    is_http_url,
+    is_remote_location,
+    open_blob_reader,
+    read_chunks,
+    write_chunks,
+)
 from gradcode.tables.chunks import list_conventions
 from gradcode.tables.conventions import EarlierColumn, update_earlier_column
 from gradcode.tables.table_columns import UNAMBIGUOUS_TIME_COLUMNS
-from gradcode.tables.table_files import list_table_files
+from gradcode.tables.table_files import TableFile, list_table_files
 
 logger = logging.getLogger("gradcode.data")
 MEMORY_PER_CORE = 256 << 20
@@ -66,7 +87,7 @@ MEMORY_FRACTION = 0.25  # Of the available memory.
 class PrepareOptions(Struct, frozen=True):
     appends: bool = False
     replaces_values: bool = False  # Under data.duplicates = "sum", in place of adding them.
-    identical_files: IdenticalFiles = "error"
+    identical_files: IdenticalFiles | None = None
     memory_limit: int | None = None  # Bytes for the rows that are sorted at once.
     frequency: Frequency | None = None  # The interval and the slots that the table must have.
     expects_appends: bool = True  # False: the longest blocks, whatever the number of groups.
@@ -75,7 +96,6 @@ class PrepareOptions(Struct, frozen=True):
     explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
-    keeps_escapes: bool = False  # As in TableFile.
 
     def choose_memory_limit(self) -> int:
         available_size = int(MEMORY_FRACTION * get_available_memory())
@@ -167,8 +187,9 @@ class Preparation:
                 raise InputError(f"--append needs a prepared dataset at {location}")
             self.base = Dataset(self.old_pointer.manifest, open_blob_reader(location))
             config = _merge_append_config(self.base, config, options)
-            if not config.max_gap_days:
-                config = replace(config, max_gap_days=self.old_pointer.max_gap_days)
+            _check_appendable_format(self.base, location)
+            stored = {key: getattr(self.old_pointer, key) for key in POINTER_KEYS}
+            config = replace(config, **{key: getattr(config, key) or stored[key] for key in stored})
             config = _inherit_integer_format(config, self.base.manifest.frequency)
         self.config = config
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
@@ -177,11 +198,11 @@ class Preparation:
             encoding = self.old_pointer.encoding
             self.files = [replace(file, other_encoding=encoding) for file in self.files]
         # Without records_time_format, an earlier release began the dataset.
-        if options.keeps_escapes or (self.base and not self.old_pointer.records_time_format):
-            self.files = [replace(file, keeps_escapes=True) for file in self.files]
+        if self.base and not self.old_pointer.records_time_format:
+            _check_escaped_partitions(self.files)
         time_format = self._list_earlier_columns()[0].convention
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
-        self.source: RowSource = TableSource(self.files, config)
+        self.source = TableSource(self.files, config)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
 
@@ -231,7 +252,11 @@ class Preparation:
         ]
 
     def scan_part(self, scanner: TableScanner, part: Part) -> TableSummary:
-        return scanner.scan_table(self._list_earlier_columns(), part)
+        summary = scanner.scan_table(self._list_earlier_columns(), part)
+        if self.config.duplicates != "sum":
+            return summary
+        digests = self.source.compute_file_digests(range(part.index, len(self.files), part.count))
+        return replace(summary, file_digests=digests)
 
     def _scan_base(
         self, base: Dataset, frequency: Frequency, summary: TableSummary
@@ -273,8 +298,8 @@ class Preparation:
             parts.append(base_starts)
         return select_earliest_starts(merge_group_starts(parts))
 
-    def plan_dataset(self, summary: TableSummary) -> tuple[WritePlan, TimeSummary]:
-        """Choose the calendar. Also return the times of the table and of the dataset before it."""
+    def plan_dataset(self, summary: TableSummary) -> tuple[TableSummary, WritePlan, TimeSummary]:
+        """Return summary without repeated files, the plan, and the times of the new dataset."""
         config, expected = self.config, self.options.frequency
         if not summary.splits:
             raise InputError(f"{self._table} has no data rows")
@@ -308,50 +333,89 @@ class Preparation:
         options = self.options
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
         is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
-        settings = options.replaces_values, starts, is_exclusive
-        return WritePlan(self.location, config, frequency, first, last, *settings), times
+        overlap = OverlapPlan()
+        if config.duplicates == "sum":
+            splits, skipped_splits = self._separate_repeated_files(summary)
+            summary = replace(summary, splits=splits)
+            overlap = self._plan_overlap(splits, skipped_splits, frequency)
+        settings = overlap, starts, is_exclusive
+        return summary, WritePlan(self.location, config, frequency, first, last, *settings), times
 
-    def _list_earlier_files(
-        self, files: list[AddedFile], summary: TableSummary
-    ) -> tuple[list[AddedFile], list[AddedFile]]:
-        """Return the records that files are compared with, and those that the commit keeps."""
-        if self.base is None:
-            return [], []
-        first, last = find_target_range(self._read_base_times(self.base), self.config.frequency)
-        if stored := added_files.read_added_files(self.location, self.old_pointer.file_lists):
-            records = added_files.upgrade_added_files(stored, files, (first, last))
-            # Release 0.2.0 recorded only its own files when it converted format 1.
-            has_unknown_rows = sum(f.row_count for f in stored) < self.base.manifest.target_count
-            if has_unknown_rows and all(file.name and not file.path for file in stored):
-                records.insert(0, added_files.create_unknown_record(first, last))
-            return records, records
-        # Format 1 has only the start of its last period. The first append shows where its rows end.
-        frequency, stop = self.base.manifest.frequency, last + 1
-        timestamps = summary.decode_times().target_timestamps
-        if self.config.frequency:
-            stop = int(frequency.compute_times(np.array([self.base.manifest.end]))[0])
-            stop = find_stop_instant(timestamps, frequency, stop)
-        instants = convert_to_instants(timestamps)
-        kept_stop = int(instants[instants > last].min(initial=stop))
-        kept_record = added_files.create_unknown_record(first, max(last, kept_stop - 1))
-        return [added_files.create_unknown_record(first, stop - 1)], [kept_record]
-
-    def drop_repeated_files(self, summary: TableSummary) -> TableSummary:
-        """Return summary without the rows that the dataset already sums, and record its files."""
-        if self.config.duplicates != "sum":
-            return summary
-        files = added_files.list_added_files(summary.splits, self.files)
-        new_files = list(files.values())
-        earlier_files, records = self._list_earlier_files(new_files, summary)
-        decided_files = [] if self.options.replaces_values else earlier_files
-        copies = find_equal_downloads(files, decided_files, self.options.identical_files)
-        splits = [split for split in summary.splits if split.key[0] not in copies]
-        if self.base and not self.options.replaces_values:
-            splits, new_files = skip_repeated_rows(
-                self.source, splits, files, earlier_files, self.options.identical_files, self.base
+    def _separate_repeated_files(
+        self, summary: TableSummary
+    ) -> tuple[list[SplitSummary], list[SplitSummary]]:
+        """Return the splits to write and those that the dataset already sums; record the files."""
+        files, rule = (
+            added_files.list_added_files(summary, self.files),
+            self.options.identical_files,
+        )
+        records = []
+        if self.base:
+            records = added_files.read_added_files(self.location, self.old_pointer.file_lists)
+            records = added_files.upgrade_records(records, files, self.source, summary)
+        if self.options.replaces_values:
+            skipped, new_records = added_files.find_repeated_files(files, [], rule)
+            new_records = list((Counter(new_records) - Counter(records)).elements())
+        else:
+            skipped, new_records = added_files.find_repeated_files(files, records, rule)
+        if rule == "add" and skipped and len(self.files) == 1 and f"?{MASK}" in self.files[0].name:
+            raise InputError(
+                f"{self.files[0].name} has the path and the bytes of a file that the dataset "
+                "already sums, and no query is stored; download it under another name to add it"
             )
-        self._file_records = list(dict.fromkeys([*records, *new_files]))
-        return replace(summary, splits=splits)
+        self._file_records = records + new_records
+        return (
+            [split for split in summary.splits if split.key[0] not in skipped],
+            [split for split in summary.splits if split.key[0] in skipped],
+        )
+
+    def _find_stored_range(self) -> TargetRange | None:
+        """Return a range that contains the time of each row that the dataset has summed."""
+        if self.base is None or self.config.duplicates != "sum":
+            return None
+        pointer, frequency = self.old_pointer, self.base.manifest.frequency
+        timestamps = self._read_base_times(self.base).target_timestamps
+        if pointer.last_target_timestamp is not None:
+            return find_target_range(np.append(timestamps, pointer.last_target_timestamp))
+        # Releases up to 0.3.0 stored only rounded times, and format 1 only those of its periods.
+        bounds = timestamps + pack_timestamps(get_resolution(self.config.frequency) - 1)
+        if pointer.last_converted_time is not None and self.config.frequency:
+            index = frequency.compute_indices(np.array([pointer.last_converted_time]))
+            bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
+        return find_target_range(np.append(timestamps, bounds))
+
+    def _plan_overlap(
+        self, splits: list[SplitSummary], skipped_splits: list[SplitSummary], frequency: Frequency
+    ) -> OverlapPlan:
+        def describe_files(splits: list[SplitSummary], other: TargetRange) -> str:
+            """Name the files whose targets intersect other."""
+            ranges = ((split.key[0], split.target_range) for split in splits)
+            indices = {index for index, item in ranges if item and item.intersects_range(other)}
+            suffix = f" or {len(indices) - 1:,} more files" * (len(indices) > 1)
+            return self.source.file_names[min(indices)] + suffix if indices else ""
+
+        rule, stored = self.config.overlap or "error", self._find_stored_range()
+        table = merge_target_ranges(split.target_range for split in splits)
+        if not (self.base and stored and table):
+            return OverlapPlan()
+        bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
+        if self.options.replaces_values:
+            return OverlapPlan("replace", bounds)
+        if self.options.identical_files == "add" or not table.intersects_range(stored):
+            return OverlapPlan("add")
+        name = describe_files(splits, stored) or self._table
+        if rule in REPLACING_RULES:
+            if skipped_name := describe_files(skipped_splits, table):
+                raise InputError(
+                    f'{name}: data.overlap = "{rule}" would drop rows of {skipped_name}, which is '
+                    "unchanged and has the same times. Pass --replace to store the sums of all "
+                    "files of the table, or append only the new files"
+                )
+            # Without data.frequency, a cell has the rows of one time.
+            if self.config.frequency or bounds:
+                timestamps = self._read_base_times(self.base).target_timestamps
+                check_replaced_periods(table, timestamps, frequency, self.config, name)
+        return OverlapPlan(rule, bounds, name)
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
         """Return the writer of the new files. A base of another calendar or format is rewritten."""
@@ -372,7 +436,7 @@ class Preparation:
         times: TimeSummary,
         parts: Sequence[PartSummary],
     ) -> PreparedTable:
-        """summary is the result of drop_repeated_files."""
+        """summary is the result of plan_dataset."""
         pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
         if any(group.has_invisible_characters for part in parts for group in part.groups):
             report_similar_ids(dataset.list_series_ids())
@@ -381,6 +445,8 @@ class Preparation:
             for index, column in enumerate(self._list_earlier_columns())
         ]
         encoding = self.config.encoding if is_key_set(self.config, "encoding", ()) else None
+        ranges = [self._find_stored_range(), *(split.target_range for split in summary.splits)]
+        target_range = merge_target_ranges(ranges) if self.config.duplicates == "sum" else None
         pointer = Pointer(
             DATASET_FORMAT_VERSION,
             dataset.digest,
@@ -391,6 +457,8 @@ class Preparation:
             ),
             tuple(index for index, column in enumerate(columns) if column.is_mixed),
             self.config.max_gap_days or None,
+            self.config.overlap or None,
+            target_range.last if target_range else None,
             (self.old_pointer.encoding if self.base else None) or encoding,
             self._find_last_converted_time(),
             self.old_pointer.prune_id,
@@ -411,6 +479,26 @@ class Preparation:
             return prepared
         count = pointer_file.prune_blobs(set(prepared.list_blobs()))
         return replace(prepared, pruned_blob_count=count)
+
+
+def _check_appendable_format(base: Dataset, location: str) -> None:
+    if base.manifest.format_version == 1 and base.manifest.config.duplicates == "sum":
+        raise InputError(
+            f'cannot append to {location}: with data.duplicates = "sum", format 1 stored neither '
+            "the files nor the times of the rows that it summed. Run `gradcode prepare` on all "
+            "tables, without --append"
+        )
+
+
+def _check_escaped_partitions(files: Sequence[TableFile]) -> None:
+    """Releases up to 0.2.0 decoded such a value once over HTTP, and did not record the source."""
+    for file in files:
+        if is_http_url(file.name) and re.search(r"=[^/]*%25[^/]*/", file.name):
+            raise InputError(
+                f"{file.name} has an escaped NAME=VALUE directory, which this dataset of release "
+                "0.2.0 or earlier may have stored in its escaped form; prepare the dataset again "
+                "from all tables, or append a downloaded copy"
+            )
 
 
 def _merge_append_config(base: Dataset, config: DataConfig, options: PrepareOptions) -> DataConfig:
@@ -448,8 +536,7 @@ def prepare_dataset(
     with start_preparation(table, location, config, options or PrepareOptions()) as preparation:
         scanner = TableScanner(preparation.source, preparation.config, preparation.memory_limit)
         summary = preparation.scan_part(scanner, Part())
-        plan, times = preparation.plan_dataset(summary)
-        summary = preparation.drop_repeated_files(summary)
+        summary, plan, times = preparation.plan_dataset(summary)
         writer = preparation.create_writer(summary, plan)
         part = writer.write_part(Part(), preparation.memory_limit, scanner.chunks)
         return preparation.commit_dataset(summary, plan, times, [part])

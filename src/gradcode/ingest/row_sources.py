@@ -13,7 +13,7 @@ import pyarrow as pa
 from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.calendars.timestamps import restore_timestamps, restore_utc_offsets
 from gradcode.dataset.covariates import normalize_label
-from gradcode.dataset.reader import BLOCK_LENGTH, Dataset, Panel
+from gradcode.dataset.reader import BLOCK_LENGTH, IO_THREAD_COUNT, Dataset, Panel
 from gradcode.errors import GradcodeError
 from gradcode.ingest.worker_pool import THREAD_COUNT, WorkerPool, choose_worker_count
 from gradcode.schema.config import DataConfig
@@ -21,6 +21,7 @@ from gradcode.tables.chunks import Chunk, Conventions, ParsedBatch, parse_batch
 from gradcode.tables.table_columns import SplitReader, list_columns
 from gradcode.tables.table_files import (
     TableFile,
+    compute_file_digest,
     iterate_splits,
     measure_file,
     read_file_version,
@@ -61,10 +62,23 @@ class TableSource:
         sizes = [measure_file(file, config) for file in files[:MEASURED_FILE_COUNT]]
         self.cpu_seconds = len(files) * (FILE_SECONDS + sum(sizes) / len(sizes) / BYTES_PER_SECOND)
 
-    def iterate_splits(self, file_index: int) -> Iterable[SplitReader]:
+    def _record_version(self, file_index: int) -> None:
         if file_index not in self._versions:
             self._versions[file_index] = read_file_version(self._files[file_index], self._config)
             verify_file(self._files[file_index], self._config)
+
+    def compute_file_digests(self, file_indices: Sequence[int]) -> dict[int, str]:
+        def hash_file(file_index: int) -> tuple[int, str]:
+            self._record_version(file_index)
+            digest = compute_file_digest(self._files[file_index], self._config)
+            self.check_file_version(file_index)
+            return file_index, digest
+
+        with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
+            return dict(executor.map(hash_file, file_indices))
+
+    def iterate_splits(self, file_index: int) -> Iterable[SplitReader]:
+        self._record_version(file_index)
         return iterate_splits(self._files[file_index], self._config, len(self._files) > 1)
 
     def check_file_version(self, file_index: int) -> None:

@@ -5,11 +5,12 @@ import tempfile
 from collections.abc import Container
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 import numpy as np
 
+from gradcode.dataset.manifest import POINTER_KEYS
 from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset, split_state
 from gradcode.errors import InputError, StoreUnavailable
 from gradcode.schema.config import DataConfig
@@ -37,8 +38,10 @@ def merge_dataset_config(
                 f"data.{key} = {value!r}, but the dataset was prepared with {stored_value!r}"
             )
     # UNSET is not encoded, so a job of 0.1.0 exports the same bytes as it did then.
-    max_gap_days = config.max_gap_days or msgspec.UNSET
-    return msgspec.structs.replace(config, max_gap_days=max_gap_days, **schema)
+    remembered: dict[str, Any] = {
+        key: getattr(config, key) or msgspec.UNSET for key in POINTER_KEYS
+    }
+    return msgspec.structs.replace(config, **remembered, **schema)
 
 
 def check_explicit_defaults(config: DataConfig, explicit_keys: Container[str]) -> None:

@@ -43,7 +43,8 @@ def _digest_inputs(preparation: Preparation, summary: TableSummary | None = None
     # The table's own path may differ between the machines.
     names = [file.name.removeprefix(file.table_name) for file in preparation.files]
     names += [file.plain_name.rpartition("/")[2] for file in preparation.files[:1]]
-    write_inputs = summary and (summary, preparation.options.replaces_values)
+    options = preparation.options
+    write_inputs = summary and (summary, options.replaces_values, options.identical_files)
     return compute_object_digest((names, preparation.config, preparation.old_pointer, write_inputs))
 
 
@@ -99,8 +100,7 @@ def scan_part(preparation: Preparation, part: Part) -> TableSummary:
 
 def write_part(preparation: Preparation, part: Part) -> PartSummary:
     summary = _read_summary(preparation, part.count)
-    plan, _ = preparation.plan_dataset(summary)
-    summary = preparation.drop_repeated_files(summary)
+    summary, plan, _ = preparation.plan_dataset(summary)
     result = preparation.create_writer(summary, plan).write_part(part, preparation.memory_limit)
     _write_result(preparation, "write", part, _digest_inputs(preparation, summary), result)
     return result
@@ -108,8 +108,7 @@ def write_part(preparation: Preparation, part: Part) -> PartSummary:
 
 def commit_parts(preparation: Preparation, count: int) -> PreparedTable:
     summary = _read_summary(preparation, count)
-    plan, times = preparation.plan_dataset(summary)
-    summary = preparation.drop_repeated_files(summary)
+    summary, plan, times = preparation.plan_dataset(summary)
     inputs_digest = _digest_inputs(preparation, summary)
     parts = _read_results(preparation, "write", count, inputs_digest, PartSummary)
     prepared = preparation.commit_dataset(summary, plan, times, parts)

@@ -14,7 +14,6 @@ from gradcode.calendars.frequency import IntegerArray
 from gradcode.calendars.timestamps import (
     SAMPLE_SERIES_COUNT,
     TimeSummary,
-    convert_to_instants,
     decode_time_summary,
     encode_time_summary,
     merge_time_summaries,
@@ -24,13 +23,7 @@ from gradcode.common.limits import name_shared_memory_in_errors
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts
 from gradcode.dataset.groups import NO_START, get_mean_group_size
 from gradcode.errors import InputError
-from gradcode.ingest.fingerprints import (
-    TargetBounds,
-    find_target_bounds,
-    hash_rows,
-    merge_target_bounds,
-)
-from gradcode.ingest.row_samples import merge_samples, sample_chunk
+from gradcode.ingest.overlap import TargetRange, find_target_range, merge_target_ranges
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.sorted_chunks import SortedChunk, compute_memory_size, sort_chunk
 from gradcode.schema.config import DataConfig
@@ -40,7 +33,6 @@ from gradcode.tables.chunks import (
     compute_chunk_digest,
     hash_ids,
     list_conventions,
-    select_rows,
 )
 from gradcode.tables.conventions import (
     EarlierColumn,
@@ -60,41 +52,15 @@ class Part(Struct, frozen=True):
     count: int = 1
 
 
-class SkippedRows(Struct, frozen=True, array_like=True):
-    """The rows that a dataset already sums: the first ones, and those in ranges of instants."""
-
-    prefix_length: int
-    instant_ranges: list[tuple[int, int]]
-
-    def contains_range(self, first: int, last: int) -> bool:
-        return any(low <= first and last <= high for low, high in self.instant_ranges)
-
-    def match_instants(self, instants: IntegerArray) -> np.ndarray:
-        is_skipped = np.zeros(len(instants), bool)
-        for first, last in self.instant_ranges:
-            is_skipped |= (first <= instants) & (instants <= last)
-        return is_skipped
-
-    def filter_chunk(self, chunk: Chunk, start: int) -> Chunk:
-        """Return the other rows of chunk, whose first row has the index start."""
-        is_skipped = self.match_instants(convert_to_instants(chunk.timestamps))
-        is_kept = start + np.arange(len(chunk.series_codes)) >= self.prefix_length
-        return select_rows(chunk, is_kept & ~is_skipped.take(chunk.time_codes))
-
-
 class SplitSummary(Struct, frozen=True, array_like=True):
     key: SplitKey
     row_count: int
     memory_size: int  # Bytes.
     id_range: tuple[str, str]
     timestamp_range: tuple[int, int]
-    instant_range: tuple[int, int]
-    fingerprint: int  # With data.duplicates = "sum", as are target_bounds and row_sample.
-    target_bounds: TargetBounds | None
-    row_sample: bytes
+    target_range: TargetRange | None
     conventions: list[list[str]]
     chunk_digests: list[str]  # If another command reads the rows again.
-    skipped_rows: SkippedRows | None = None
 
 
 class TableSummary(Struct, frozen=True):
@@ -102,6 +68,7 @@ class TableSummary(Struct, frozen=True):
     group_starts: GroupStarts  # Timestamps; NO_START for a key without a target.
     time_summary: bytes
     column_names: list[str]
+    file_digests: dict[int, str] = {}  # By file index, with data.duplicates = "sum".
 
     @property
     def row_count(self) -> int:
@@ -118,10 +85,7 @@ class _SplitResult(Struct):
     row_count: int = 0
     ids: list[str] = []  # The least and the greatest of each batch.
     timestamps: list[int] = []
-    instants: list[int] = []
-    fingerprint: int = 0
-    target_bounds: list[TargetBounds | None] = []
-    row_samples: list[bytes] = []
+    target_ranges: list[TargetRange | None] = []
     chunk_digests: list[str] = []
     memory_size: int = 0
     group_starts: list[GroupStarts] = []
@@ -158,6 +122,13 @@ def _choose_file_conventions(
     return choices
 
 
+def _match_target_timestamps(chunk: Chunk) -> np.ndarray:
+    """Return whether each of chunk.timestamps has a target."""
+    if (is_absent := np.isnan(chunk.values[0])).any():
+        return np.bincount(chunk.time_codes[~is_absent], minlength=len(chunk.timestamps)) > 0
+    return np.ones(len(chunk.timestamps), bool)
+
+
 class TableScanner:
     """Keeps the parsed rows in chunks if all of them fit in memory_limit bytes."""
 
@@ -179,12 +150,11 @@ class TableScanner:
         self._sample_hashes = self._timestamps = self._target_timestamps = empty
         self.chunks: dict[SplitKey, list[SortedChunk]] | None = None
 
-    def _summarize_times(self, chunk: Chunk, hashes: IntegerArray) -> TimeSummary:
+    def _summarize_times(
+        self, chunk: Chunk, hashes: IntegerArray, has_target: np.ndarray
+    ) -> TimeSummary:
         timestamps = round_timestamps(chunk.timestamps, self._config.frequency)
-        target_timestamps = timestamps
-        if (is_absent := np.isnan(chunk.values[0])).any():
-            counts = np.bincount(chunk.time_codes[~is_absent], minlength=len(timestamps))
-            target_timestamps = timestamps[counts > 0]
+        target_timestamps = timestamps[has_target]
         lowest_hashes = np.sort(hashes)[:SAMPLE_SERIES_COUNT]
         with self._lock:
             self._sample_hashes = np.union1d(self._sample_hashes, lowest_hashes)[
@@ -220,18 +190,13 @@ class TableScanner:
         group_size = get_mean_group_size(1 + len(self._config.future_columns))
         key_codes = np.flatnonzero(hashes % group_size == 0)
         result.group_starts.append(self._find_group_starts(chunk, key_codes))
-        result.times.append(self._summarize_times(chunk, hashes))
+        has_target = _match_target_timestamps(chunk)
+        result.times.append(self._summarize_times(chunk, hashes, has_target))
+        result.target_ranges.append(find_target_range(chunk.timestamps[has_target]))
         result.row_count += len(chunk.series_codes)
         result.memory_size += size
         result.ids += pc.min_max(chunk.ids).as_py().values()
         result.timestamps += [int(chunk.timestamps.min()), int(chunk.timestamps.max())]
-        instants = convert_to_instants(chunk.timestamps)
-        result.instants += [int(instants.min()), int(instants.max())]
-        if self._config.duplicates == "sum":
-            row_hashes = hash_rows(chunk, hashes)
-            result.fingerprint += int(row_hashes.sum())
-            result.target_bounds.append(find_target_bounds(chunk, row_hashes))
-            result.row_samples.append(sample_chunk(chunk, hashes))
         if self._computes_digests:
             result.chunk_digests.append(compute_chunk_digest(chunk))
         with self._memory_size.get_lock():
@@ -301,10 +266,7 @@ class TableScanner:
                 result.memory_size,
                 (min(result.ids), max(result.ids)),
                 (min(result.timestamps), max(result.timestamps)),
-                (min(result.instants), max(result.instants)),
-                result.fingerprint % 2**64,
-                merge_target_bounds(result.target_bounds),
-                merge_samples(result.row_samples),
+                merge_target_ranges(result.target_ranges),
                 choices[result.key[0]],
                 result.chunk_digests,
             )
@@ -344,6 +306,7 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
         merge_group_starts(part.group_starts for part in summaries),
         encode_time_summary(merge_time_summaries([part.decode_times() for part in summaries])),
         next((part.column_names for part in summaries if part.splits), []),
+        dict(sorted(item for part in summaries for item in part.file_digests.items())),
     )
 
 

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct, UnsetType, field
 Count = Annotated[int, Meta(ge=0)]
 Routing = Literal["site", "fleet", "merged"]
 Precision = Literal["mixed", "int16", "float32"]
+OverlapRule = Literal["error", "add", "replace", "replace_periods"]
 PositiveCount = Annotated[int, Meta(ge=1)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e12)]
 Quantile = Annotated[float, Meta(gt=0, lt=1)]
@@ -140,6 +141,8 @@ class DataConfig(Section, frozen=True):
     encoding: str = "utf-8"
     # A date within this many days of the others is never refused as a typing error.
     max_gap_days: PositiveCount | UnsetType | None = None
+    # For appended rows whose series and period have a stored sum. None: the dataset's rule.
+    overlap: OverlapRule | UnsetType | None = None
 
 
 class StorageConfig(Section, frozen=True):

@@ -60,15 +60,6 @@ def list_conventions(config: DataConfig, earlier_format: str | None = None) -> C
     return [[config.time_format] if config.time_format else list(orders), *[marks] * column_count]
 
 
-def select_rows(chunk: Chunk, is_selected: np.ndarray) -> Chunk:
-    return replace(
-        chunk,
-        series_codes=chunk.series_codes[is_selected],
-        time_codes=chunk.time_codes[is_selected],
-        values=[values[is_selected] for values in chunk.values],
-    )
-
-
 def compute_chunk_digest(chunk: Chunk) -> str:
     arrays = [chunk.timestamps, chunk.series_codes, chunk.time_codes, *chunk.values]
     digests = [compute_digest(array.tobytes()) for array in (hash_ids(chunk.ids), *arrays)]

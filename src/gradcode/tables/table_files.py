@@ -1,7 +1,6 @@
 """Lists and opens the CSV and Parquet files of a file, an archive, a directory or a URL."""
 
 import csv
-import filecmp
 import io
 import logging
 import os
@@ -9,7 +8,8 @@ import re
 import zipfile
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from lzma import LZMAError
@@ -21,6 +21,7 @@ import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gradcode.common.hashing import compute_joint_digest
 from gradcode.dataset.manifest import POINTER_FILE
 from gradcode.errors import InputError, StoreUnavailable
 from gradcode.redaction import MASK, redact_text
@@ -43,11 +44,12 @@ from gradcode.tables.table_logs import (
     check_transaction_logs,
     iterate_log_directories,
 )
-from gradcode.tables.url_queries import compute_selector_digest, have_conflicting_selectors
 from gradcode.tables.xz_streams import XzReader
 
 logger = logging.getLogger("gradcode.data")
 HTTP_IDLE_TIMEOUT_SECONDS = 300
+DOWNLOAD_THREAD_COUNT = 4
+URL_LIST_SUFFIX = ".urls"
 HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 _CODECS = {"gz": "gzip", "gzip": "gzip", "bz2": "bz2", "zst": "zstd", "lz4": "lz4"}
 _VERSION_KEYS = ("size", "mtime", "ino", "ETag", "etag")  # Of fsspec's info.
@@ -69,9 +71,6 @@ class TableFile(Struct, frozen=True):
     table_name: str = ""  # The start of name that is the table's own path.
     other_encoding: str | None = None  # Applies if the file is not UTF-8.
     earlier_time_format: str | None = None  # Of the data that the table continues.
-    selector_digest: str = ""  # Of the query of an HTTP URL.
-    is_only_link: bool = False  # Of an HTTP listing to this path.
-    keeps_escapes: bool = False  # Decode a literal NAME=VALUE of a URL once, as release 0.2.0 did.
 
     @property
     def plain_name(self) -> str:
@@ -80,22 +79,14 @@ class TableFile(Struct, frozen=True):
         if not is_http_url(name):
             return name
         # _parse_partitions decodes a literal NAME=VALUE; the URL has escaped Hive's "%" again.
-        percent_sign = "%25" if self.keeps_escapes else "%"
         return "/".join(
-            part.replace("%25", percent_sign) if "=" in part else unquote(part)
-            for part in name.split("/")
+            part.replace("%25", "%") if "=" in part else unquote(part) for part in name.split("/")
         )
 
     @property
     def absolute_name(self) -> str:
         has_scheme = "://" in self.name or not is_remote_location(self.location)
         return ("" if has_scheme else f"{self.location.partition('://')[0]}://") + self.plain_name
-
-    @property
-    def relative_name(self) -> str:
-        """The path from the table's base name on, or from a NAME=VALUE directory above it."""
-        parts, start = self.plain_name.split("/"), self.table_name.count("/")
-        return "/".join(parts[next((i for i in range(start) if "=" in parts[i]), start) :])
 
 
 class _StoreStream(io.RawIOBase):
@@ -156,20 +147,16 @@ def _discover_files(filesystem: Any, root: str) -> list[str]:
 
 
 def _identify_local_file(path: str) -> tuple[str, object]:
+    """Return the real directory of path, and a key of its file."""
     info = os.stat(path)  # Without hard links, a file system's inode numbers may repeat.
     key = (info.st_dev, info.st_ino) if info.st_nlink > 1 else os.path.realpath(path)
     return os.path.realpath(os.path.dirname(path)), key
 
 
-def _drop_linked_paths(
-    paths: list[str], config: DataConfig, identify_file: Callable[[str], tuple[str, object]]
-) -> list[str]:
-    """Keep one of the paths to each file, or one for each partition that links to it.
-
-    identify_file returns the real directory of a path, and a key of its file.
-    """
+def _drop_linked_paths(paths: list[str], config: DataConfig) -> list[str]:
+    """Keep one of the paths to each file, or one for each partition that links to it."""
     partitions = {path: _parse_partitions(path) for path in paths}
-    identities = {path: identify_file(path) for path in paths}
+    identities = {path: _identify_local_file(path) for path in paths}
 
     def is_other_partition(path: str, other_path: str) -> bool:
         others = partitions[other_path]
@@ -187,18 +174,6 @@ def _drop_linked_paths(
         else:
             links.append(path)
     return sorted(path for links in kept_paths.values() for path in links)
-
-
-def _drop_redirected_urls(
-    urls: list[str], final_urls: dict[str, str], root: str, config: DataConfig
-) -> list[str]:
-    """Like _drop_linked_paths. A URL that names its file directly is preferred."""
-    finals = {url: unquote(final_urls[url]) for url in urls}
-    urls = sorted(urls, key=lambda url: not finals[url].endswith(unquote(url.removeprefix(root))))
-    # _parse_partitions needs a literal "=".
-    originals = {re.sub("%3[Dd]", "=", url): url for url in urls}
-    names = _drop_linked_paths(list(originals), config, lambda name: ("", finals[originals[name]]))
-    return sorted(originals[name] for name in names)
 
 
 def _list_all_files(filesystem: Any, root: str) -> list[str]:
@@ -242,13 +217,6 @@ def _list_directory(filesystem: Any, root: str, output_location: str) -> list[st
         for p in paths
         if not _DOCUMENT_NAME.search(p) and _DATASET_FILE.sub("", p) not in directories
     ]
-
-
-def _download_file(url: str, path: Path) -> None:
-    from gradcode.tables.http_tables import download_file
-
-    with convert_to_store_error(url):
-        download_file(url, path, HTTP_IDLE_TIMEOUT_SECONDS)
 
 
 def _is_table_name(relative_path: str) -> bool:
@@ -295,27 +263,16 @@ def _list_members(file: TableFile) -> list[TableFile]:
     ]
 
 
-def list_table_files(
-    location: str, config: DataConfig, download_directory: Path, output_location: str
-) -> list[TableFile]:
+def _list_stored_files(location: str, config: DataConfig, output_location: str) -> list[TableFile]:
+    """Return the file at location, or the files of that directory."""
     filesystem, root = open_location(location)
     filesystem.invalidate_cache()  # fsspec keeps the listings of an earlier call in this process.
-    is_http, final_urls = is_http_url(location), dict[str, str]()
     with _convert_read_errors(redact_text(location), config):
         with convert_to_store_error(location):
-            # An HTTP file system reports every URL as a directory.
-            is_directory = location.endswith("/") if is_http else is_listable_directory(location)
             paths = all_paths = [root]
-            if is_directory and is_http:
-                from gradcode.tables.http_tables import list_log_paths, list_urls
-
-                all_paths = list(final_urls := list_urls(location, HTTP_IDLE_TIMEOUT_SECONDS))
-                paths = [url for url in all_paths if _is_table_name(url.removeprefix(root))]
-                paths = _drop_redirected_urls(paths, final_urls, root, config)
-                all_paths += list_log_paths(location, HTTP_IDLE_TIMEOUT_SECONDS)
-            elif is_directory:
+            if is_directory := is_listable_directory(location):
                 all_paths = _list_all_files(filesystem, root)
-            elif not is_http:
+            else:
                 with suppress(FileNotFoundError, PermissionError):  # A policy may cover only root.
                     # isfile would also return False for a failed request.
                     if filesystem.info(checksum_path := get_checksum_path(root))["type"] == "file":
@@ -323,45 +280,53 @@ def list_table_files(
         _check_path_encodings(root, all_paths)
         if is_directory:
             check_transaction_logs(location, all_paths)
-            check_databricks_commits(
-                location,
-                all_paths,
-                lambda path: _read_marker(filesystem, final_urls.get(path, path)),
-            )
-        if is_directory and not is_http:
+            check_databricks_commits(location, all_paths, partial(_read_marker, filesystem))
             is_local = getattr(filesystem, "local_file", False)
             _check_symbolic_links(all_paths if is_local else [])
             paths = _list_directory(filesystem, root, output_location)
-            paths = _drop_linked_paths(paths, config, _identify_local_file) if is_local else paths
-    files, known_paths = [], set(all_paths)
-    table_name = redact_text(root) if is_http else root
-    downloads: dict[str, dict[str, Path]] = {}  # By the URL without its query, and with it.
-    for index, path in enumerate(paths):
-        name = redact_text(path) if is_http else path
-        has_checksum_file = get_checksum_path(path) in known_paths and not is_http
-        file = TableFile(name, location, path, None, has_checksum_file, table_name)
+            paths = _drop_linked_paths(paths, config) if is_local else paths
+    known_paths = set(all_paths)
+    return [
+        TableFile(path, location, path, None, get_checksum_path(path) in known_paths, root)
+        for path in paths
+    ]
+
+
+def _download_file(url: str, path: Path, config: DataConfig) -> TableFile:
+    from gradcode.tables.http_tables import download_file
+
+    open_location(url)  # Validates the user information.
+    with _convert_read_errors(name := redact_text(url), config):
+        download_file(url, path, HTTP_IDLE_TIMEOUT_SECONDS)
+    return TableFile(name, str(path), str(path), table_name=name)
+
+
+def _download_listed_files(
+    list_file: TableFile, location: str, config: DataConfig, download_directory: Path
+) -> list[TableFile]:
+    from gradcode.tables.http_tables import parse_url_list
+
+    with _convert_read_errors(list_file.name, config), _open_file(list_file) as stream:
+        urls = parse_url_list(stream.read().decode("utf-8-sig", "replace"), location)
+    paths = [download_directory / str(index) for index in range(len(urls))]
+    with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as executor:
+        files = executor.map(partial(_download_file, config=config), urls, paths)
+        return [replace(file, table_name="") for file in files]
+
+
+def list_table_files(
+    location: str, config: DataConfig, download_directory: Path, output_location: str
+) -> list[TableFile]:
+    if is_http_url(location):
+        sources = [_download_file(location, download_directory / "table", config)]
+    else:
+        sources = _list_stored_files(location, config, output_location)
+    if sources and location.partition("?")[0].lower().endswith(URL_LIST_SUFFIX):
+        sources = _download_listed_files(sources[0], location, config, download_directory)
+    files = []
+    for file in sources:
         with _convert_read_errors(file.name, config):
-            if is_http:
-                _download_file(
-                    final_urls.get(path, path), copy_path := download_directory / str(index)
-                )
-                # A query may select another file, or only a way to download the same one.
-                copies = downloads.setdefault(unquote(path.partition("?")[0]), {})
-                if any(
-                    filecmp.cmp(copy_path, other, shallow=False)
-                    and not (config.duplicates == "sum" and have_conflicting_selectors(path, url))
-                    for url, other in copies.items()
-                ):
-                    continue
-                copies[path] = copy_path
-                file = replace(file, selector_digest=compute_selector_digest(path))
-                file = replace(file, location=str(copy_path), path=str(copy_path))
             files += _list_members(file) if file.plain_name.lower().endswith(".zip") else [file]
-    if is_directory:
-        lone_copies = {
-            str(p) for urls in downloads.values() if len(urls) == 1 for p in urls.values()
-        }
-        files = [replace(file, is_only_link=file.path in lone_copies) for file in files]
     if not files:
         raise InputError(f"{location} contains no CSV file, Parquet file or prepared dataset")
     return files
@@ -466,6 +431,11 @@ def read_file_version(file: TableFile, config: DataConfig) -> list[object]:
         filesystem = open_location(file.location)[0]
         filesystem.invalidate_cache(file.path)
         return list(map(filesystem.info(file.path).get, _VERSION_KEYS))
+
+
+def compute_file_digest(file: TableFile, config: DataConfig) -> str:
+    with _convert_read_errors(file.name, config), _open_file(file) as stream:
+        return compute_joint_digest(iter(partial(stream.read, 1 << 20), b""))
 
 
 def measure_file(file: TableFile, config: DataConfig) -> int:

@@ -1,0 +1,250 @@
+"""With data.duplicates = "sum", an append follows data.overlap, and never adds a file twice."""
+
+import random
+import shutil
+from collections import Counter
+from pathlib import Path
+
+import msgspec
+import pytest
+from data.data_fixtures import (
+    HEADER,
+    build_rows,
+    get_date,
+    prepare_rows,
+    read_series,
+    run_command,
+    write_table,
+)
+from data.test_append_sequences import SPLIT_STAGES
+from data.test_appends import list_files, list_seeds, small_layout  # noqa: F401
+
+from gradcode.dataset.reader import find_dataset
+from gradcode.errors import InputError
+from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
+from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import write_blob
+
+HISTORY = build_rows(days=range(30))
+HISTORY_ROW_HASH_SUM = 10337970277073068868  # As releases 0.2.0 and 0.3.0 stored it.
+LATE_ROW = ("a", get_date(28), 7)
+ADD, REPLACE, REPLACE_PERIODS = (
+    f"--set=data.overlap={rule}" for rule in ("add", "replace", "replace_periods")
+)
+
+
+class SummedDataset:
+    def __init__(self, directory, rows=HISTORY, **data):
+        self.directory, self.location, self.data = directory, directory / "dataset", data
+        table = write_table(directory / "tables/history.csv", rows)
+        prepare_dataset(table, str(self.location), DataConfig(duplicates="sum", **data))
+
+    def append_table(self, name, *options):
+        run_command("prepare", self.directory / name, self.location, "--append", *options)
+
+    def append_file(self, name, rows, *options):
+        write_table(self.directory / name, rows)
+        self.append_table(name, *options)
+
+    def assert_refused(self, pattern, name, rows, *options):
+        pointer = (self.location / "dataset.json").read_bytes()
+        with pytest.raises(InputError, match=pattern):
+            self.append_file(name, rows, *options) if rows else self.append_table(name, *options)
+        assert (self.location / "dataset.json").read_bytes() == pointer
+
+    def assert_rows(self, rows):
+        expected = prepare_rows(self.directory, rows, duplicates="sum", **self.data)
+        assert find_dataset(str(self.location)).digest == expected.digest
+
+
+@pytest.fixture
+def dataset(tmp_path):
+    return SummedDataset(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["tables/history.csv", "other.parquet"])
+@pytest.mark.parametrize(
+    "rows",
+    [build_rows("a", [29, 30]), build_rows(days=range(31)), [LATE_ROW], HISTORY[::-1]],
+    ids=["window", "grown", "late", "reordered"],
+)
+def test_undeclared_overlap_is_refused(dataset, name, rows):
+    dataset.assert_refused(rf"series 'a'.*{name}.*2024-01-\d\d; set data\.overlap", name, rows)
+
+
+def test_rows_without_a_stored_sum_need_no_rule(dataset):
+    parts = [build_rows(days=[day]) for day in (30, 32, 31, -1)] + [build_rows("c", range(30))]
+    for rows in parts:
+        dataset.append_file("day.csv", rows)
+    dataset.assert_rows(HISTORY + [row for rows in parts for row in rows])
+
+
+@pytest.mark.parametrize("options", [[], [REPLACE], [REPLACE_PERIODS]])
+@pytest.mark.parametrize("frequency", ["day", "week"])
+def test_later_rows_are_added_to_the_last_period(tmp_path, frequency, options):
+    dataset = SummedDataset(tmp_path, frequency=frequency)
+    rows = [("a", f"{get_date(30)} 02:{minute}", 5) for minute in (17, 18, 19)]
+    for row in rows:
+        dataset.append_file("shipments.csv", [row], *options)
+    dataset.assert_rows(HISTORY + rows)
+
+
+def test_dataset_remembers_the_rule_until_an_append_changes_it(dataset):
+    dataset.append_file("first.csv", [LATE_ROW], ADD)
+    dataset.append_file("second.csv", [LATE_ROW] * 2)
+    dataset.append_file("day.csv", rows := build_rows(days=[30]), "--set=data.overlap=error")
+    dataset.assert_refused("data.overlap", "third.csv", [LATE_ROW] * 3)
+    dataset.assert_rows(HISTORY + rows + [LATE_ROW] * 3)
+
+
+def test_standing_orders_of_two_depots_are_added_to_one_week(tmp_path):
+    rows = [(name, get_date(day), 9) for day in range(23) for name in "abcd"]
+    dataset = SummedDataset(tmp_path, rows[:-4], frequency="week", overlap="add")
+    dataset.append_file("north.csv", rows[-4:-2])
+    dataset.append_file("south.csv", rows[-2:])
+    dataset.assert_rows(rows)
+
+
+@pytest.mark.parametrize("options", [[], [ADD], [REPLACE], [REPLACE_PERIODS]])
+def test_identical_file_is_skipped_at_any_path(dataset, options):
+    dataset.append_file("copy.csv", HISTORY, *options)
+    write_table(dataset.directory / "tables/day.csv", rows := build_rows(days=[30]))
+    (dataset.directory / "tables").rename(dataset.directory / "moved")
+    for _ in range(2):
+        dataset.append_table("moved", *options)
+        dataset.assert_rows(HISTORY + rows)
+    dataset.assert_refused("same bytes", "copy.csv", None, "--identical-files=error")
+
+
+@pytest.mark.parametrize(("choice", "count"), [("skip", 1), ("add", 2)])
+def test_identical_files_of_one_table_need_one_decision(dataset, choice, count):
+    dataset.append_file("tables/north/day.csv", rows := build_rows(days=[30]), ADD)
+    write_table(dataset.directory / "tables/south/day.csv", rows)
+    dataset.assert_refused(r"south/day\.csv has the same bytes as .*north/day\.csv", "tables", None)
+    for options in [[f"--identical-files={choice}"]] * 2 + [[]]:
+        dataset.append_table("tables", *options)
+        dataset.assert_rows(HISTORY + rows * count)
+
+
+def test_copy_in_the_first_table_is_refused(tmp_path):
+    for name in ("day.csv", "day (1).csv"):
+        write_table(tmp_path / "tables" / name, HISTORY)
+    with pytest.raises(InputError, match="--identical-files"):
+        run_command("prepare", tmp_path / "tables", tmp_path / "out", "--set=data.duplicates=sum")
+
+
+def test_equal_bytes_in_other_partitions_are_other_rows(dataset):
+    rows = [(name, get_date(day), 5) for name in "ab" for day in (30, 31)]
+    for name, date, target in rows * 2:
+        path = f"unique_id={name}/ds={date}/part.csv"
+        write_table(dataset.directory / path, [(target,)], ("y",))
+        dataset.append_table(path)
+    dataset.assert_rows(HISTORY + rows)
+
+
+def test_file_without_targets_is_applied_again(tmp_path):
+    header, data = (*HEADER, "promotion"), {"duplicates": "sum", "future_columns": ("promotion",)}
+    prepare_rows(tmp_path, [(*row, 0) for row in HISTORY], header, **data)
+    digests = []
+    for promotion in (1, 0, 1):
+        table = write_table(tmp_path / "plan.csv", [("a", get_date(30), None, promotion)], header)
+        run_command("prepare", table, tmp_path / "out", "--append")
+        digests.append(find_dataset(str(tmp_path / "out")).digest)
+    assert digests[0] == digests[2] != digests[1]
+
+
+@pytest.mark.parametrize("option", [REPLACE, REPLACE_PERIODS])
+def test_window_that_starts_inside_a_period_replaces_nothing(tmp_path, option):
+    dataset = SummedDataset(tmp_path, frequency="week")
+    for days, monday in ((range(17, 32), "2024-01-15"), (range(14, 24), "2024-01-22")):
+        rows = build_rows(days=days)
+        dataset.assert_refused(f"part of the period of {monday}", "window.csv", rows, option)
+    dataset.append_file("window.csv", build_rows(days=range(14, 32)), option)
+    dataset.assert_rows(build_rows(days=range(32)))
+
+
+def test_replace_option_declares_whole_periods(tmp_path):
+    dataset = SummedDataset(tmp_path, frequency="week")
+    dataset.append_file("correction.csv", [row := ("a", get_date(17), 5)], "--replace")
+    dataset.assert_rows([row, *HISTORY[:14], *HISTORY[21:]])
+
+
+def test_replacement_drops_no_row_of_an_unchanged_file_of_its_table(dataset):
+    write_table(dataset.directory / "tables/late.csv", [LATE_ROW])
+    dataset.assert_refused(r"late\.csv.*would drop rows of .*history\.csv", "tables", None, REPLACE)
+    for options in (["--replace"], ["--replace"], [ADD]):
+        dataset.append_table("tables", *options)
+        dataset.assert_rows([*HISTORY, LATE_ROW])
+
+
+@pytest.mark.usefixtures("small_layout")
+@pytest.mark.parametrize("seed", list_seeds(3, 12))
+def test_random_appends_follow_their_rules(tmp_path, seed):
+    generator, ids = random.Random(seed), [f"lane-{index}" for index in range(9)]
+
+    def draw_rows(ids, days):
+        cells = [(name, get_date(day)) for day in days for name in ids]
+        return [
+            (*cell, generator.randint(-9, 999)) for cell in cells * 2 if generator.random() < 0.5
+        ]
+
+    def sum_rows(rows):
+        sums = Counter()
+        for name, date, target in rows:
+            sums[name, str(date)] += target
+        return sums
+
+    dataset = SummedDataset(tmp_path, rows := [*draw_rows(ids, range(60)), ("a", get_date(0), 0)])
+    expected = sum_rows(rows)
+    for rule in generator.sample(["add", "replace", "replace_periods"] * 2, 6):
+        start = generator.randrange(-5, 55)
+        rows = draw_rows(generator.sample(ids, generator.randint(1, 9)), range(start, start + 25))
+        table, sums = write_table(tmp_path / "window.parquet", rows), sum_rows(rows)
+        if seed % 3 == 2:
+            for stage in SPLIT_STAGES:
+                dataset.append_table("window.parquet", stage, f"--set=data.overlap={rule}")
+        else:
+            options = PrepareOptions(appends=True, memory_limit=seed % 3 * 200)
+            prepare_dataset(table, str(dataset.location), DataConfig(overlap=rule), options)
+        dates = [date for _, date in sums]
+        for cell in expected:
+            is_cleared = rule == "replace_periods" and min(dates) <= cell[1] <= max(dates)
+            expected[cell] *= not (is_cleared or (rule == "replace" and cell in sums))
+        expected.update(sums)
+        series = read_series(find_dataset(str(dataset.location)))
+        assert {(n, date): y for n in series for date, y in series[n].items()} == dict(expected)
+
+
+@pytest.mark.parametrize("options", [[], [ADD], ["--identical-files=add"]])
+@pytest.mark.parametrize("field_count", [3, 5], ids=["0.2.0", "0.3.0"])
+def test_file_that_an_earlier_release_summed_is_skipped(dataset, field_count, options):
+    path = f"{dataset.directory}/tables/history.csv#query-ca8f0b26"
+    record = ["history.csv", len(HISTORY), HISTORY_ROW_HASH_SUM, path, [1704067200, 1706572800]]
+    pointer = msgspec.json.decode((pointer_path := dataset.location / "dataset.json").read_bytes())
+    del pointer["last_target_timestamp"]
+    data = msgspec.msgpack.encode([record[:field_count]])
+    pointer["file_lists"] = [write_blob(str(dataset.location), data)]
+    pointer_path.write_bytes(msgspec.json.encode(pointer))
+    dataset.assert_refused("data.overlap", "late.csv", [("a", get_date(29), 1)])
+    dataset.append_file("tables/30.csv", build_rows(days=[30]), "--prune")
+    assert b"#query" not in b"".join(list_files(dataset.location).values())
+    for day in (31, 32):
+        write_table(dataset.directory / f"tables/{day}.csv", build_rows(days=[day]))
+        dataset.append_table("tables", *options)
+    dataset.assert_rows(build_rows(days=range(33)))
+
+
+@pytest.mark.parametrize("options", [[], [ADD], ["--replace"], ["--scan=1/1"]])
+def test_append_to_sums_of_format_1_is_refused(tmp_path, options):
+    """Release 0.1.0 summed build_rows("a", range(70)) by week."""
+    location = shutil.copytree(Path(__file__).parent / "format_1_weeks", tmp_path / "out")
+    old, table = find_dataset(str(location)), tmp_path / "table.csv"
+    write_table(table, build_rows("a", range(77)))
+    with pytest.raises(InputError, match=r"format 1.*without --append"):
+        run_command("prepare", table, location, "--append", *options)
+    assert find_dataset(str(location)).digest == old.digest
+    run_command(
+        "prepare", table, location, "--set=data.duplicates=sum", "--set=data.frequency=week"
+    )
+    states = (f"{location}@{old.digest}", str(location))
+    assert [len(read_series(find_dataset(state))["a"]) for state in states] == [10, 11]
