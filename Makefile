@@ -1,6 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/python -m pip install --quiet --no-compile --disable-pip-version-check
+PARALLEL_PYTEST = $(BIN)/pytest --dist=loadscope --save-durations=.venv/$@-durations.json
 NATIVE_SOURCES := $(wildcard src/gradcode/_native/*.c src/gradcode/_native/*.h)
 # The release that the tests are run with.
 TORCH ?= torch==2.13.0
@@ -11,18 +12,31 @@ MINIMUM_TESTS := tests/data tests/deploy tests/transport tests/cli/test_deployme
 SANITIZED := build/sanitized
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
 
-.PHONY: demo test test-long test-minimum simulate search-forgery search-slowdown fuzz lint compare-peers install
+.PHONY: demo test test-long test-realtime test-compute test-minimum update-durations
+.PHONY: install-all simulate search-forgery search-slowdown fuzz lint compare-peers install
 
 demo: install
 	rm -rf runs/demo
 	$(BIN)/gradcode train --output-dir runs/demo
 
 test: lint
-	$(BIN)/pytest --numprocesses=$$(nproc) --maxprocesses=8 --dist=loadfile
+	$(PARALLEL_PYTEST) --numprocesses=$$(nproc) --maxprocesses=16
 
-# A long test runs a cluster with real timeouts, so each one gets about four cores.
-test-long: .venv/.examples-installed .venv/.peers-installed
-	$(BIN)/pytest -m long --numprocesses=$$(( ($$(nproc) + 3) / 4 )) --dist=worksteal --durations=20
+test-long: test-realtime test-compute
+
+# These run clusters with real timeouts, so each test has four cores of its own.
+test-realtime: .venv/.examples-installed .venv/.peers-installed
+	$(PARALLEL_PYTEST) -m 'long and not compute' --numprocesses=$$(( ($$(nproc) + 3) / 4 )) \
+		--cores-per-worker=4
+
+test-compute: .venv/.examples-installed .venv/.peers-installed
+	$(PARALLEL_PYTEST) -m 'long and compute' --numprocesses=$$(nproc) --maxprocesses=8
+
+# Updates the order of the tests from the last run of the three targets above.
+update-durations:
+	$(BIN)/python -c 'import json, sys; print(json.dumps({key: value for path in sys.argv[1:] \
+		for key, value in json.load(open(path)).items()}, indent=0, sort_keys=True))' \
+		.venv/*-durations.json > tests/plugins/durations.json
 
 # Installs the lowest release that pyproject.toml allows of each dependency, except PyTorch.
 test-minimum:
@@ -65,6 +79,11 @@ compare-peers: .venv/.peers-installed
 	$(BIN)/python benchmarks/compare_peers.py
 
 install: .venv/.installed
+
+# One call of pip, which compiles the kernels once.
+install-all: | $(BIN)/python
+	$(PIP_INSTALL) --editable '.[dev,examples,peers]' '$(TORCH)'
+	touch .venv/.installed .venv/.dev-installed .venv/.examples-installed .venv/.peers-installed
 
 $(BIN)/python:
 	$(PYTHON) -m venv .venv

@@ -9,8 +9,3 @@ def isolate_block_cache(tmp_path_factory):
     with pytest.MonkeyPatch.context() as environment:
         environment.setenv(DIRECTORY_VARIABLE, str(tmp_path_factory.mktemp("block-cache")))
         yield
-
-
-def pytest_collection_modifyitems(items):
-    """Start the recorded fault runs first. They take minutes each, and would otherwise end last."""
-    items.sort(key=lambda item: item.path.parent.name != "history")
