@@ -114,6 +114,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Storage and leadership
 
+- [Timeouts before a leader's first step](design/inherited-timings.md)
 - [Append latency](design/append-latency.md)
 - [The leader lease](design/leader-lease.md)
 - [The best-placed coordinator leads](design/leader-handover.md)
@@ -619,3 +620,6 @@ Some of these are fixed in part.
 - [Z2: a direct submit during a store outage fails the previous job's validation](bugs/jobs/z2-direct-submit-fails-previous-verdict.md)
 - [Z3: an error of one leader's machine fails a queued job](bugs/jobs/z3-leader-error-fails-queued-job.md)
 - [Z5: a resume's disk check asks for up to two snapshots too much](bugs/jobs/z5-resume-counts-snapshots-twice.md)
+- [S4: an old join test set the timeouts of a new leader](bugs/protocol/s4-old-join-test-delays-failover.md)
+- [S5: a replaced site stayed in the groups of other sites](bugs/protocol/s5-replaced-site-stays-remote.md)
+- [S14: a worker that never finished a shard was shown as active](bugs/monitoring/s14-abandoned-shards-hide-slow-worker.md)

@@ -107,6 +107,16 @@ def test_stalled_job_has_no_rate_and_its_reason_is_recorded():
     ]
 
 
+def test_stalled_first_step_is_not_shown_as_a_wait_for_workers():
+    observer = JobObserver(Timeline(), 0)
+    status = create_live_status(0, waiting=True, activity="waiting for workers: 1 of 2 have joined")
+    for now in (0, 20):
+        observer.observe_status(status, [], now)
+    observer.observe_status(status := create_live_status(0), [], 30)
+    shown = observer.extend_status(status, 30)
+    assert (shown.activity, shown.stalled_seconds) == ("computing", 30)
+
+
 def test_coordinator_fault_is_recorded_once_and_only_if_it_lasts():
     entries, observer = [], JobObserver(Timeline(), 0)
     states = "FUFFUUUUUUUUUUUF"

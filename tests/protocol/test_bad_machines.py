@@ -206,7 +206,7 @@ def run_with_invalid_parts(kind, colluder_count):
     [("signature", 1), ("size", 1), ("header", 1), ("point", 1), ("point", 2)],
 )
 def test_unprovable_invalid_parts_delay_three_steps_at_most(kind, colluder_count):
-    """Each delay costs one point. With forgiveness, the third one starts the probation."""
+    """Each delay costs one point. With the decay, the third one starts the probation."""
     simulation = run_with_invalid_parts(kind, colluder_count)
     counts = [commit.record.metrics.event_counts for commit in simulation.history.commits]
     assert 1 <= sum("replaced_senders" in count for count in counts) <= 3

@@ -1,9 +1,11 @@
 """What a new leader relies on to plan at once."""
 
 from dataclasses import replace
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
+from msgspec import structs
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     THREE_SITES,
@@ -21,6 +23,7 @@ from simulation.schedule import Fault
 
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.protocol.messages import (
+    Probe,
     SyncReply,
 )
 
@@ -80,3 +83,22 @@ def test_a_deposed_leader_that_still_sends_saves_nothing():
     simulation = run_schedule(replace(THREE_SITES, step_count=6, faults=(fault,)))
     terms = [commit.record.term for commit in simulation.history.commits]
     assert terms == sorted(terms) and terms[2:] == [2] * 4
+
+
+def test_a_new_leader_ignores_the_times_of_old_join_tests():
+    def send_slow_probe(send, name, message, *payload):
+        is_probe = isinstance(message, Probe)
+        send(name, structs.replace(message, seconds=30.0) if is_probe else message, *payload)
+
+    simulation = Simulation(replace(WITH_RELAYS, step_count=12))
+    simulation.run_until_saved(6)
+    for worker in map(simulation.clients.get, simulation.schedule.worker_names):
+        worker.send = partial(send_slow_probe, worker.send)
+    fail_over(simulation)
+    started_at = simulation.clock.now
+    # Only a timeout ends the wait for these terms, since none of their cohort arrives.
+    for name in simulation.schedule.relay_names:
+        simulation.inject_fault(Fault("withhold", 0, "plan", (name,), 2.0, message_type="Term"))
+    simulation.run_until_saved(9)
+    assert simulation.clock.now - started_at < 10
+    finish_simulation(simulation)

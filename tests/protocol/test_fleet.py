@@ -98,3 +98,12 @@ def test_only_a_slow_worker_is_called_slow_while_the_median_rises():
     (message,) = messages
     seconds, median = map(float, re.findall(r"([\d.]+) s\b", message))
     assert message.startswith("worker-7 is slow") and seconds > 2 * median
+
+
+def test_one_late_shard_does_not_make_a_worker_slow(fleet, event_kinds):
+    member = join_worker(fleet)
+    fleet.timings.task.add_sample(1.0)
+    for now, seconds in enumerate([1.4] * 20 + [10.0, 1.4]):
+        fleet.record_task_time(member, seconds, now)
+        assert fleet.get_state(member, now) == ("active", "")
+    assert event_kinds == []

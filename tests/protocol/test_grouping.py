@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import pytest
 from protocol.protocol_fixtures import create_identity
 
 from gradcode.protocol.leader.fleet import Member
@@ -92,3 +93,21 @@ def test_a_fleet_with_just_enough_workers_fills_every_group():
     groups = assign({}, members)
     groups[next(key for key in groups if groups[key] == 0)] = 1
     assert count_sizes(assign(groups, members), members) == [4] * GROUP_COUNT
+
+
+@pytest.mark.parametrize("arrival_size", [1, 7, 160])
+def test_groups_return_to_a_site_that_is_replaced_by_new_machines(arrival_size):
+    def assign_fleet(groups, members):
+        return assign_groups(groups, members, set(members), 30, HOLDER_COUNT, 0)
+
+    members = create_members(480, site_count=3)
+    fleet = [member for member in members if member.identity.site != "site-0"]
+    groups = assign_fleet(assign_fleet({}, members), fleet)
+    replacements = [create_member(f"replacement-{index}") for index in range(160)]
+    for start in range(0, len(replacements), arrival_size):
+        fleet += replacements[start : start + arrival_size]
+        groups = assign_fleet(groups, fleet)
+        assert assign_fleet(groups, fleet) == groups
+    sites = [Counter(m.identity.site for m in fleet if groups[m.group_key] == g) for g in range(30)]
+    assert sum(counts.total() - max(counts.values()) for counts in sites) <= 24
+    assert min(count_sizes(groups, fleet)) >= 13

@@ -10,6 +10,7 @@ from gradcode.jobs.timeline import MAX_GONE_NODE_COUNT, Timeline, TimelineEntry
 from gradcode.monitoring.hangs import HangDetector
 from gradcode.monitoring.profile import add_profiles
 from gradcode.protocol.leader.pipeline import OUTAGE_PREFIX
+from gradcode.protocol.leader.status import JOIN_WAIT_PREFIX
 from gradcode.schema.profile import StepProfile
 from gradcode.schema.status import (
     HEALTHY_STATES,
@@ -167,12 +168,12 @@ class JobObserver:
         if status.steps_per_hour:
             timeout = max(STALL_INTERVAL_COUNT * 3600 / status.steps_per_hour, MIN_STALL_SECONDS)
         if (self._stall is None and seconds > timeout) or self._has_new_reason(status):
-            self._stall = status.waiting, status.activity
+            self._stall = _has_lasting_reason(status), status.activity
             self._events.append(("stall", status.activity))
 
     def _has_new_reason(self, status: ClusterStatus) -> bool:
         """Return whether status explains a stall that was reported without its cause."""
-        if self._stall is None or not status.waiting:
+        if self._stall is None or not _has_lasting_reason(status):
             return False
         has_reason, activity = self._stall
         return not has_reason or (
@@ -254,3 +255,8 @@ def _remove_measurements(node: NodeStatus, is_lagging: bool) -> NodeStatus:
 
 def _mark_gone(node: NodeStatus) -> NodeStatus:
     return replace(node, state="gone", detail="not connected to the leader")
+
+
+def _has_lasting_reason(status: ClusterStatus) -> bool:
+    """The wait for workers ends with the first plan; other waits last through retries."""
+    return status.waiting and not status.activity.startswith(JOIN_WAIT_PREFIX)

@@ -44,9 +44,7 @@ class ProbeResult:
 
 def compute_probe(job: JobResources, weights: FloatArray, scales: FloatArray) -> ProbeResult:
     """Compute shard 0 of version 1 from the initial weights, or raise GradcodeError."""
-    started_at = time.monotonic()
     result = job.compute_shard(weights, 1, 0, scales)
-    seconds = time.monotonic() - started_at
     if isinstance(result, ShardFailure) and result.kind == "overflow":  # As a step does.
         with suppress(NonFiniteGradient):
             larger_scales = job.numerics.enlarge_scales(scales, result.overflow_segments)
@@ -56,7 +54,9 @@ def compute_probe(job: JobResources, weights: FloatArray, scales: FloatArray) ->
         raise error_type(f"shard 0 of version 1: {result.detail}")
     # Quantization hides nearly every difference in the last bits.
     gradient = np.empty_like(weights)
+    started_at = time.monotonic()  # The first computation also waited for the inputs' download.
     job.task.compute_gradient(weights, job.task.load_batch(1, 0), gradient)
+    seconds = time.monotonic() - started_at
     checks = {
         RELEASE_CHECK: RELEASE_DIGEST,
         **(job.task.describe_platform() if isinstance(job.task, PlatformDependentTask) else {}),

@@ -60,6 +60,7 @@ class Timings:
     """The leader's medians over the fleet and the last steps."""
 
     def __init__(self) -> None:
+        self.inherited_step_seconds = 0.0  # What an earlier leader measured, if any did.
         self.probe = RollingMedian(64, 0.0)  # A shard of the join test, as the workers report it.
         self.step = RollingMedian(15, 0.0)  # From a plan to its sum.
         self.task = RollingMedian(512, 0.0)  # Between two reports of a worker that has tasks.
@@ -68,7 +69,7 @@ class Timings:
     @property
     def step_seconds(self) -> float:
         estimate = max(INITIAL_STEP_SECONDS, STEP_SECONDS_PER_PROBE * self.probe.seconds)
-        return self.step.seconds or estimate
+        return self.step.seconds or self.inherited_step_seconds or estimate
 
     @property
     def task_seconds(self) -> float:

@@ -5,7 +5,7 @@ from math import inf
 from typing import NamedTuple
 
 PROBATION_POINTS, MAX_POINTS = 2.0, 12.0
-POINTS_FORGIVEN_PER_VERSION = 0.03
+POINT_DECAY_PER_VERSION = 0.03
 MAX_PROBATION_SECONDS = 600.0
 
 
@@ -81,15 +81,15 @@ class ProbationPolicy:
         """Return whether an offense of name is remembered, although no probation is running."""
         return self._points.get(name, 0) > 0 and not self.find_probation(name, now)
 
-    def pardon_name(self, name: str) -> None:
+    def clear_penalties(self, name: str) -> None:
         self._points.pop(name, None)
         self._probations.pop(name, None)
 
-    def forgive_points(self, now: float) -> None:
+    def decay_points(self, now: float) -> None:
         """Call once per version."""
         self._probations = {n: item for n, item in self._probations.items() if item.ends_at > now}
         self._points = {
-            name: points - POINTS_FORGIVEN_PER_VERSION * (name not in self._probations)
+            name: points - POINT_DECAY_PER_VERSION * (name not in self._probations)
             for name, points in self._points.items()
             if points > 0
         }

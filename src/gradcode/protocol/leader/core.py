@@ -123,8 +123,8 @@ class LeaderCore:
             if context.version > start.saved.state.version:
                 self._disputes.discard_save(context)
         self._initial_readmission_count = len(control.latest.readmissions)
-        self._pardons: set[Readmission] = set()
-        self._pardoned_contexts: dict[str, StepContext] = {}  # Of unprovable lies, by signer.
+        self._applied_readmissions: set[Readmission] = set()
+        self._cleared_contexts: dict[str, StepContext] = {}  # Of unprovable lies, by signer.
         parts = (self.fleet, self._scheduler, self._recomputer, self._disputes)
         services = Services(environment, start.job, name, *parts)
         self.pipeline = Pipeline(
@@ -158,14 +158,14 @@ class LeaderCore:
             self._dismiss_node(exclusion)
             return
         for readmission in self._list_new_readmissions(identity.name):
-            if readmission not in self._pardons:
-                self._pardons.add(readmission)
-                self.fleet.policy.pardon_name(identity.name)
+            if readmission not in self._applied_readmissions:
+                self._applied_readmissions.add(readmission)
+                self.fleet.policy.clear_penalties(identity.name)
         self._remove_member(identity.name)
         member = self.fleet.add_member(identity, address)
         self._environment.send(member.name, self._redacted_offer if address else self._first_offer)
         if address is None:
-            self.pipeline.planner.greet_worker(member)
+            self.pipeline.planner.send_initial_directory(member)
 
     def handle_leave(self, name: str) -> None:
         if self.fleet.get_member(name):
@@ -237,7 +237,7 @@ class LeaderCore:
             pipeline.advance()
             are_saved = self._are_verdicts_saved()
             self._disputes.advance(pipeline.saved.state.version, self._saved_weights, are_saved)
-            self._pardon_unjudged_signers()
+            self._clear_unjudged_probations()
         self._scheduler.send_assignments(pipeline.live_steps)
 
     # Frames.
@@ -412,17 +412,17 @@ class LeaderCore:
             for item in self._control.latest.readmissions
         )
 
-    def _pardon_unjudged_signers(self) -> None:
+    def _clear_unjudged_probations(self) -> None:
         """A liar on probation gets no task, and so would never sign a lie that can be proven.
 
-        Each name is pardoned for one step of a term, which bounds the cost of repeated lies.
+        Each name is cleared for one step of a term, which bounds the cost of repeated lies.
         """
         policy, now = self.fleet.policy, self._environment.get_time()
         for name, context in self._disputes.take_unjudged_signers().items():
             probation = policy.find_probation(name, now)
             is_contradicted = probation and probation.reason == Offense.CONTRADICTED.value[0]
-            if is_contradicted and self._pardoned_contexts.setdefault(name, context) == context:
-                policy.pardon_name(name)
+            if is_contradicted and self._cleared_contexts.setdefault(name, context) == context:
+                policy.clear_penalties(name)
 
     def _apply_verdicts(self) -> None:
         """The only way to an exclusion. Verdicts that end during one write share the next."""
@@ -480,13 +480,13 @@ class LeaderCore:
                     step.verifier.trusted.add(dispute.shards[0])
             for statement in dispute.statements:
                 probation = self.fleet.policy.find_probation(statement.signer.name, now)
-                is_guilty = any(proof.statement is statement for proof in verdict.proofs)
+                has_proof = any(proof.statement is statement for proof in verdict.proofs)
                 if (
                     probation
                     and probation.reason == Offense.CONTRADICTED.value[0]
-                    and not is_guilty
+                    and not has_proof
                 ):
-                    self.fleet.policy.pardon_name(statement.signer.name)
+                    self.fleet.policy.clear_penalties(statement.signer.name)
 
     def _announce_exclusions(self, exclusions: dict[str, Exclusion]) -> None:
         for name, exclusion in exclusions.items():

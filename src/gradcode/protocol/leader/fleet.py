@@ -16,6 +16,7 @@ from gradcode.schema.status import NodeState
 # A worker is shown as slow from the first multiple of the median task time, until the second.
 SLOW_FACTOR, RECOVERED_FACTOR = 2.5, 1.8
 SPEED_SAMPLE_WEIGHT = 0.2
+SLOW_ABANDONED_COUNT = 8  # Also after this many cancelled tasks in a row, which give no sample.
 STORE_DELAY_SECONDS = 15.0  # For how long a reported delay of the dataset's store is shown.
 STORE_DELAY_REASON = "the dataset's store has delayed its reads"
 # A worker reports a read that has taken circuit_breaker.DELAY_SECONDS, which is less than this.
@@ -48,6 +49,8 @@ class Member:
         self.has_synced = False
         self.unacknowledged_since: float | None = None  # The first plan that it has not answered.
         self.relative_seconds = 1.0  # A moving average of its task times over the median.
+        self.last_relative_seconds = 1.0
+        self.abandoned_count = 0  # Since it finished a task: those cancelled after the median time.
         self.is_slow = False
         self.directory: tuple[RelayAddress, ...] = ()
         self.step_bytes = 0  # A relay's last report.
@@ -114,16 +117,29 @@ class Fleet:
             self._add_event(kind, message)
 
     def record_task_time(self, member: Member, seconds: float, now: float) -> None:
-        median, was_slow = self.timings.task.seconds, member.is_slow
+        """One task alone never makes a worker slow, and two normal ones end that state."""
+        median, member.abandoned_count = self.timings.task.seconds, 0
         if median and now >= member.store_delay_until:
-            error = min(seconds / median, 3 * SLOW_FACTOR) - member.relative_seconds
-            member.relative_seconds += SPEED_SAMPLE_WEIGHT * error
-            member.is_slow = member.relative_seconds > (
-                RECOVERED_FACTOR if was_slow else SLOW_FACTOR
-            )
-            if member.is_slow and not was_slow:
-                message = f"{member.name} is slow: {self._describe_speed(member)}"
-                self._report_incident(member, "slow", message, now)
+            samples = member.last_relative_seconds, min(seconds / median, 3 * SLOW_FACTOR)
+            member.last_relative_seconds = samples[1]
+            member.relative_seconds += SPEED_SAMPLE_WEIGHT * (samples[1] - member.relative_seconds)
+            if max(samples) <= RECOVERED_FACTOR:
+                member.is_slow = False
+            elif min(samples) > RECOVERED_FACTOR and member.relative_seconds > SLOW_FACTOR:
+                self._mark_slow(member, now)
+
+    def record_abandoned_task(self, member: Member, seconds: float, now: float) -> None:
+        """The task was cancelled after seconds, because other workers had finished it."""
+        if 0 < self.timings.task.seconds < seconds and now >= member.store_delay_until:
+            member.abandoned_count += 1
+            if member.abandoned_count >= SLOW_ABANDONED_COUNT:
+                self._mark_slow(member, now)
+
+    def _mark_slow(self, member: Member, now: float) -> None:
+        if not member.is_slow:
+            member.is_slow = True
+            message = f"{member.name} is slow: {self._describe_speed(member)}"
+            self._report_incident(member, "slow", message, now)
 
     def penalize(self, name: str, offense: Offense, now: float) -> None:
         probation = self.policy.record_offense(name, offense, self.timings.step_seconds, now)
@@ -139,12 +155,12 @@ class Fleet:
     def record_exclusion(self, now: float) -> None:
         """Limit the probation of the relays that may have added the excluded worker's parts."""
         for name in self._relay_faults.remove_untraced_relays():
-            self.policy.pardon_name(name)
+            self.policy.clear_penalties(name)
             self.penalize(name, Offense.LATE_TRACE, now)
 
-    def forgive_points(self, now: float) -> None:
-        self.policy.forgive_points(now)
-        self.merge_policy.forgive_points(now)
+    def decay_points(self, now: float) -> None:
+        self.policy.decay_points(now)
+        self.merge_policy.decay_points(now)
 
     def is_reachable(self, name: str) -> bool:
         is_known = name in self.workers or name in self.relays or name in self.owner_versions
@@ -192,7 +208,8 @@ class Fleet:
 
     def get_task_seconds(self, member: Member) -> float | None:
         median = self.timings.task.seconds
-        return member.relative_seconds * median if median and member.has_synced else None
+        is_known = median and member.has_synced and member.abandoned_count < SLOW_ABANDONED_COUNT
+        return member.relative_seconds * median if is_known else None
 
     def _is_tested(self, relay_name: str) -> bool:
         worker = self.workers.get(relay_name.removesuffix(HOSTED_RELAY_SUFFIX))
@@ -200,6 +217,8 @@ class Fleet:
 
     def _describe_speed(self, member: Member) -> str:
         median = self.timings.task_seconds
+        if (count := member.abandoned_count) >= SLOW_ABANDONED_COUNT:
+            return f"it finished none of its last {count} shards; the median is {median:.3f} s"
         seconds = member.relative_seconds * median
         return f"{seconds:.3f} s a shard or more; the median is {median:.3f} s"
 

@@ -1,6 +1,6 @@
 """The persistent assignment of workers to groups."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence, Set
 
 from gradcode.common.hashing import derive_seed
@@ -9,6 +9,8 @@ from gradcode.protocol.leader.fleet import Member, find_majority_site
 # A group is refilled only below this fraction of the mean size, so a reconnection moves no worker.
 REFILL_FRACTION = 0.8
 MIN_ABSENT_COUNT = 1024
+# All groups are drawn again if that returns more than this share of the workers to their own site.
+REDRAW_FRACTION, MIN_REDRAW_COUNT = 0.05, 2
 
 
 def _interleave_hosts(members: Sequence[Member]) -> list[Member]:
@@ -22,7 +24,34 @@ def _interleave_hosts(members: Sequence[Member]) -> list[Member]:
     return sorted(members, key=keys.__getitem__)
 
 
+def _count_remote_members(groups: dict[str, int], members: Set[Member]) -> int:
+    """Return how many of members are outside the majority site of their group."""
+    sites: defaultdict[int, Counter[str]] = defaultdict(Counter)
+    for member in members:
+        sites[groups[member.group_key]][member.identity.site] += 1
+    return sum(counts.total() - max(counts.values()) for counts in sites.values())
+
+
 def assign_groups(
+    groups: dict[str, int],
+    present: Sequence[Member],
+    usable: Set[Member],
+    group_count: int,
+    holder_count: int,
+    seed: int,
+) -> dict[str, int]:
+    """Return the updated groups, or a new draw if far fewer of its messages cross between sites."""
+    result = _update_groups(groups, present, usable, group_count, holder_count, seed)
+    excess_count = _count_remote_members(result, usable)
+    excess_count -= max(int(REDRAW_FRACTION * len(usable)), MIN_REDRAW_COUNT)
+    if excess_count > 0:
+        redrawn = _update_groups({}, present, usable, group_count, holder_count, seed)
+        if _count_remote_members(redrawn, usable) < excess_count:
+            return result | redrawn
+    return result
+
+
+def _update_groups(
     groups: dict[str, int],
     present: Sequence[Member],
     usable: Set[Member],

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from gradcode.common.formatting import truncate_message
 from gradcode.common.spans import record_span
+from gradcode.protocol.health.timing_note import TimingNote
 from gradcode.protocol.leader.attempt import Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.correction import Accusations, get_trace_timeout
@@ -68,6 +69,8 @@ class Pipeline:
         self.is_started = self.is_committing = self.is_ended = False
         self.wait_reason: str | None = None
         self._scale_note = ScaleSearchNote(self._environment, numerics.spec.job_id, notes)
+        self._timing_note = TimingNote(self._environment, self.record, notes)
+        services.fleet.timings.inherited_step_seconds = self._timing_note.step_seconds
         self._histories: defaultdict[int, VersionHistory] = defaultdict(VersionHistory)
         for offset in range(MAX_UNSAVED_STEPS) if term > 1 else ():  # Those of an earlier leader.
             self._histories[saved.state.version + 1 + offset].attempt_count = 1
@@ -172,6 +175,7 @@ class Pipeline:
         step.advance(owned, weights, is_parent_final, self._control.latest.exclusions.__contains__)
         if not was_reported and "upload" in step.milestones:
             self._services.fleet.timings.step.add_sample(step.get_unhedged_seconds())
+            self._timing_note.record_step_seconds(self._services.fleet.timings.step_seconds)
             step.routes.record_late_merges()
         if index == 0 and self.is_committing:
             return
@@ -373,7 +377,7 @@ class Pipeline:
         if "corrections" in record.metrics.event_counts:
             message = f"version {record.version} was saved after a wrong sum had been corrected"
             self._add_event("correction", record.version, message)
-        self._services.fleet.forgive_points(self._environment.get_time())
+        self._services.fleet.decay_points(self._environment.get_time())
         del self._histories[record.version]
         self._retire_step(self.steps[0], is_saved=True)
 

@@ -128,7 +128,7 @@ class Planner:
             relays = self._fleet.select_relays(site, now, is_joining=True)
             self._send_directory(site, relays[:count])
 
-    def greet_worker(self, member: Member) -> None:
+    def send_initial_directory(self, member: Member) -> None:
         """Send the relays of its site, from which a joining worker downloads the job's inputs."""
         member.directory = self._directories.get(member.identity.site, ())
         self._environment.send(member.name, RelayDirectory(member.directory))

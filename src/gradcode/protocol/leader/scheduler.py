@@ -397,6 +397,8 @@ class Scheduler:
             step.penalized.add(name)
             self._fleet.record_task_time(queue.member, now - queue.busy_since, now)
             self._fleet.penalize(name, Offense.LATE_TASK, now)
+        elif entry is queue.entries[0]:
+            self._fleet.record_abandoned_task(queue.member, now - queue.busy_since, now)
         self._remove_task(queue, entry)
         if queue.is_overdue:  # Its next task is timed afresh.
             queue.is_overdue, queue.busy_since = False, now

@@ -5,6 +5,8 @@ from gradcode.protocol.leader.pipeline import Pipeline
 from gradcode.schema.records import ControlState
 from gradcode.schema.status import NodeStatus
 
+JOIN_WAIT_PREFIX = "waiting for workers"
+
 
 def get_steps_per_hour(pipeline: Pipeline) -> float | None:
     records = pipeline.recent_records
@@ -34,7 +36,7 @@ def describe_activity(pipeline: Pipeline, fleet: Fleet) -> tuple[str, bool]:
     if not pipeline.is_started:
         joined_count = len(fleet.list_compatible_workers())
         expected_count = pipeline.record.expected_worker_count
-        return f"waiting for workers: {joined_count} of {expected_count} have joined", True
+        return f"{JOIN_WAIT_PREFIX}: {joined_count} of {expected_count} have joined", True
     if pipeline.wait_reason:
         return f"version {version} is waiting: {pipeline.wait_reason}", True
     if not pipeline.steps:
