@@ -65,7 +65,8 @@ def test_the_loss_of_40_percent_of_a_site_and_its_relays_is_as_short(options, ma
 def test_a_slow_update_causes_no_refusal_and_leaves_out_only_workers_without_weights(factor):
     simulation = start_fleet(worker_count=160, step_count=12)
     simulation.update_delay_seconds = 0.07 * factor
-    run_until_planned(simulation, simulation.leader.core.pipeline.steps[-1].version + 1)
+    delayed_version = simulation.leader.core.pipeline.steps[-1].version + 1
+    run_until_planned(simulation, delayed_version)
     simulation.clock.call_later(0.1, lambda: setattr(simulation, "update_delay_seconds", 0))
     ready_names = set()
     for version in range(simulation.leader.core.pipeline.steps[-1].version + 1, 21):
@@ -73,7 +74,8 @@ def test_a_slow_update_causes_no_refusal_and_leaves_out_only_workers_without_wei
         ready_names = {
             name
             for name in simulation.schedule.worker_names
-            if any(step.is_acknowledged for step in simulation.clients[name].core.steps.values())
+            for step in simulation.clients[name].core.steps.values()
+            if step.is_acknowledged and step.version >= delayed_version
         }
     finish_simulation(simulation)
     assert list_events(simulation, "probation") == []
