@@ -101,6 +101,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Declared rules for overlapping files, HTTP tables, edge periods and omitted zeros](design/declared-ingest-rules.md)
 - [Dataset format 1 and prepare](design/dataset-format.md)
 - [Dataset format 2, and a parallel prepare](design/dataset-format-2.md)
+- [Writes to a dataset's store](design/store-writes.md)
 - [Batches that reuse their blocks](design/batch-reads.md)
 
 ### PyTorch
@@ -208,7 +209,7 @@ Some of these are fixed in part.
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
 - [torch4-5: hard-example mining with class weights keeps the untrained model's divisor (open)](bugs/pytorch/torch4-5-hard-example-mining-keeps-initial-divisor.md)
 - [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
-- [V8: a saved model could not be exported without its dataset (open in part)](bugs/storage/v8-export-needs-dataset.md)
+- [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict (open)](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)
@@ -217,7 +218,10 @@ Some of these are fixed in part.
 - [X6a: a parameter whose grad is None got a zero gradient (open in part)](bugs/pytorch/x6a-unused-parameter-gets-zero-gradient.md)
 - [Y11: class weights were normalized for each shard (open in part)](bugs/pytorch/y11-class-weights-per-shard.md)
 - [Y12: a resume accepted a changed data file (open in part)](bugs/pytorch/y12-resume-accepts-changed-data.md)
-- [Z1: a 403 for provenance.json drops a warm start's exclusions (open in part)](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
+- [Z1: a 403 for provenance.json drops a warm start's exclusions](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
+- [E2: a truncated PUT empties the pointer or a committed blob](bugs/data/e2-truncated-put-empties-object.md)
+- [E4: concurrent appends lose rows if the commit's condition is dropped](bugs/data/e4-dropped-commit-condition.md)
+- [E5: a prune expands wildcards](bugs/data/e5-prune-expands-wildcards.md)
 - [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
 
 ### Fixed or refuted

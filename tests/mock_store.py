@@ -52,9 +52,15 @@ class _Handler(BaseHTTPRequestHandler):
 
     def _put_file(self, path, body):
         self.server.on_write(path)
+        for name in self.server.ignored_headers:
+            del self.headers[name]
+        body = b"" if self.server.is_body_lost(path) else body
+        checksum = base64.b64encode(hashlib.md5(body).digest()).decode()
         etag = _compute_etag(path.read_bytes()) if path.is_file() else None
         if self.headers["If-Match"] not in (None, etag) or (self.headers["If-None-Match"] and etag):
             self._respond(412, code="PreconditionFailed")
+        elif self.headers["Content-MD5"] not in (None, checksum):
+            self._respond(400, code="BadDigest")
         else:
             write_atomically(path, body)
             self._respond(200, b"")
@@ -84,6 +90,8 @@ class MockStore(ThreadingHTTPServer):
         self.requested_paths = []
         self.on_request = lambda: None
         self.on_write = lambda path: None
+        self.ignored_headers = []  # Of a PUT.
+        self.is_body_lost = lambda path: False  # SeaweedFS then stores an empty object.
         self.on_client_request = lambda client_port: self.on_request()
         user_information = f"{USER}:{PASSWORD}@" * requires_password
         self.url = f"http://{user_information}127.0.0.1:{self.server_address[1]}"

@@ -126,7 +126,13 @@ def test_append_waits_for_an_interrupted_prune(tmp_path, monkeypatch):
     def interrupt_command():
         raise KeyboardInterrupt
 
-    intercept_first_call(monkeypatch, type(fsspec.filesystem("memory")), "rm", interrupt_command)
+    intercept_first_call(
+        monkeypatch,
+        type(fsspec.filesystem("memory")),
+        "rm_file",
+        interrupt_command,
+        lambda _, path: "/blobs/" in path,
+    )
     with pytest.raises(KeyboardInterrupt):
         append_day(tmp_path, location, "c", "--prune")
     clock = SimpleNamespace(monotonic=lambda: sum(delays), sleep=delays.append)

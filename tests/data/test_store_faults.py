@@ -205,12 +205,8 @@ def test_only_a_quick_failure_of_a_read_is_retried(monkeypatch, read_seconds, ex
         (None, 404),
         (401, 404),
         (403, 404),
-        pytest.param(
-            *(403, 403),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="403 can also mean a deleted file"
-            ),
-        ),
+        (403, 403),
+        (None, 403),
     ],
 )
 def test_warm_start_inherits_the_exclusions_or_fails(

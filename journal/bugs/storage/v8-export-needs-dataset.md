@@ -1,4 +1,4 @@
-# V8: a saved model could not be exported without its dataset (open in part)
+# V8: a saved model could not be exported without its dataset
 
 - **Found by:** independent test of the documented limits.
 - **How it showed:** `export` and `read_weights` failed after `prepare --prune` or a move.
@@ -12,6 +12,8 @@
   `tests/cli/test_concurrent_operators.py`.
 - **Cost:** One trial export in a submission whose dataset is not uploaded, and the disk space of
   the copy; not measured.
-- **Still open:** If the dataset of such a job is gone before that, its series ids are stored nowhere, so no
-  fix is possible. A stopped `train` run has no leader, and gets the copy only at a resume.
-- **Expected failure:** `cli/test_offline_reads.py::test_job_of_revision_3_is_exported_without_its_dataset`.
+- **Prune:** a stopped run of 0.2.0 has no copy, so `--prune` retains the states of earlier releases
+  ([design](../../design/store-writes.md)). Test:
+  `data/test_store_writes.py::test_prune_retains_the_states_of_an_earlier_release`.
+- **Limit:** if the user deletes the dataset of such a job, its series ids are stored nowhere
+  (the expected failure of `cli/test_offline_reads.py::test_job_of_revision_3_is_exported_without_its_dataset`).

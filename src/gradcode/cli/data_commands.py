@@ -81,6 +81,17 @@ def add_commands(subparsers: Subparsers) -> None:
         help="delete the blobs of earlier states of DATASET, which earlier jobs need for replay",
     )
     parser.add_argument(
+        "--prune-all",
+        action="store_true",
+        help="as --prune, including blobs that the export of a job of 0.2.0 or earlier may need",
+    )
+    parser.add_argument(
+        "--single-writer",
+        action="store_true",
+        help="declare that only one prepare of DATASET runs at a time, so that its store need not "
+        "enforce conditional writes; DATASET remembers it",
+    )
+    parser.add_argument(
         "--replace",
         action="store_true",
         help='with --append and data.duplicates = "sum": replace stored sums, do not add to them',
@@ -183,7 +194,9 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
         replaces_values=arguments.replace,
         identical_files=arguments.identical_files,
         memory_limit=arguments.memory_mb and arguments.memory_mb * 10**6,
-        prunes_blobs=arguments.prune,
+        prunes_blobs=arguments.prune or arguments.prune_all,
+        prunes_retained=arguments.prune_all,
+        has_single_writer=arguments.single_writer,
         is_parallel_stage=bool(arguments.scan or arguments.write),
         explicit_keys=settings.explicit_keys,
     )
@@ -211,7 +224,7 @@ def run_prepare(arguments: argparse.Namespace) -> int:
     with _convert_storage_errors(arguments.dataset):
         if (prepared := _run_stages(arguments)) is None:
             return ExitStatus.DONE
-    if arguments.prune:
+    if arguments.prune or arguments.prune_all:
         print(f"Deleted {prepared.pruned_blob_count:,} unreferenced blobs.")
     print(describe_table(prepared))
     for covariate in prepared.dataset.manifest.static_covariates:

@@ -30,10 +30,10 @@ from gradcode.schema.job import JobSpec, choose_code, create_job_spec, raise_sig
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.stores.blobs import (
+    find_file,
     has_remote_dataset,
     is_remote_location,
     open_input_reader,
-    read_file,
 )
 from gradcode.tasks.forecast_model import DESCRIPTION_FILE, TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.registry import list_blobs, prepare_inputs
@@ -142,10 +142,8 @@ def read_warm_start_provenance(config: JobConfig) -> Provenance | None:
         return None
     location = location.removesuffix(f"/{WEIGHTS_FILE}")
     name = TORCH_DESCRIPTION_FILE if config.model.factory else DESCRIPTION_FILE
-    for directory in (location, f"{location}/model"):
-        if read_file(directory, name) is not None:
-            return read_provenance(directory)
-    return None
+    found = find_file([location, f"{location}/model"], name)
+    return read_provenance(found[0]) if found else None
 
 
 def create_job_record(

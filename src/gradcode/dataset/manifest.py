@@ -79,6 +79,10 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     last_converted_time: int | None = None  # Of the last target that format 1 stored.
     prune_id: str = ""  # Changes whenever blobs are deleted.
     is_pruning: bool = False
+    # The chunks of the list of digests that only --prune-all deletes. None: release 0.3.0 or
+    # earlier wrote to the location, and no prune has made the list yet.
+    retained_blob_list: tuple[str, ...] | None = None
+    has_single_writer: bool = False  # Declared by --single-writer.
     # Digest prefixes of the blobs that an unfinished prune may delete at any later time.
     pending_deletions: tuple[str, ...] = ()
     # False if release 0.2.0 or earlier began the dataset: conventions lacks its data.time_format.

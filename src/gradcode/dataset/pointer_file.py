@@ -13,27 +13,32 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
-from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from gradcode.common.atomic_files import create_parents
+from gradcode.dataset.groups import split_digests
 from gradcode.dataset.manifest import POINTER_FILE, Pointer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.stores.blobs import (
     PROTECTED_SUFFIX,
-    call_store,
     convert_to_os_error,
     delete_blobs,
-    is_http_url,
+    delete_file,
+    has_conditional_put,
     is_remote_location,
     list_blob_digests,
     open_blob_reader,
     open_location,
+    put_object,
+    read_chunks,
     read_file,
+    write_chunks,
     write_file,
+    write_immutable_file,
 )
+from gradcode.stores.write_conditions import is_condition_enforced, read_write_condition
 
 logger = logging.getLogger("gradcode.data")
 POINTER_PATTERN = re.compile(rb'\{"format_version":\d+,"manifest":')  # Of a damaged one too.
@@ -85,15 +90,14 @@ def _exclude_other_commits(location: str) -> Iterator[None]:
                 )
         yield
     finally:
-        with suppress(FileNotFoundError):
-            call_store(location, own_name, lambda store, path: store.rm_file(path))
+        delete_file(location, own_name)
 
 
 class PointerFile:
     """The pointer at location, which is replaced only if it is still the one that was read."""
 
-    def __init__(self, location: str, is_expected: bool) -> None:
-        self._location, self._is_expected = location, is_expected
+    def __init__(self, location: str, has_single_writer: bool = False) -> None:
+        self._location, self._has_single_writer = location, has_single_writer
         self._data = self._read_data()
         is_pointer = self.decode_pointer().manifest or POINTER_PATTERN.match(self._data or b"")
         if self._data and not is_pointer:
@@ -105,7 +109,7 @@ class PointerFile:
             self._wait_for_prune()
 
     def _read_data(self) -> bytes | None:
-        return read_file(self._location, POINTER_FILE, self._is_expected)
+        return read_file(self._location, POINTER_FILE)
 
     def _wait_for_prune(self) -> None:
         """A running prune would delete an unreferenced blob that this command writes again."""
@@ -121,45 +125,51 @@ class PointerFile:
             return msgspec.json.decode(self._data or b"", type=Pointer)
         return Pointer(0, "")
 
-    def _read_write_condition(self) -> dict[str, Any]:
-        """Return the options of pipe_file that make it fail if the pointer changes from now on."""
-        if is_http_url(self._location):
-            if self._data is None:
-                return {"headers": {"If-None-Match": "*"}}
-            info = call_store(self._location, POINTER_FILE, lambda store, url: store.info(url))
-            is_strong = info.get("ETag", "").startswith('"')  # A weak ETag never matches.
-            return {"headers": {"If-Match": info["ETag"]}} if is_strong else {}
-        if self._data is None:
-            return {"IfNoneMatch": "*"}
-        info = call_store(self._location, POINTER_FILE, lambda s3, key: s3.info(key, refresh=True))
-        return {"IfMatch": info["ETag"]}
-
     def _check_data(self, data: bytes | None) -> None:
         if data != self._data:
             raise GradcodeError(f"another prepare changed {self._location}; repeat this command")
 
-    def replace_pointer(self, pointer: Pointer) -> None:
+    def _put_conditionally(self, data: bytes, has_single_writer: bool) -> None:
+        location = self._location
+        condition = read_write_condition(location, POINTER_FILE, is_absent=self._data is None)
+        if not (has_single_writer or is_condition_enforced(location, condition)):
+            raise GradcodeError(
+                f"{location} does not enforce If-Match and If-None-Match with strong ETags, or "
+                "aiobotocore is older than 2.16, so concurrent commits could lose rows. Nothing "
+                "was committed. If only one prepare runs at a time, pass --single-writer once"
+            )
+        self._check_data(self._read_data())  # After the ETag, which thus belongs to self._data.
+        try:
+            if not put_object(location, POINTER_FILE, data, condition):
+                raise OSError(f"the store rejected the PUT of {POINTER_FILE} with {condition}")
+        except OSError:
+            # The retry of a write whose response was lost fails its condition.
+            if (stored_data := self._read_data()) != data:
+                self._check_data(stored_data)
+                raise
+
+    def _write_pointer(self, pointer: Pointer) -> None:
         location, data = self._location, msgspec.json.encode(pointer)
-        if not (location.startswith(("s3://", "s3a://")) or is_http_url(location)):
-            is_remote = is_remote_location(location)
-            with _exclude_other_commits(location) if is_remote else nullcontext():
+        if has_conditional_put(location):
+            self._put_conditionally(data, pointer.has_single_writer)
+        else:
+            with (
+                _exclude_other_commits(location) if is_remote_location(location) else nullcontext()
+            ):
                 self._check_data(self._read_data())
                 write_file(location, POINTER_FILE, data)
-        else:
-            condition = self._read_write_condition()
-            self._check_data(self._read_data())  # After the ETag, which thus belongs to self._data.
-            try:
-                call_store(
-                    location,
-                    POINTER_FILE,
-                    lambda store, key: store.pipe_file(key, data, **condition),
-                )
-            except OSError:
-                # The retry of a write whose response was lost fails its condition.
-                if (stored_data := self._read_data()) != data:
-                    self._check_data(stored_data)
-                    raise
         self._data = data
+
+    def replace_pointer(self, pointer: Pointer) -> None:
+        """Commit a new state. The fields that describe the location carry over to it."""
+        old = self.decode_pointer()
+        self._write_pointer(
+            replace(
+                pointer,
+                has_single_writer=self._has_single_writer or old.has_single_writer,
+                retained_blob_list=() if self._data is None else old.retained_blob_list,
+            )
+        )
 
     def protect_blobs(self, list_digests: Callable[[], list[str]]) -> None:
         """Copy those blobs of the next state that a prune, if it is only stalled, will delete."""
@@ -168,21 +178,48 @@ class PointerFile:
             for digest in list_digests():
                 if digest[:DIGEST_PREFIX_LENGTH] in prefixes:
                     path = f"blobs/{digest}{PROTECTED_SUFFIX}"
-                    write_file(self._location, path, read_blob(digest))
+                    write_immutable_file(self._location, path, read_blob(digest))
 
-    def prune_blobs(self, kept_digests: set[str]) -> int:
-        """Delete every blob but kept_digests, and return how many were deleted.
+    def _retain_blobs(self, stored_digests: set[str]) -> set[str]:
+        """Return the blobs that may belong to a state of an earlier release, and their list.
+
+        A job of release 0.2.0 or earlier has no export archive, and its export can read any blob
+        of its state. The first prune after the upgrade records stored_digests as that list.
+        """
+        pointer = self.decode_pointer()
+        if (chunks := pointer.retained_blob_list) is None:
+            new_chunks = write_chunks(
+                self._location, bytes.fromhex("".join(sorted(stored_digests)))
+            )
+            self.protect_blobs(lambda: new_chunks)
+            chunks = tuple(new_chunks)
+            self._write_pointer(replace(pointer, retained_blob_list=chunks))
+        digests = split_digests(read_chunks(open_blob_reader(self._location), list(chunks)))
+        if digests:
+            logger.warning(
+                "Retained the %d blobs that %s had at its first prune after the upgrade: the "
+                "export of a job of 0.2.0 or earlier may need them. --prune-all releases them.",
+                len(digests),
+                self._location,
+            )
+        return {*chunks, *digests}
+
+    def prune_blobs(self, kept_digests: set[str], prunes_retained: bool = False) -> int:
+        """Delete every blob but kept_digests and the retained ones; return how many were deleted.
 
         Each batch changes the pointer, so no command or stage that started earlier can commit.
         """
+        stored_digests = list_blob_digests(self._location)
+        if prunes_retained:
+            self._write_pointer(replace(self.decode_pointer(), retained_blob_list=()))
+        digests = sorted(stored_digests - kept_digests - self._retain_blobs(stored_digests))
         old = self.decode_pointer()
 
         def record_batch(batch: list[str]) -> None:
             pending = {*old.pending_deletions, *(digest[:DIGEST_PREFIX_LENGTH] for digest in batch)}
             pointer = replace(old, prune_id=secrets.token_hex(8), is_pruning=bool(batch))
-            self.replace_pointer(replace(pointer, pending_deletions=tuple(sorted(pending))))
+            self._write_pointer(replace(pointer, pending_deletions=tuple(sorted(pending))))
 
-        digests = sorted(list_blob_digests(self._location) - kept_digests)
         for start in range(0, len(digests), PRUNE_BATCH_SIZE):
             record_batch(batch := digests[start : start + PRUNE_BATCH_SIZE])
             delete_blobs(self._location, batch)

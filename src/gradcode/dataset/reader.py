@@ -33,7 +33,14 @@ from gradcode.errors import InputError, StoreUnavailable
 from gradcode.schema.config import DataConfig
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader, FloatArray
-from gradcode.stores.blobs import has_remote_dataset, is_http_url, open_blob_reader, read_file
+from gradcode.stores.blobs import (
+    ReadDenied,
+    has_remote_dataset,
+    is_http_url,
+    is_readable_file,
+    open_blob_reader,
+    read_file,
+)
 from gradcode.stores.cache import BoundedCache
 
 __all__ = [
@@ -163,10 +170,10 @@ def list_uploaded_blobs(digest: str | None, inputs: JobInputs, read_blob: BlobRe
     return Dataset(digest, read_blob).list_blobs()
 
 
-def read_pointer(location: str, is_expected: bool = False) -> Pointer | None:
+def read_pointer(location: str) -> Pointer | None:
     if is_http_url(location) and "?" in location:  # A signed URL names one file.
         return None
-    if (data := read_file(location, POINTER_FILE, is_expected)) is None:
+    if (data := read_file(location, POINTER_FILE)) is None:
         return None
     return decode_document(data, Pointer, f"{location}/{POINTER_FILE}", DATASET_FORMAT_VERSION)
 
@@ -184,7 +191,13 @@ def find_dataset(path: str) -> Dataset | None:
     """
     location, digest = split_state(path)
     if digest is None:
-        if (pointer := read_pointer(location)) is None:
+        try:
+            pointer = read_pointer(location)
+        except ReadDenied:
+            if is_readable_file(location):  # A file cannot contain a pointer.
+                return None
+            raise
+        if pointer is None:
             return None
         digest = pointer.manifest
     try:

@@ -92,6 +92,8 @@ class PrepareOptions(Struct, frozen=True):
     frequency: Frequency | None = None  # The interval and the slots that the table must have.
     expects_appends: bool = True  # False: the longest blocks, whatever the number of groups.
     prunes_blobs: bool = False  # Of earlier states, after the commit.
+    prunes_retained: bool = False  # Also the blobs of Pointer.retained_blob_list.
+    has_single_writer: bool = False  # The store need not enforce conditional writes.
     is_parallel_stage: bool = False  # --scan or --write, beside the other parts of that stage.
     explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
@@ -183,7 +185,7 @@ class Preparation:
         self._base_times: TimeSummary | None = None
         self.base = None
         if options.appends:
-            if read_pointer(location, is_expected=True) is None:
+            if read_pointer(location) is None:
                 raise InputError(f"--append needs a prepared dataset at {location}")
             self.base = Dataset(self.old_pointer.manifest, open_blob_reader(location))
             config = _merge_append_config(self.base, config, options)
@@ -212,7 +214,7 @@ class Preparation:
             if self.options.expects_appends and not is_remote_location(self.location):
                 lock = lock_dataset(self.location, is_exclusive=not self.options.is_parallel_stage)
                 self._resources.enter_context(lock)
-            self._pointer_file = PointerFile(self.location, is_expected=self.options.appends)
+            self._pointer_file = PointerFile(self.location, self.options.has_single_writer)
         return self._pointer_file
 
     @property
@@ -477,7 +479,7 @@ class Preparation:
         pointer_file.replace_pointer(pointer)
         if not self.options.prunes_blobs:
             return prepared
-        count = pointer_file.prune_blobs(set(prepared.list_blobs()))
+        count = pointer_file.prune_blobs(set(prepared.list_blobs()), self.options.prunes_retained)
         return replace(prepared, pruned_blob_count=count)
 
 

@@ -23,6 +23,7 @@ from gradcode.ingest.table_scan import (
 )
 from gradcode.stores.blobs import (
     convert_to_os_error,
+    delete_files,
     is_remote_location,
     open_location,
     read_file,
@@ -62,9 +63,7 @@ def _read_results(
 ) -> list[Result]:
     results = []
     for number in range(1, count + 1):
-        data = read_file(
-            preparation.location, f"{PARTS_DIRECTORY}/{stage}-{number}-of-{count}", is_expected=True
-        )
+        data = read_file(preparation.location, f"{PARTS_DIRECTORY}/{stage}-{number}-of-{count}")
         file = None if data is None else msgspec.msgpack.decode(data, type=_StageFile[msgspec.Raw])
         if file is None or file.inputs_digest != inputs_digest:
             raise InputError(
@@ -80,7 +79,9 @@ def _delete_results(location: str) -> None:
     with convert_to_os_error(location):
         filesystem.invalidate_cache()
         paths = filesystem.ls(directory := f"{root}/{PARTS_DIRECTORY}", detail=False)
-        filesystem.rm(result_paths := list(filter(_RESULT_PATH.search, paths)))
+        matches = filter(None, map(_RESULT_PATH.search, paths))
+        result_paths = [PARTS_DIRECTORY + match[0] for match in matches]
+        delete_files(location, result_paths)
         if len(result_paths) == len(paths) and not is_remote_location(location):
             filesystem.rmdir(directory)
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from gradcode.common.atomic_files import create_parents
-from gradcode.stores.blobs import convert_to_os_error, open_location, write_file
+from gradcode.stores.blobs import convert_to_os_error, open_location, write_immutable_file
 
 
 class BlobBatch:
@@ -29,7 +29,8 @@ class BlobBatch:
         """Return True if in doubt, since the caller may delete a blob that it found absent."""
         try:
             with convert_to_os_error(self._directory):
-                self._filesystem.info(f"{self._directory}/{digest}")
+                # Over HTTP, info raises FileNotFoundError for every failure.
+                self._filesystem.cat_file(f"{self._directory}/{digest}", start=0, end=1)
         except OSError as error:
             return not isinstance(error, FileNotFoundError)
         return True
@@ -38,7 +39,7 @@ class BlobBatch:
         """No two threads may write the same digest."""
         path = f"{self._directory}/{digest}"
         if not self._is_local:
-            write_file(self._location, f"blobs/{digest}", data)
+            write_immutable_file(self._location, f"blobs/{digest}", data)
             return
         temporary_path, view = f"{self._directory}/.{digest}.{self._suffix}", memoryview(data)
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT, 0o666)

@@ -1,11 +1,15 @@
 """Content-addressed blobs at LOCATION/blobs/DIGEST, in a directory or at an fsspec URL."""
 
+import base64
 import errno
+import hashlib
 import math
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,6 +27,8 @@ RETRY_DELAYS_SECONDS = (0.0, 0.05)  # An object store fails single requests in n
 MAX_RETRIED_READ_SECONDS = 3.0  # A slower failure includes the retries of the store's client.
 OBJECT_STORE_SCHEMES = ("s3", "s3a", "gs", "gcs")
 MIN_RENEWAL_INTERVAL_SECONDS = 1.0
+DELETE_THREAD_COUNT = 16
+MAX_PUT_SIZE = 5 << 30  # Of S3. The parts of a multipart upload would have no Content-MD5.
 PROTECTED_SUFFIX = ".protected"  # Of the copy of a blob that a stalled prune may still delete.
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _renewal_times: dict[type, float] = {}  # By the class of a file system.
@@ -30,8 +36,16 @@ _renewal_times: dict[type, float] = {}  # By the class of a file system.
 Result = TypeVar("Result")
 
 
+class ReadDenied(StoreUnavailable):
+    """The store answered 403, which does not tell whether the file exists."""
+
+
 def is_http_url(location: str) -> bool:
     return location.startswith(("http://", "https://"))
+
+
+def has_conditional_put(location: str) -> bool:
+    return is_http_url(location) or location.startswith(("s3://", "s3a://"))
 
 
 @contextmanager
@@ -90,15 +104,6 @@ def _may_be_absent(error: OSError, location: str) -> bool:
     code = response.get("Error", {}).get("Code") if isinstance(response, dict) else "403"
     is_denied = isinstance(error, PermissionError) and code in ("AccessDenied", "403")
     return is_denied and is_remote_location(location)
-
-
-def _hides_absent_files(location: str, relative_path: str) -> bool:
-    """Return whether the store also denies a file beside relative_path that does not exist."""
-    try:
-        call_store(location, f"{relative_path}.absent", lambda store, path: store.cat_file(path))
-    except OSError as error:
-        return _may_be_absent(error, location)
-    return False
 
 
 def call_store(
@@ -225,16 +230,63 @@ def create_store_error(inputs: JobInputs, error: OSError) -> StoreUnavailable:
     )
 
 
+def _get_http_status(error: Exception) -> int | None:
+    response = getattr(error.__cause__, "response", None) or {}  # Of botocore.
+    return response.get("ResponseMetadata", {}).get(
+        "HTTPStatusCode", getattr(error, "status", None)
+    )
+
+
+def put_object(
+    location: str, relative_path: str, data: bytes, condition: dict[str, str] | None = None
+) -> bool:
+    """Send a PUT to S3 or an HTTP server. Return False if it rejects the headers in condition.
+
+    Without Content-MD5, SeaweedFS stores an empty object if the connection ends before the body.
+    """
+    checksum = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+    headers = {"Content-MD5": checksum, **(condition or {})}
+
+    def send_request(filesystem: Any, path: str) -> bool:
+        try:
+            if is_http_url(location):
+                filesystem.pipe_file(path, data, headers=headers)
+            else:
+                parameters = {name.replace("-", ""): value for name, value in headers.items()}
+                filesystem.pipe_file(path, data, chunksize=MAX_PUT_SIZE, **parameters)
+        except Exception as error:
+            # S3 answers 409 to a conditional write that races with another write.
+            rejections = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.CONFLICT)
+            if condition and _get_http_status(error) in rejections:
+                return False
+            raise
+        return True
+
+    return call_store(location, relative_path, send_request)
+
+
 def write_file(location: str, relative_path: str, data: Buffer) -> None:
     """Write a durable file that readers see either whole or not at all."""
     from fsspec.implementations.local import LocalFileSystem
 
     filesystem, root = open_location(location)
-    path = f"{root}/{relative_path}"
     if isinstance(filesystem, LocalFileSystem):
-        write_atomically(Path(path), data)
-    else:  # An object store's PUT is atomic.
+        write_atomically(Path(f"{root}/{relative_path}"), data)
+    elif has_conditional_put(location):
+        put_object(location, relative_path, bytes(data))
+    else:
         call_store(location, relative_path, lambda store, key: store.pipe_file(key, bytes(data)))
+
+
+def write_immutable_file(location: str, relative_path: str, data: Buffer) -> None:
+    """As write_file, but a remote file that exists is replaced only if it differs from data."""
+    if is_remote_location(location):
+        data, condition = bytes(data), {"If-None-Match": "*"}
+        if has_conditional_put(location) and put_object(location, relative_path, data, condition):
+            return
+        if read_file(location, relative_path) == data:
+            return
+    write_file(location, relative_path, data)
 
 
 def write_blob(location: str, data: Buffer) -> str:
@@ -243,7 +295,7 @@ def write_blob(location: str, data: Buffer) -> str:
     if size > MAX_BLOB_SIZE:
         raise ValueError(f"blob of {size} bytes exceeds MAX_BLOB_SIZE = {MAX_BLOB_SIZE}")
     digest = compute_digest(data)
-    write_file(location, f"blobs/{digest}", data)
+    write_immutable_file(location, f"blobs/{digest}", data)
     return digest
 
 
@@ -255,10 +307,18 @@ def list_blob_digests(location: str) -> set[str]:
         return set(filter(_DIGEST_PATTERN.fullmatch, names))
 
 
+def delete_file(location: str, relative_path: str) -> None:
+    with suppress(FileNotFoundError):  # fsspec's rm would expand wildcards in location.
+        call_store(location, relative_path, lambda store, path: store.rm_file(path))
+
+
+def delete_files(location: str, relative_paths: Iterable[str]) -> None:
+    with ThreadPoolExecutor(DELETE_THREAD_COUNT if is_remote_location(location) else 1) as executor:
+        list(executor.map(partial(delete_file, location), relative_paths))
+
+
 def delete_blobs(location: str, digests: Iterable[str]) -> None:
-    filesystem, root = open_location(location)
-    with convert_to_os_error(location):
-        filesystem.rm([f"{root}/blobs/{digest}" for digest in digests])
+    delete_files(location, (f"blobs/{digest}" for digest in digests))
 
 
 def write_chunks(location: str, data: Buffer) -> list[str]:
@@ -275,29 +335,37 @@ def read_chunks(read_blob: BlobReader, digests: list[str]) -> bytes:
     return b"".join(map(read_blob, digests))
 
 
-def read_file(location: str, relative_path: str, is_expected: bool = False) -> bytes | None:
-    """Return the content of a file under location, or None if there is no such file.
-
-    A store that denies access to absent files does not tell whether the file exists. That gives
-    None as well, unless is_expected. Set it wherever None would be reported as bad input.
-    """
+def read_file(location: str, relative_path: str) -> bytes | None:
+    """Return the content of a file under location, or None if the store reports it absent."""
     try:
         data: bytes = call_store(location, relative_path, lambda store, path: store.cat_file(path))
     except (FileNotFoundError, NotADirectoryError):
         return None
     except OSError as error:
-        may_be_absent = not is_expected and _may_be_absent(error, location)
-        if may_be_absent and _hides_absent_files(location, relative_path):
-            return None
-        error_type = InputError if is_path_error(error) else StoreUnavailable
-        raise error_type(f"cannot read {relative_path} at {location}: {error}") from error
+        message = f"cannot read {relative_path} at {location}: {error}"
+        if _may_be_absent(error, location):
+            raise ReadDenied(
+                f"{message}. For an absent file the store must answer 404, which on S3 needs the "
+                "permission s3:ListBucket"
+            ) from error
+        raise (InputError if is_path_error(error) else StoreUnavailable)(message) from error
     return data
 
 
+def is_readable_file(location: str) -> bool:
+    filesystem, path = open_location(location)
+    return not location.endswith("/") and bool(filesystem.isfile(path))
+
+
 def find_file(directories: Sequence[str], name: str) -> tuple[str, bytes] | None:
-    """Return the first of directories that has the file name, and the content of that file."""
-    for is_expected in (False, True):
-        for directory in directories:
-            if (data := read_file(directory, name, is_expected)) is not None:
+    """Return the one of directories that has the file name, and the content of that file."""
+    denial = None
+    for directory in directories:
+        try:
+            if (data := read_file(directory, name)) is not None:
                 return directory, data
+        except ReadDenied as error:
+            denial = denial or error
+    if denial:
+        raise denial
     return None

@@ -10,7 +10,7 @@ from gradcode.dataset.windows import Windows
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import FloatArray
-from gradcode.stores.blobs import find_file, read_file, write_file
+from gradcode.stores.blobs import ReadDenied, find_file, read_file, write_file
 from gradcode.tasks.forecaster.features import (
     MIN_RELATIVE_SCALE,
     FeatureSpec,
@@ -85,7 +85,12 @@ def save_model(model: ForecastModel, location: str) -> None:
 def is_torch_export(location: str) -> bool:
     """Return whether location is the export, or the run directory, of a PyTorch model."""
     directories = (location, f"{location}/model")
-    return any(read_file(path, TORCH_DESCRIPTION_FILE) is not None for path in directories)
+    try:
+        return find_file(directories, TORCH_DESCRIPTION_FILE) is not None
+    except ReadDenied:
+        if find_file(directories, DESCRIPTION_FILE):
+            return False
+        raise
 
 
 def load_model(location: str) -> ForecastModel:
@@ -101,7 +106,7 @@ def load_model(location: str) -> ForecastModel:
     description = decode_document(data, ModelDescription, path, COVARIATE_EFFECTS_VERSION)
     network = Network(description.architecture)
     path = f"{directory}/{WEIGHTS_FILE}"
-    if (content := read_file(directory, WEIGHTS_FILE, is_expected=True)) is None:
+    if (content := read_file(directory, WEIGHTS_FILE)) is None:
         raise InputError(f"{path} does not exist")
     try:
         matrices = safetensors.numpy.load(content)

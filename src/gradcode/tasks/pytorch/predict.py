@@ -70,7 +70,7 @@ def load_torch_forecaster(location: str) -> ForecastModel:
         raise InputError(f"{location} is not the export of a PyTorch model that uses history")
     files = {}
     for path in (description.file_name, *description.module_files):
-        if (source := read_file(export.directory, path, is_expected=True)) is None:
+        if (source := read_file(export.directory, path)) is None:
             raise InputError(f"{export.directory}/{path} does not exist")
         files[path] = source
     source = files.pop(description.file_name)
