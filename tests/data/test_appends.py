@@ -114,7 +114,7 @@ def test_random_files_and_appends_equal_the_whole_table(tmp_path, small_layout, 
     assert sum(map(len, series.values())) == len({row[:2] for row in rows})
 
     config, location = (
-        DataConfig(duplicates=duplicates, overlap="add", **COLUMNS),
+        DataConfig(duplicates=duplicates, overlap="add", missing="mask", **COLUMNS),
         tmp_path / "appended",
     )
     tables = []

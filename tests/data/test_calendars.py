@@ -267,7 +267,8 @@ def test_calendar_that_no_forecast_would_continue_is_refused(tmp_path, name):
     with pytest.raises(InputError, match=r"[Ss]et data\.frequency"):
         prepare_rows(tmp_path, rows)
     frequency = "hour" if "hours" in name else "day"
-    assert prepare_rows(tmp_path, rows, frequency=frequency).manifest.target_count == len(rows)
+    dataset = prepare_rows(tmp_path, rows, frequency=frequency, missing="mask")
+    assert dataset.manifest.target_count == len(rows)
 
 
 @pytest.mark.parametrize(
@@ -371,7 +372,8 @@ def test_absent_dates_without_a_rule_are_accepted(tmp_path, has_row):
 def test_intermittent_series_is_daily(tmp_path, density):
     generator = random.Random(0)
     days = [day for day in range(600) if generator.random() < density]
-    assert str(prepare_rows(tmp_path, build_rows("a", days)).manifest.frequency) == "1 day"
+    dataset = prepare_rows(tmp_path, build_rows("a", days), missing="mask")
+    assert str(dataset.manifest.frequency) == "1 day"
 
 
 @pytest.mark.parametrize(

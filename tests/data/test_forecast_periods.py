@@ -72,9 +72,11 @@ def test_incomplete_quarter_of_series_that_report_on_consecutive_days_is_left_ou
     assert list(series["a"])[-1] == "2025-10-01"
 
 
-def get_quarter_range(tmp_path, dates):
+def get_quarter_range(tmp_path, dates, **data):
     rows = [("a", date, 1) for date in dates]
-    series = read_series(prepare_rows(tmp_path, rows, frequency="quarter", duplicates="sum"))
+    series = read_series(
+        prepare_rows(tmp_path, rows, frequency="quarter", duplicates="sum", **data)
+    )
     return min(series["a"]), max(series["a"])
 
 
@@ -102,7 +104,9 @@ def test_only_whole_quarters_of_rows_on_some_days_of_the_month_count(
         and first_date <= str(date) <= last_date
         and (date.year, date.month) != (2025, 9)
     ]
-    assert get_quarter_range(tmp_path, dates) == expected_range
+    assert get_quarter_range(tmp_path, dates)[1] == "2026-07-01"
+    declared = {"first_complete": first_date, "last_complete": last_date}
+    assert get_quarter_range(tmp_path, dates, **declared) == expected_range
 
 
 def test_absent_fortnight_hides_no_incomplete_quarter(tmp_path):
@@ -110,12 +114,49 @@ def test_absent_fortnight_hides_no_incomplete_quarter(tmp_path):
     assert get_quarter_range(tmp_path, map(get_date, days))[1] == "2026-07-01"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cycle gives the next date")
 def test_quarter_that_lacks_one_irregular_date_is_left_out(tmp_path):
     """The rows are on the 1st and 3rd Monday of each month."""
     dates = [date for date in THREE_YEARS if date.weekday() == 0 and (date.day - 1) // 7 in (0, 2)]
     dates = [date for date in dates if (date.year, date.month) != (2025, 9)]
     assert get_quarter_range(tmp_path, dates[:-1])[1] == "2026-07-01"
+
+
+def build_shipments(days):
+    """Each day has two shipments, at hours that no cycle of a week or less gives."""
+    return [("a", f"{get_date(d)} {h + d * d % 11:02}:15", 1) for d in days for h in (1, 12)]
+
+
+def test_declared_whole_days_count_in_appends_and_forecasts(tmp_path, capsys, caplog):
+    data = {"frequency": "day", "duplicates": "sum"}
+    prepare_rows(tmp_path, build_shipments(range(54)), **data)
+    assert max(read_series(append_rows(tmp_path, build_shipments([54, 55])))["a"]) == "2024-02-24"
+    message = "2024-02-25 is incomplete and left out (see data.last_complete)"
+    assert message in capsys.readouterr().out
+    table = write_csv(tmp_path / "all.csv", build_shipments(range(56)))
+    assert forecast_table(tmp_path / "undeclared", table, **data)["a"][0]["ds"] == "2024-02-25"
+    assert message in caplog.text
+    data["last_complete"] = "day"
+    assert forecast_table(tmp_path, table, **data)["a"][0]["ds"] == "2024-02-26"
+    prepare_rows(tmp_path, build_shipments(range(54)), **data)
+    assert max(read_series(append_rows(tmp_path, build_shipments([54, 55])))["a"]) == "2024-02-25"
+
+
+def test_declared_date_does_not_cover_a_later_period(tmp_path):
+    data = {"frequency": "month", "duplicates": "sum", "last_complete": "2024-02-29"}
+    assert len(read_series(prepare_rows(tmp_path, build_rows("a", range(55)), **data))["a"]) == 2
+    assert len(read_series(append_rows(tmp_path, build_rows("a", range(60, 90))))["a"]) == 2
+    assert len(read_series(append_rows(tmp_path, build_rows("a", [90])))["a"]) == 3
+
+
+def test_short_table_counts_only_its_whole_periods(tmp_path):
+    data = {"frequency": "week", "duplicates": "sum"}
+    assert read_series(prepare_rows(tmp_path, build_rows("a", range(9)), **data)) == {
+        "a": {"2024-01-01": 21}
+    }
+    with pytest.raises(InputError, match=r"no whole week.*data\.first_complete"):
+        prepare_rows(tmp_path, build_rows("a", range(2, 9)), **data)
+    with pytest.raises(InputError, match="'2024-02-30' is neither a date"):
+        prepare_rows(tmp_path, build_rows("a"), last_complete="2024-02-30", **data)
 
 
 @pytest.mark.parametrize("missing", ["mask", "zero"])
@@ -172,7 +213,7 @@ def test_job_of_an_earlier_release_resumes_with_its_incomplete_quarter(tmp_path,
     table = write_csv(tmp_path / "table.csv", build_rows("a", range(0, 1130, 14)))
     data = {"frequency": "quarter", "duplicates": "sum", "horizon": 2}
     with monkeypatch.context() as patch:
-        patch.setattr("gradcode.calendars.time_range._ends_before_next_row", lambda *_: False)
+        patch.setattr("gradcode.ingest.prepare.find_incomplete_periods", lambda *_: (None, None))
         spec = create_spec(tmp_path / "run", table, revision=3, **data)
     assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest
 

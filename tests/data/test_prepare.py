@@ -93,7 +93,8 @@ def test_single_shipments_are_aggregated_by_day(tmp_path):
     ]
     with pytest.raises(InputError, match=r"not evenly spaced.*data\.frequency"):
         prepare_rows(tmp_path, rows)
-    dataset = prepare_rows(tmp_path, rows, frequency="day", duplicates="sum", missing="zero")
+    data = {"duplicates": "sum", "missing": "zero", "first_complete": "day", "last_complete": "day"}
+    dataset = prepare_rows(tmp_path, rows, frequency="day", **data)
     assert read_series(dataset) == {"a": {"2024-01-01": 3, "2024-01-02": 0, "2024-01-03": 4}}
 
 

@@ -165,7 +165,7 @@ def _infer_grid(summary: TimeSummary) -> Frequency:
         return _fit_interval(summary, interval, gaps)
     gaps = np.diff(times)
     if grid.unit == "second" and grid.step % DAY and np.mean(gaps == grid.step) < 0.5:
-        if _find_slots(summary, grid):
+        if _find_slots(times, grid):
             return grid
         first, second = times[int(np.argmin(gaps)) :][:2].astype("datetime64[s]")
         raise InputError(
@@ -190,16 +190,22 @@ def find_cycle_slots(periods: IntegerArray, cycle_length: int) -> IntegerArray |
     return slots if density >= 0.7 and (1 - density) ** cycle_count < 0.01 else None
 
 
-def _find_slots(summary: TimeSummary, frequency: Frequency) -> tuple[int, ...]:
+def _find_slots(times: IntegerArray, frequency: Frequency) -> tuple[int, ...]:
     if not (period_count := frequency.weekly_period_count):
         return ()
-    periods = np.unique(frequency.compute_periods(get_clock_times(summary.timestamps)))
+    periods = np.unique(frequency.compute_periods(times))
     slots = find_cycle_slots(periods, period_count)
     if slots is None and period_count % 7 == 0:  # Too short to show a weekly pattern.
         daily_slots = find_cycle_slots(periods, period_count // 7)
         if daily_slots is not None:
             slots = np.add.outer(np.arange(7) * (period_count // 7), daily_slots).reshape(-1)
     return () if slots is None else tuple(slots.tolist())
+
+
+def find_exact_calendar(times: IntegerArray) -> Frequency:
+    """Return the coarsest calendar that has a time step at each of the sorted, distinct times."""
+    grid = _find_common_grid(times)
+    return replace(grid, slots=_find_slots(times, grid) or UNSET)
 
 
 def _add_utc_offset(summary: TimeSummary, frequency: Frequency) -> Frequency:
@@ -240,7 +246,8 @@ def infer_frequency(summary: TimeSummary, config: DataConfig) -> Frequency:
     if config.frequency is None and (utc_grid := _infer_utc_grid(summary)):
         return utc_grid
     grid = NAMED_FREQUENCIES[config.frequency] if config.frequency else _infer_grid(summary)
-    if slots := _find_slots(summary, grid):  # Opening hours follow the local clock.
+    # Opening hours follow the local clock.
+    if slots := _find_slots(get_clock_times(summary.timestamps), grid):
         return replace(grid, slots=slots)
     return _add_utc_offset(summary, grid)
 

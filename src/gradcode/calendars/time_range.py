@@ -1,19 +1,23 @@
 """Finds dates that lie far from all others, and incomplete first and last periods."""
 
+from datetime import date
+
 import numpy as np
 
-from gradcode.calendars.calendar_inference import TimestampError
-from gradcode.calendars.frequency import DAY, WEEK, Frequency, IntegerArray, convert_to_months
-from gradcode.calendars.monthly_rows import lacks_monthly_rows
+from gradcode.calendars.calendar_inference import TimestampError, find_exact_calendar
+from gradcode.calendars.frequency import (
+    DAY,
+    NAMED_FREQUENCIES,
+    Frequency,
+    IntegerArray,
+)
 from gradcode.calendars.timestamps import TimeSummary, convert_to_times, get_clock_times
+from gradcode.errors import InputError, UnsupportedTableError
 from gradcode.schema.config import DataConfig
 
 MIN_OUTLIER_GAP = 60 * DAY
 MIN_OUTLIER_STEPS = 12
 MIN_DATE_COUNT = 8  # Fewer dates show no typical spacing.
-REFERENCE_CYCLE_COUNT = 8
-MIN_REGULAR_FRACTION = 0.9
-MIN_RECURRING_FRACTION = 0.75
 
 
 def check_outliers(summary: TimeSummary, config: DataConfig) -> None:
@@ -43,73 +47,36 @@ def check_outliers(summary: TimeSummary, config: DataConfig) -> None:
             )
 
 
-def _is_cut_short(times: IntegerArray, stop: int, cycle: int) -> bool:
-    """Return whether earlier cycles have times where this one has none: from times[-1] to stop."""
-    lags = cycle * np.arange(1, REFERENCE_CYCLE_COUNT + 1)
-    lags = lags[times[-1] - lags >= times[0]]
-    lows = np.searchsorted(times, times[-1] - lags, side="right")
-    counts = np.searchsorted(times, min(stop, times[-1] + cycle + 1) - lags) - lows
-    # One cycle may have a holiday there.
-    return len(lags) >= 2 and int(np.count_nonzero(counts)) >= len(lags) - (len(lags) >= 6)
+def _find_period_bounds(time: int, frequency: Frequency) -> list[int]:
+    """Return the start and the stop of the period that contains time."""
+    grid = Frequency(frequency.unit, frequency.step, frequency.offset)
+    return list(grid.compute_times(grid.compute_periods(np.array([time])) + np.arange(2)).tolist())
 
 
-def _ends_before_next_row(times: IntegerArray, indices: IntegerArray, stop: int) -> bool:
-    """For rows that are days apart: return whether stop is farther away than any recent gap."""
-    gaps = np.diff(times[indices >= indices[-1] - REFERENCE_CYCLE_COUNT])
-    if len(gaps) < MIN_DATE_COUNT or (np.median(gaps) <= DAY and gaps.max() <= WEEK):
-        return False
-    is_regular = np.mean(gaps == gaps.min()) >= MIN_REGULAR_FRACTION  # The others are missing rows.
-    return bool(stop - times[-1] > (gaps.min() if is_regular and gaps.min() > WEEK else gaps.max()))
+def _parse_declared_bounds(config: DataConfig, key: str, row_time: int) -> list[int]:
+    """Return the bounds of the date that key gives, or of the named period around row_time."""
+    if not (text := getattr(config, key)):
+        return []
+    if text in NAMED_FREQUENCIES:
+        return _find_period_bounds(row_time, NAMED_FREQUENCIES[text])
+    try:
+        start = (date.fromisoformat(text) - date(1970, 1, 1)).days * DAY
+    except ValueError:
+        raise InputError(
+            f"data.{key} = {text!r} is neither a date, such as 2025-10-31, nor one of "
+            + ", ".join(NAMED_FREQUENCIES)
+        ) from None
+    return [start, start + DAY]
 
 
-def _has_cycle(times: IntegerArray, cycle: int) -> bool:
-    """Return whether most recent times are one cycle after another time."""
-    recent_times = times[times >= max(times[0] + cycle, times[-1] - REFERENCE_CYCLE_COUNT * cycle)]
-    recurring_count = np.isin(recent_times - cycle, times).sum()
-    return bool(recurring_count > MIN_RECURRING_FRACTION * len(recent_times))
-
-
-def _choose_cycle(times: IntegerArray, frequency: Frequency) -> int:
-    is_weekly = frequency.unit == "month" or frequency.step >= WEEK or np.ptp(times) >= 3 * WEEK
-    return WEEK if is_weekly else frequency.step
-
-
-def _are_new_rows_cut_short(times: IntegerArray, stop: int, frequency: Frequency) -> bool:
-    """Like _is_cut_short. Without two earlier cycles, the times must reach the period's end."""
-    if len(times) == 1:
-        return bool(stop - times[0] > DAY)
-    if len(np.unique(frequency.compute_indices(times))) == len(times):
-        return False
-    if (is_short := lacks_monthly_rows(times, stop, frequency, 1)) is not None:
-        return is_short
-    if np.ptp(times) >= 2 * (cycle := _choose_cycle(times, frequency)):
-        return _is_cut_short(times, stop, cycle)
-    return bool(stop - times[-1] > np.diff(times).max())
-
-
-def _is_period_cut_short(
-    times: IntegerArray, indices: IntegerArray, bound: int, frequency: Frequency, direction: int
-) -> bool:
-    """bound is the last period's end if direction is 1, and the first one's start if it is -1."""
-
-    def orient_array(values: IntegerArray) -> IntegerArray:
-        return direction * values[::direction]
-
-    def orient_bound(value: int) -> int:
-        return value if direction > 0 else 1 - value
-
-    oriented_times, stop = orient_array(times), orient_bound(bound)
-    is_short = lacks_monthly_rows(oriented_times, stop, frequency, direction)
-    if is_short or _ends_before_next_row(oriented_times, orient_array(indices), stop):
-        return True
-    if np.diff(times).min() >= 28 * DAY:  # Monthly or quarterly rows.
-        months = convert_to_months(times)
-        stop_month = orient_bound(int(convert_to_months(np.array(bound))))
-        return _is_cut_short(orient_array(months), stop_month, int(np.diff(months).min()))
-    cycles = [_choose_cycle(times, frequency)]
-    if frequency.unit == "month" and _has_cycle(oriented_times, 4 * WEEK):
-        cycles.append(4 * WEEK)  # Also that of fortnightly rows.
-    return is_short is None and any(_is_cut_short(oriented_times, stop, cycle) for cycle in cycles)
+def _find_covered_bounds(times: IntegerArray, frequency: Frequency) -> list[int]:
+    """Return the start and the stop of the range in which no further row of times is due."""
+    if len(np.unique(frequency.compute_indices(times))) == len(times):  # Each labels its period.
+        return [_find_period_bounds(times[index], frequency)[index] for index in (0, -1)]
+    calendar = find_exact_calendar(times)
+    indices = calendar.compute_indices(times[[0, -1]]) + np.array([-1, 1])
+    previous_time, next_time = calendar.compute_times(indices).tolist()
+    return [previous_time + 1, next_time]
 
 
 def find_incomplete_periods(
@@ -118,25 +85,26 @@ def find_incomplete_periods(
     config: DataConfig,
     last_converted_time: int | None = None,
 ) -> tuple[int | None, int | None]:
-    """Return the indices of the first and the last period, each if its rows cover only a part.
+    """Return the indices of the first and the last period, each unless the table covers it.
 
     Up to last_converted_time, summary has only the start of each period, as format 1 stored it.
     """
-    if config.frequency is None or config.duplicates != "sum":
+    if not (config.frequency and config.duplicates == "sum" and len(summary.target_timestamps)):
         return None, None
     times = np.unique(convert_to_times(summary.target_timestamps, frequency))
-    indices = frequency.compute_indices(times)
-    period_count = len(np.unique(indices))
-    if period_count < 3:
-        return None, None
-    first, last = int(indices[0]), int(indices[-1])
-    grid = Frequency(frequency.unit, frequency.step, frequency.offset)
-    bounds = grid.compute_times(grid.compute_periods(times[[0, -1]]) + np.array([0, 1]))
-    is_last_short = False
-    if last_converted_time is not None and len(new_times := times[times > last_converted_time]):
-        is_last_short = _are_new_rows_cut_short(new_times, int(bounds[1]), frequency)
-    if period_count == len(times):
-        return None, last if is_last_short else None
-    is_first_short = _is_period_cut_short(times, indices, int(bounds[0]), frequency, -1)
-    is_last_short |= _is_period_cut_short(times, indices, int(bounds[1]), frequency, 1)
-    return first if is_first_short else None, last if is_last_short else None
+    start, stop = _find_covered_bounds(times, frequency)
+    if last_converted_time is not None and times[-1] > last_converted_time:
+        calendar = find_exact_calendar(times[times > last_converted_time])
+        stop = int(calendar.compute_times(calendar.compute_indices(times[-1:]) + 1)[0])
+    start = min([start, *_parse_declared_bounds(config, "first_complete", times[0])])
+    stop = max([stop, *_parse_declared_bounds(config, "last_complete", times[-1])])
+    indices = np.unique(frequency.compute_indices(times))
+    first = int(indices[0]) if start > _find_period_bounds(times[0], frequency)[0] else None
+    last = int(indices[-1]) if stop < _find_period_bounds(times[-1], frequency)[1] else None
+    if {first, last}.issuperset(indices.tolist()):
+        raise UnsupportedTableError(
+            f"the rows from {' to '.join(frequency.format_times(times[[0, -1]]))} cover no whole "
+            f"{config.frequency}; add rows, or set data.first_complete and data.last_complete to "
+            f'"{config.frequency}" if no row is absent'
+        )
+    return first, last

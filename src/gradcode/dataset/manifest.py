@@ -27,8 +27,9 @@ SCHEMA_KEYS = (
     "missing",
     "duplicates",
 )
+COMPLETENESS_KEYS = ("first_complete", "last_complete")
 # The keys of DataConfig that an append inherits from the Pointer, and may change.
-POINTER_KEYS = ("max_gap_days", "overlap")
+POINTER_KEYS = ("max_gap_days", "overlap", *COMPLETENESS_KEYS)
 
 Document = TypeVar("Document")
 
@@ -74,6 +75,9 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     mixed_columns: tuple[int, ...] = ()  # Indices into conventions: some file had another one.
     max_gap_days: int | None = None
     overlap: OverlapRule | None = None
+    first_complete: str | None = None
+    last_complete: str | None = None
+    declares_missing: bool = False  # Whether a command has set data.missing.
     last_target_timestamp: int | None = None  # With data.duplicates = "sum". It is not rounded.
     encoding: str | None = None  # The first data.encoding other than UTF-8.
     last_converted_time: int | None = None  # Of the last target that format 1 stored.

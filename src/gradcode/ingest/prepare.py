@@ -47,6 +47,7 @@ from gradcode.errors import InputError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
+from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.ingest.overlap import (
     REPLACING_RULES,
     OverlapPlan,
@@ -57,7 +58,7 @@ from gradcode.ingest.overlap import (
 )
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
-from gradcode.ingest.sources import is_key_set, merge_dataset_config
+from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_dataset_config
 from gradcode.ingest.table_scan import (
     Part,
     SplitSummary,
@@ -183,7 +184,7 @@ class Preparation:
         self._resources, self.memory_limit = resources, options.choose_memory_limit()
         self._pointer_file: PointerFile | None = None
         self._base_times: TimeSummary | None = None
-        self.base = None
+        self.base, self._declares_missing = None, config.missing is not None
         if options.appends:
             if read_pointer(location) is None:
                 raise InputError(f"--append needs a prepared dataset at {location}")
@@ -193,7 +194,7 @@ class Preparation:
             stored = {key: getattr(self.old_pointer, key) for key in POINTER_KEYS}
             config = replace(config, **{key: getattr(config, key) or stored[key] for key in stored})
             config = _inherit_integer_format(config, self.base.manifest.frequency)
-        self.config = config
+        self.config = config = replace(config, missing=config.missing or "mask")
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
         self.files = list_table_files(table, config, Path(directory), location)
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
@@ -440,6 +441,11 @@ class Preparation:
     ) -> PreparedTable:
         """summary is the result of plan_dataset."""
         pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
+        if not (self.base or self._declares_missing):
+            check_omitted_zeros(dataset, self._table)
+        if self.options.frequency:  # predict prints no description of the dataset.
+            for text in describe_incomplete_periods(dataset):
+                logger.warning("In the table, %s.", text)
         if any(group.has_invisible_characters for part in parts for group in part.groups):
             report_similar_ids(dataset.list_series_ids())
         columns = [
@@ -460,6 +466,9 @@ class Preparation:
             tuple(index for index, column in enumerate(columns) if column.is_mixed),
             self.config.max_gap_days or None,
             self.config.overlap or None,
+            self.config.first_complete or None,
+            self.config.last_complete or None,
+            self._declares_missing or bool(self.base and self.old_pointer.declares_missing),
             target_range.last if target_range else None,
             (self.old_pointer.encoding if self.base else None) or encoding,
             self._find_last_converted_time(),

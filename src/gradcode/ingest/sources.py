@@ -11,8 +11,9 @@ import msgspec
 import numpy as np
 
 from gradcode.dataset.manifest import POINTER_KEYS
-from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset, split_state
+from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset, read_pointer, split_state
 from gradcode.errors import InputError, StoreUnavailable
+from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.schema.config import DataConfig
 
 if TYPE_CHECKING:
@@ -23,7 +24,9 @@ logger = logging.getLogger("gradcode.data")
 
 def is_key_set(config: DataConfig, key: str, explicit_keys: Container[str]) -> bool:
     """explicit_keys has the dotted keys that the user set, possibly to their defaults."""
-    return f"data.{key}" in explicit_keys or getattr(config, key) != getattr(DataConfig(), key)
+    # Jobs of releases up to 0.3.0 store an omitted data.missing as "mask".
+    defaults = (None, "mask") if key == "missing" else (getattr(DataConfig(), key),)
+    return f"data.{key}" in explicit_keys or getattr(config, key) not in defaults
 
 
 def merge_dataset_config(
@@ -56,6 +59,15 @@ def check_explicit_defaults(config: DataConfig, explicit_keys: Container[str]) -
                 merge_dataset_config(dataset, config, explicit_keys)
 
 
+def describe_incomplete_periods(dataset: Dataset) -> list[str]:
+    manifest, texts = dataset.manifest, []
+    for index in manifest.incomplete_indices:
+        [time] = manifest.frequency.format_indices(np.array([index]))
+        key = "data.first_complete" if index < manifest.start else "data.last_complete"
+        texts.append(f"the period of {time} is incomplete and left out (see {key})")
+    return texts
+
+
 def describe_dataset(dataset: Dataset) -> str:
     """Return the series count, the interval, the first and the last date, and what is left out."""
     manifest, frequency = dataset.manifest, dataset.manifest.frequency
@@ -67,9 +79,7 @@ def describe_dataset(dataset: Dataset) -> str:
         f"{manifest.series_count:,} series at an interval of {frequency.describe_calendar()}, "
         f"from {first} to {last}"
     )
-    for time in frequency.format_indices(np.array(manifest.incomplete_indices, np.int64)):
-        text += f"; the period of {time} is incomplete and left out"
-    return text
+    return "; ".join([text, *describe_incomplete_periods(dataset)])
 
 
 def describe_table(prepared: "PreparedTable") -> str:
@@ -85,6 +95,10 @@ def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, 
         if logger.isEnabledFor(logging.INFO):
             logger.info("Read a prepared dataset of %s.", describe_dataset(dataset))
         location = split_state(config.path)[0]
+        if config.missing is None and dataset.manifest.config.missing == "mask":
+            pointer = read_pointer(location)
+            if not (pointer and pointer.declares_missing):
+                check_omitted_zeros(dataset, location, is_prepared=True)
         return dataset, location if "://" in location else str(Path(location).resolve())
 
     from gradcode.ingest.prepare import PrepareOptions, prepare_dataset

@@ -133,7 +133,8 @@ class DataConfig(Section, frozen=True):
     # None: inferred from the times. Otherwise each time is rounded down to its period.
     frequency: Literal["minute", "hour", "day", "week", "month", "quarter", "year"] | None = None
     season_length: Annotated[int, Meta(ge=1, le=2048)] | None = None
-    missing: Literal["mask", "zero"] = "mask"
+    # None: "mask", unless the table appears to omit its zeros (ingest/omitted_zeros.py).
+    missing: Literal["mask", "zero"] | None = None
     duplicates: Literal["error", "sum"] = "error"
     # A strptime format, or "integer" for a time column that counts steps.
     time_format: str | None = None
@@ -143,6 +144,10 @@ class DataConfig(Section, frozen=True):
     max_gap_days: PositiveCount | UnsetType | None = None
     # For appended rows whose series and period have a stored sum. None: the dataset's rule.
     overlap: OverlapRule | UnsetType | None = None
+    # The table has every row from and through these: a date, or the period of its first and its
+    # last target, named as in frequency. None: the dataset's value, or else the table's dates.
+    first_complete: str | UnsetType | None = None
+    last_complete: str | UnsetType | None = None
 
 
 class StorageConfig(Section, frozen=True):

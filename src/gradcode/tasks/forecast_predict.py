@@ -14,11 +14,12 @@ import pyarrow.csv
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.calendars.frequency import DAY, NAMED_FREQUENCIES, Frequency
 from gradcode.common.atomic_files import open_atomically
 from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.forecast_dates import ForecastDates, plan_forecast_dates
 from gradcode.dataset.groups import NO_END
+from gradcode.dataset.manifest import COMPLETENESS_KEYS
 from gradcode.dataset.partial_periods import PartialPeriodEstimator
 from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset
 from gradcode.dataset.windows import WindowReader, Windows, merge_windows
@@ -248,6 +249,8 @@ def predict_table(
     """
     trained, config = model.description.data, config or DataConfig()
     keys = [*SCHEMA_KEYS, *(["time_format"] if trained.time_format == "integer" else [])]
+    # A date describes only the training table.
+    keys += [key for key in COMPLETENESS_KEYS if getattr(trained, key) in NAMED_FREQUENCIES]
     architecture = model.description.architecture
     is_horizon_set = is_key_set(config, "horizon", explicit_keys)
     if is_horizon_set and config.horizon != architecture.features.horizon:
