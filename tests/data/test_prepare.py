@@ -153,3 +153,8 @@ def test_blob_reader_checks_digests(tmp_path):
     (tmp_path / "blobs" / digest).write_bytes(b"changed")
     with pytest.raises(OSError, match="does not match its digest"):
         read_blob(digest)
+
+
+def test_table_has_the_digest_that_release_0_3_0_gave_it(tmp_path):
+    dataset = prepare_rows(tmp_path, build_rows(days=range(30)), duplicates="sum", overlap="add")
+    assert dataset.digest == "f9b72125e83bbe944d8ed8c347ae0c212c92ca8a8c399a3a1b98224e089e7028"

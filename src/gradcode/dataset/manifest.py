@@ -1,6 +1,6 @@
 """The documents at the top of a prepared dataset, and the panels in which it is read."""
 
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -26,6 +26,16 @@ SCHEMA_KEYS = (
     "frequency",
     "missing",
     "duplicates",
+)
+# A manifest also encodes the defaults of these. Any further key would change every digest.
+_DEFAULT_KEYS = (
+    "path",
+    "horizon",
+    "season_length",
+    "time_format",
+    "decimal_mark",
+    "encoding",
+    "max_gap_days",
 )
 COMPLETENESS_KEYS = ("first_complete", "last_complete")
 # The keys of DataConfig that an append inherits from the Pointer, and may change.
@@ -113,6 +123,15 @@ class Panel(Struct, frozen=True):
 
 class _Versioned(Struct):
     format_version: int
+
+
+def create_manifest_config(config: DataConfig) -> DataConfig:
+    values: dict[str, Any] = {
+        key: getattr(config, key) if key in SCHEMA_KEYS else msgspec.UNSET
+        for key in config.__struct_fields__
+        if key not in _DEFAULT_KEYS
+    }
+    return DataConfig(**values)
 
 
 def get_plane_layout(config: DataConfig, frequency: Frequency) -> PlaneLayout:

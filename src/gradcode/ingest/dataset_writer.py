@@ -28,7 +28,7 @@ from gradcode.dataset.groups import (
     read_group,
     read_page,
 )
-from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, SCHEMA_KEYS, Manifest
+from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, Manifest, create_manifest_config
 from gradcode.dataset.reader import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.errors import InputError
 from gradcode.ingest.group_writer import GroupWriter, WriteSettings
@@ -281,7 +281,7 @@ def write_manifest(parts: Sequence[PartSummary], plan: WritePlan) -> Dataset:
     incomplete_indices = (plan.first_incomplete, plan.last_incomplete)
     manifest = Manifest(
         DATASET_FORMAT_VERSION,
-        DataConfig(**{key: getattr(config, key) for key in SCHEMA_KEYS}),
+        create_manifest_config(config),
         plan.frequency,
         tuple(map(fit_static_covariate, config.static_columns, counters)),
         tuple(
