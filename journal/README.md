@@ -175,7 +175,6 @@ Some of these are fixed in part.
 
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
-- [clients3-7: rows on some days of each month gave a wrong last quarter (open in part)](bugs/forecaster/clients3-7-staggered-rows-misjudge-last-quarter.md)
 - [clients4-8: one slow validation batch makes the leader resign (open)](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
 - [clients-17: a lane that reopened was forecast as zero (open in part)](bugs/forecaster/clients-17-reopened-lane-is-forecast-as-zero.md)
 - [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level (open)](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
@@ -312,6 +311,7 @@ Some of these are fixed in part.
 - [clients3-4: over HTTP, removed rows were read, and a file with two links was read twice](bugs/data/clients3-4-http-table-is-read-twice.md)
 - [clients3-5: the gate scored the previous model with the new job's effects](bugs/forecaster/clients3-5-gate-scores-previous-model-without-effects.md)
 - [clients3-6: one shipment during a closure made the forecast zero](bugs/forecaster/clients3-6-shipment-during-closure-forecasts-zero.md)
+- [clients3-7: rows on some days of each month gave a wrong last quarter](bugs/forecaster/clients3-7-staggered-rows-misjudge-last-quarter.md)
 - [clients4-1: a class-weighted loss of each sample got the dataset's divisor](bugs/pytorch/clients4-1-per-sample-weighted-loss.md)
 - [clients4-2: with class weights, a shard's padding changed its divisor](bugs/pytorch/clients4-2-padding-misweighs-shards.md)
 - [clients4-3: the nodes trained without a file that the factory had read](bugs/pytorch/clients4-3-unshipped-file-changes-samples.md)
@@ -382,6 +382,7 @@ Some of these are fixed in part.
 - [data4-15: a listing that redirects to a URL with a query can fail or be read twice](bugs/data/data4-15-redirect-with-a-query.md)
 - [data4-16: a job of 0.2.0 on an escaped partition over HTTP could not resume](bugs/data/data4-16-resume-on-an-escaped-partition.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
+- [F8: a table that omitted its zero days was forecast at 17 a day for a mean of 1](bugs/data/f8-omitted-zeros-inflate-forecasts.md)
 - [final-1: a `ds=` directory replaced the `timestamp` column of its files](bugs/data/final-1-date-partition-hides-timestamp-column.md)
 - [final-2: the next day's append to a sum dataset of 0.1.0 was refused east of UTC](bugs/data/final-2-format-1-append-ignores-utc-offset.md)
 - [final-3: a recovered replica was called corrupt](bugs/jobs/final-3-recovered-replica-is-called-corrupt.md)

@@ -38,3 +38,25 @@ The crawler of HTML listings had 21 bugs, 11 of them from its own fixes: a query
 order, a page or a selector. A `.urls` file states the files. A body that ends with its connection was
 requested twice and probed with a range request, which still missed a proxy that cuts at a fixed byte. It
 is refused; aiohttp detects the truncation of every other body.
+
+## Edge periods
+
+**Problem.** 0.3.0 compared an edge period with earlier weeks, fortnights and months, and misjudged 665 of
+25,796 generated ones (clients3-7). Random dates do not show whether another row is due.
+
+| Option | Result |
+| --- | --- |
+| Require a row on the period's last date | Never counts the last week of Monday-to-Friday data. |
+| Count a day that has any row | Counts the two hours of an export at 02:00 as a day. |
+| **Count a period if the next step of the rows' exact calendar lies beyond it** | Chosen. It reuses the grid and the slots of calendar inference. |
+
+Irregular rows have a fine grid, so the rule errs towards leaving a period out, which costs one period of
+history and is reported. A date in `data.last_complete` would need a new job file each night, so the key also
+takes the name of a period. A declaration only extends the covered range, so a remembered date is harmless.
+
+## Omitted zeros
+
+`data.missing` is now optional, because the Python API cannot otherwise tell a chosen `"mask"` from the
+default. Manifests still store `"mask"`, which keeps their digests. A threshold on the whole table misses one
+sparse lane among 30 dense ones, so one series suffices. The thresholds were chosen, not fitted. An append
+is not checked, since that would reject a night's rows; the next job is.
