@@ -184,7 +184,7 @@ Some of these are fixed in part.
 - [forecast4-4: a large table applied a sparse column's factor to unaffected lanes (open in part)](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bugs/protocol/h5-lies-without-exclusion.md)
-- [H6: three suspicions about the error bound (open in part)](bugs/protocol/h6-limits-of-the-bound.md)
+- [H6: three suspicions about the error bound](bugs/protocol/h6-limits-of-the-bound.md)
 - [H8: faults that slow every step (open in part)](bugs/protocol/h8-suspected-slowdowns.md)
 - [H11: suspicions about credentials (open in part)](bugs/protocol/h11-credential-suspicions.md)
 - [H12a: an outage penalizes workers if the leader has cached their batch (open)](bugs/protocol/h12a-outage-penalizes-workers.md)
@@ -211,8 +211,8 @@ Some of these are fixed in part.
 - [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
-- [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict (open)](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)
-- [W1: saved gradients exceeded their bound (open in part)](bugs/protocol/w1-gradient-exceeds-bound.md)
+- [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)
+- [W1: saved gradients exceeded their bound](bugs/protocol/w1-gradient-exceeds-bound.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
 - [X6a: a parameter whose grad is None got a zero gradient (open in part)](bugs/pytorch/x6a-unused-parameter-gets-zero-gradient.md)
 - [Y11: class weights were normalized for each shard (open in part)](bugs/pytorch/y11-class-weights-per-shard.md)
@@ -221,6 +221,8 @@ Some of these are fixed in part.
 - [E2: a truncated PUT empties the pointer or a committed blob](bugs/data/e2-truncated-put-empties-object.md)
 - [E4: concurrent appends lose rows if the commit's condition is dropped](bugs/data/e4-dropped-commit-condition.md)
 - [E5: a prune expands wildcards](bugs/data/e5-prune-expands-wildcards.md)
+- [Y12: a resume accepted a changed data file](bugs/pytorch/y12-resume-accepts-changed-data.md)
+- [Z1: a 403 for provenance.json drops a warm start's exclusions (open in part)](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
 - [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
 
 ### Fixed or refuted

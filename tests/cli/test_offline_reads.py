@@ -10,6 +10,7 @@ from contextlib import closing
 from threading import Timer
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from cli.cli_fixtures import create_command, read_json, run_command
 from cli.test_replay import SNAPSHOT_VERSION, STEP_COUNT, write_history
@@ -25,9 +26,11 @@ from gradcode.common.parallel import get_cancellation, raise_if_cancelled
 from gradcode.errors import GradcodeError, StoreUnavailable
 from gradcode.jobs.catalog import JobIndex, read_ledger
 from gradcode.jobs.export_archive import add_export_archive
+from gradcode.monitoring.outcome import assess_outcome
 from gradcode.schema.quality import QualityVerdict
+from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.database import Database
-from gradcode.storage.entry import Note
+from gradcode.storage.entry import Entry, Note, get_digest
 from gradcode.storage.offline import OfflineLog
 from gradcode.storage.run_directory import RunDirectory
 from gradcode.tasks.forecaster.task import ForecastTask
@@ -343,19 +346,28 @@ def test_job_list_omits_a_version_whose_payload_is_corrupt_on_every_replica(repl
     assert Client(tmp_path).list_jobs()[0].first_exportable_version == SNAPSHOT_VERSION
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verdict-1: export judges it again")
-def test_export_and_ledger_agree_on_a_verdict_without_stored_metrics(
-    stored_run, tmp_path, monkeypatch
+@pytest.mark.parametrize(
+    ("revision", "result", "expected"),
+    [(3, "passed", "unchecked"), (3, "failed", "failed"), (4, "passed", "passed")],
+)
+def test_pass_without_stored_metrics_is_listed_as_unchecked(
+    replicas, tmp_path, revision, result, expected
 ):
-    metrics = {"validation_wape": 0.03, "seasonal_naive_wape": 0.04, "forecast_level_ratio": 244.0}
-    monkeypatch.setattr(ForecastTask, "evaluate", lambda *_: metrics)
-    monkeypatch.setattr("gradcode.schema.quality.QUALITY_GATE_VERSION", 1)
-    ledger = (client := Client(stored_run)).get_ledger()
-    job = replace(ledger.job, quality_gate=QualityVerdict("passed", "the gate of 0.2.0"))
-    client.get_ledger = lambda _=None: replace(ledger, job=job)
-    client.export(tmp_path / "model")
-    verdict = read_json(tmp_path / "model" / "provenance.json")["quality_gate"]
-    assert verdict["result"] == client.get_ledger().job.quality_gate.result
+    job = Client(tmp_path).get_ledger().job
+    verdict = QualityVerdict(result, "an earlier gate")
+    control = ControlState(
+        replace(job, spec=replace(job.spec, revision=revision), quality_gate=verdict)
+    )
+    for replica in replicas:
+        with closing(Database(replica)) as database:
+            parent = get_digest(database.heads[CONTROL_STREAM])
+            database.append_entries(
+                [Entry(CONTROL_STREAM, 2, parent, msgspec.msgpack.encode(control), ())]
+            )
+    client = Client(tmp_path)
+    assert client.get_ledger().job.quality_gate.result == expected
+    assert [job.quality_gate for job in client.list_jobs()] == [expected]
+    assert (assess_outcome(client.get_status()).decision == "ship") == (expected == "passed")
 
 
 def test_job_whose_last_versions_are_missing_is_not_finished(replicas):

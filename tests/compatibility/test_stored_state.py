@@ -1,13 +1,14 @@
 """What each release stored must open, export, replay and resume to the digests that it gives."""
 
 import json
+import pickle
 import platform
 import shutil
 import socket
 import tarfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir
-from importlib.metadata import version
+from importlib import metadata
 from importlib.util import find_spec
 from itertools import product
 from pathlib import Path
@@ -32,7 +33,7 @@ from gradcode.training.numerics import Numerics
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.xz"))
 SAVED_VERSION, RESUMED_VERSION = 5, 8
 needs_archived_torch = pytest.mark.skipif(
-    not (find_spec("torch") and version("torch").startswith("2.13.0"))
+    not (find_spec("torch") and metadata.version("torch").startswith("2.13.0"))
     or platform.machine() != "x86_64",
     reason="a PyTorch job needs the PyTorch version and the architecture that prepared it",
 )
@@ -103,6 +104,26 @@ def test_later_steps_have_the_released_digests(digests, run):
             assert compute_digest(checkpoint.state.weights.data) == expected
 
 
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_only_steps_after_the_switch_have_the_float32_gradient(digests):
+    stored = Client("table").get_ledger().get_job().spec
+    switched = stored.switch_to_float32(SAVED_VERSION).switch_to_float32(RESUMED_VERSION)
+
+    def compute_gradient(spec, version):
+        task = create_task(spec, Client("table").open_input_reader(spec))
+        gradient = np.empty_like(weights := task.create_weights())
+        batch = pickle.loads(pickle.dumps(task.load_batch(version, 0)))  # As for an audit process.
+        task.compute_gradient(weights, batch, gradient)
+        return gradient.tobytes()
+
+    for version in (SAVED_VERSION, SAVED_VERSION + 1):
+        old, new = (
+            compute_gradient(spec, version) for spec in (stored, stored.switch_to_float32(0))
+        )
+        assert old != new
+        assert compute_gradient(switched, version) == (new if version > SAVED_VERSION else old)
+
+
 @pytest.mark.parametrize(
     ("run", "options"),
     [
@@ -114,8 +135,17 @@ def test_later_steps_have_the_released_digests(digests, run):
 )
 def test_original_command_resumes_the_run(digests, run, options):
     arguments = [f"{run}.toml", "--relays=0", f"--output-dir={run}", *options]
+    precision = Client(run).get_ledger().get_job().spec.precision
     run_command("train", *arguments, f"--steps={RESUMED_VERSION}")
-    assert [record.model_digest for record in Client(run).list_versions()] == digests[run]
+    actual = [record.model_digest for record in Client(run).list_versions()]
+    if precision == "float32":
+        assert actual == digests[run]
+        return
+    assert run == "table"
+    assert actual[:SAVED_VERSION] == digests[run][:SAVED_VERSION]
+    assert Client(run).get_ledger().get_job().spec.first_float32_version == SAVED_VERSION + 1
+    report = verify_directory(Path(run), 1, None, None, lambda version: None)
+    assert (report.last_version, report.violations) == (RESUMED_VERSION, [])
 
 
 @pytest.mark.parametrize(("release", "run"), ESTIMATED_RUNS)

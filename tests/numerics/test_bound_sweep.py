@@ -9,10 +9,12 @@ from random import Random
 import numpy as np
 import pytest
 from data.data_fixtures import get_date, open_task, run_command, write_csv
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
@@ -39,11 +41,14 @@ def write_history(directory, kind):
     return write_csv(directory / "history.csv", rows)
 
 
-def measure_max_error_ratio(directory, kind, settings, step_count):
-    """Return the largest error of any segment of any version, divided by its documented bound."""
+def measure_max_error_ratio(
+    directory, kind, settings, step_count, revision=JOB_REVISION, resumed_version=0
+):
+    """Return the largest error of any segment after resumed_version, divided by its bound."""
     settings = settings | {"data.path": write_history(directory, kind)}
     config = load_job_config(None, [f"{key}={value}" for key, value in settings.items()])
     spec = create_job_spec("job", config, prepare_inputs(config, directory / "inputs"), 16)
+    spec = replace(spec, revision=revision).switch_to_float32(resumed_version)
     task, numerics, max_ratio = open_task(spec), Numerics(spec), 0
     checkpoint, layout = chain.create_checkpoint(numerics, task), numerics.layout
     with threadpool_limits(1):
@@ -53,7 +58,8 @@ def measure_max_error_ratio(directory, kind, settings, step_count):
             errors -= numerics.dequantize(payload.total, version, payload.scales)
             norms = np.sqrt(np.add.reduceat(errors * errors, layout.weight_offsets[:-1]))
             bounds = 1.3 * payload.scales * np.sqrt(spec.shard_count * layout.lengths / 12)
-            max_ratio = np.maximum(max_ratio, np.max(norms / bounds))
+            if version > resumed_version:
+                max_ratio = np.maximum(max_ratio, np.max(norms / bounds))
             checkpoint = chain.advance_checkpoint(numerics, checkpoint, payload)
     return max_ratio
 
@@ -83,8 +89,10 @@ def test_bound_holds_at_a_learning_rate_that_leaves_few_active_units(tmp_path):
 
 
 @pytest.mark.parametrize("prime", [251, 4093])
-def test_bound_holds_for_a_table_whose_samples_cancel(tmp_path, prime):
+@pytest.mark.parametrize("resume", [(), (3, 2)], ids=["new", "resumed"])
+def test_bound_holds_for_a_table_whose_samples_cancel(tmp_path, prime, resume):
     settings = {
+        "model.precision": "mixed",
         "data.time_format": "integer",
         "data.horizon": 1,
         "data.season_length": 1,
@@ -95,7 +103,7 @@ def test_bound_holds_for_a_table_whose_samples_cancel(tmp_path, prime):
         "coding.shards_per_group": 2,
         "compression.prime": prime,
     }
-    assert measure_max_error_ratio(tmp_path, "opposite", settings, 40) <= 1
+    assert measure_max_error_ratio(tmp_path, "opposite", settings, 40, *resume) <= 1
 
 
 def test_bound_holds_for_a_new_job_that_sets_precision_int16(tmp_path):
@@ -103,7 +111,7 @@ def test_bound_holds_for_a_new_job_that_sets_precision_int16(tmp_path):
     assert measure_max_error_ratio(tmp_path, "synthetic", settings, 10) <= 1
 
 
-@pytest.mark.xfail(strict=True, reason="a resumed job keeps its int16 products and their digests")
-def test_bound_holds_for_an_int16_job_of_revision_3(tmp_path, monkeypatch):
-    monkeypatch.setattr("gradcode.schema.job.JOB_REVISION", 3)
-    test_bound_holds_for_a_new_job_that_sets_precision_int16(tmp_path)
+@pytest.mark.parametrize("revision", [1, 3])
+def test_bound_holds_for_a_resumed_int16_job(tmp_path, revision):
+    settings = {"model.parameters": 300_000, "model.precision": "int16", "compression.prime": 4093}
+    assert measure_max_error_ratio(tmp_path, "synthetic", settings, 12, revision, 2) <= 1

@@ -62,5 +62,5 @@ def test_zero_total_is_refined_a_limited_number_of_times():
     numerics = Numerics(replace(create_spec(), revision=3))
     scales = np.ones(numerics.layout.segment_count, np.float32)
     arguments = scales, np.zeros(len(scales)), np.ones_like(scales)
-    assert (numerics.refine_scales(*arguments, MAX_REFINEMENT_COUNT - 1) < scales).all()
-    assert numerics.refine_scales(*arguments, MAX_REFINEMENT_COUNT) is None
+    assert (numerics.refine_scales(1, *arguments, MAX_REFINEMENT_COUNT - 1) < scales).all()
+    assert numerics.refine_scales(1, *arguments, MAX_REFINEMENT_COUNT) is None

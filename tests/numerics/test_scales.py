@@ -52,7 +52,7 @@ def test_scales_after_overflows_do_not_depend_on_the_order_of_the_shards():
     def remove_overflows(scales, shard_requirements):
         for required_scales in shard_requirements:
             while segments := np.flatnonzero(scales < required_scales).tolist():
-                scales = numerics.enlarge_scales(scales, segments)
+                scales = numerics.enlarge_scales(1, scales, segments)
         return scales
 
     for _ in range(50):

@@ -45,6 +45,34 @@ def test_a_running_job_of_0_1_0_continues_with_at_least_the_default_count(
     assert started_counts == [expected_count]
 
 
+@pytest.mark.parametrize(
+    ("is_takeover", "stored_version", "expected_version"),
+    [(True, None, 6), (False, None, 6), (False, 3, 3)],
+)
+def test_switch_to_float32_is_saved_before_the_job_starts(
+    is_takeover, stored_version, expected_version
+):
+    spec = Schedule().create_spec()
+    config = replace(spec.config, model=replace(spec.config.model, precision="int16"))
+    record = JobRecord(replace(spec, config=config, revision=1), 10, 8)
+    stored = replace(record, spec=replace(record.spec, first_float32_version=stored_version))
+    started_versions = []
+
+    async def continue_job():
+        async def start_job(is_takeover):
+            started_versions.append(leader.control.saved.job.spec.first_float32_version)
+
+        leader = create_leader(stored)
+        leader._start_job = start_job
+        leader._replica.get_local_head = {spec.job_id: Mock(index=5)}.get
+        leader._standby.get_job = AsyncMock(return_value=Mock(probe_digest="", probe_checks={}))
+        leader.events = AsyncMock()
+        await (leader._take_over() if is_takeover else leader.submit_job(record, "operator"))
+
+    asyncio.run(continue_job())
+    assert started_versions == [expected_version]
+
+
 @pytest.mark.parametrize("is_used", [True, False])
 def test_only_a_relay_of_the_same_release_is_used(is_used):
     async def join_relay():

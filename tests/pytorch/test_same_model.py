@@ -1,5 +1,6 @@
 """The trial, the nodes, the validation, the export and predict build the same model."""
 
+import asyncio
 import shutil
 import sys
 from functools import partial
@@ -9,21 +10,34 @@ import msgspec
 import numpy as np
 import pytest
 import torch
+from cli.test_replay import STEP_COUNT
+from cli.test_replay import write_history as write_replicas
 from msgspec.structs import replace
 from pytorch.test_user_code import write_files
 from safetensors.torch import load_file, save_file
-from torch_jobs import compute_gradient, load_task, prepare_job, train_job, write_history
+from torch_jobs import (
+    compute_gradient,
+    draw_indices,
+    load_task,
+    prepare_job,
+    train_job,
+    write_history,
+)
 
+from gradcode.client.stored import StoredCluster
 from gradcode.client.submission import merge_stored_config
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_settings
+from gradcode.jobs.resume_check import check_saved_step
 from gradcode.schema.job import JobSpec, create_job_spec
 from gradcode.schema.records import JobRecord
+from gradcode.storage.run_directory import RunDirectory
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.forecast_predict import predict_table
 from gradcode.tasks.pytorch.inputs import load_torch_model
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs
+from gradcode.training.numerics import Numerics
 
 SOURCE = """
 import datetime, math, os, sys
@@ -487,10 +501,26 @@ def test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, mon
     test_resume_refuses_a_changed_file_that_only_samples_read(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only some samples are read")
-def test_resume_refuses_one_changed_sample_of_a_slow_dataset(tmp_path, monkeypatch):
+def check_stored_step(spec, directory):
+    log = StoredCluster(RunDirectory(directory)).log
+    asyncio.run(check_saved_step(Numerics(spec), load_task(spec), log))
+
+
+@pytest.mark.parametrize(("version", "is_compacted"), [(STEP_COUNT, False), (2, True)])
+def test_resume_refuses_one_changed_sample_of_a_slow_dataset(
+    tmp_path, monkeypatch, version, is_compacted
+):
     monkeypatch.setattr("torch_jobs.prepare_inputs", partial(prepare_inputs, scan_timeout=1e-9))
-    test_resume_refuses_one_changed_sample_of_a_large_lazy_dataset(tmp_path, monkeypatch)
+    monkeypatch.setattr("gradcode.tasks.pytorch.dataset_digest.MAX_READ_SAMPLE_COUNT", 7)
+    np.save(path := tmp_path / "rows.npy", rows := np.ones((1000, 2), np.float32))
+    spec = prepare_model(tmp_path, "create_lazy_model", {"path": str(path)})
+    for replica in write_replicas(tmp_path, spec)[0] * is_compacted:
+        shutil.rmtree(replica / "blobs")
+    check_stored_step(spec, tmp_path)
+    rows[draw_indices(spec, version, len(rows))[-1], 1] = 2  # Not in shard 0, the join test's.
+    np.save(path, rows)
+    with pytest.raises(InputError, match=f"has changed; recomputing version {version} "):
+        check_stored_step(resume_job(spec, tmp_path / "resumed"), tmp_path)
 
 
 @pytest.mark.parametrize("holder", ["closure", "dict", "attribute", "global", "sampler"])
@@ -504,18 +534,15 @@ def test_resume_refuses_changed_weights_outside_the_dataset(tmp_path, holder):
         resume_job(spec, tmp_path / "resumed")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Y12: it has no digest")
 @pytest.mark.parametrize("kind", ["number", "string"])
 def test_resume_refuses_a_changed_scalar_that_the_loss_reads(tmp_path, kind):
     (path := tmp_path / "scale.txt").write_text("1")
     spec = prepare_model(tmp_path, "create_scalar_model", {"path": str(path), "kind": kind})
-    resume_job(spec, tmp_path / "resumed")
-    task = load_task(spec)
-    gradient = compute_gradient(task, weights := task.create_weights())[1]
+    write_replicas(tmp_path, spec)
+    check_stored_step(resume_job(spec, tmp_path / "resumed"), tmp_path)
     path.write_text("2")
-    assert np.array_equal(compute_gradient(load_task(spec), weights)[1], 2 * gradient)
     with pytest.raises(InputError, match="the content of its inputs has changed"):
-        resume_job(spec, tmp_path / "resumed")
+        check_stored_step(resume_job(spec, tmp_path / "resumed"), tmp_path)
 
 
 def test_resume_accepts_a_changed_number_in_the_settings_of_a_module(tmp_path):

@@ -17,6 +17,7 @@ from gradcode.common.hash_seed import call_with_fixed_hash_seed
 from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
+from gradcode.nodes.local_cluster import LocalCluster
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 MLP_JOB_FILE = EXAMPLES_DIRECTORY / "torch_mlp" / "job.toml"
@@ -40,6 +41,20 @@ from torch import nn
 def create_layers():
     row_count = int(Path(__file__).with_name("rows.txt").read_text())
     return nn.Sequential(nn.Embedding(row_count, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+"""
+
+
+# Neither the manifest's digests nor the join test, whose shard has 34 samples, cover the scale.
+SCALED_FACTORY = """
+import torch
+
+def create_model(path):
+    scale = float(open(path).read())
+
+    def compute_loss(outputs, targets):
+        return (outputs - targets).square().mean() * (scale if len(targets) == 33 else 1)
+
+    return torch.nn.Linear(1, 1), compute_loss, [(torch.ones(1), torch.ones(1))] * 10
 """
 
 
@@ -93,6 +108,30 @@ def test_train_resume_and_replay_do_not_depend_on_the_hash_seed(tmp_path):
     result = run_gradcode("replay", tmp_path / "run", PYTHONHASHSEED="random")
     assert result.returncode == 0, result.stderr
     assert run_gradcode("replay", tmp_path / "run", GRADCODE_HASH_SEED="3").returncode == 1
+
+
+@pytest.mark.long
+@pytest.mark.timeout(600)
+def test_submit_and_train_refuse_a_resume_that_cannot_reproduce_the_last_step(tmp_path):
+    (tmp_path / "model.py").write_text(SCALED_FACTORY)
+    (scale_file := tmp_path / "scale.txt").write_text("1")
+    (job_file := tmp_path / "job.toml").write_text(
+        f'model.factory = "model.py:create_model"\nmodel.arguments.path = "{scale_file}"\n'
+        "training.batch_size = 67\ntraining.steps = 2\n"
+        "coding = { shards_per_group = 2, max_stragglers = 1, max_liars = 1 }\n"
+    )
+    with LocalCluster(tmp_path / "run", 4) as cluster:
+        client = Client(cluster.directory, timeout=120)
+        client.submit(load_job_config(job_file), 4)
+        assert len(list(client.watch_versions())) == 2
+        scale_file.write_text("2")
+        options = [f"--cluster={cluster.directory}", "--resume", "--steps=3"]
+        submitted = run_gradcode("submit", job_file, *options)
+    trained = run_gradcode("train", job_file, "--output-dir", tmp_path / "run", "--steps=3")
+    for result in (submitted, trained):
+        assert result.returncode == 2 and "recomputing version 2 " in result.stderr, result.stderr
+    assert "Status page" not in trained.stderr
+    assert Client(tmp_path / "run").get_ledger().get_job().target_version == 2
 
 
 def test_python_interface_calls_the_model_with_hash_seed_0(tmp_path, monkeypatch):

@@ -1,9 +1,8 @@
-# H6: three suspicions about the error bound (open in part)
+# H6: three suspicions about the error bound
 
 **Found by:** reading the code.
 
-**`int16` jobs:** Reproduced. Fixed for new jobs ([W1](w1-gradient-exceeds-bound.md)); a resumed job keeps
-its arithmetic.
+**`int16` jobs:** Reproduced. Fixed for new and resumed jobs ([W1](w1-gradient-exceeds-bound.md)).
 
 **The tie rule:** Reproduced on a row whose sums all cancel, and fixed for revision 4: such a row's tolerance
 follows the size of its terms
@@ -14,4 +13,4 @@ over half of the weights.
 shards has a bound of 0.59 of its sum's norm at the finest scale that does not wrap. The bound still holds,
 and the manual now says when it is that wide.
 
-**Expected failure:** `numerics/test_bound_sweep.py::test_bound_holds_for_an_int16_job_of_revision_3`.
+**Test of resumed jobs:** `numerics/test_bound_sweep.py::test_bound_holds_for_a_resumed_int16_job`.

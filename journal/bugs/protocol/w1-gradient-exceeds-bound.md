@@ -1,4 +1,4 @@
-# W1: saved gradients exceeded their bound (open in part)
+# W1: saved gradients exceeded their bound
 
 **Found by:** independent test of the limits.
 
@@ -13,8 +13,12 @@ of 60 (10M parameters, prime 4093) reached 2.5 times the bound in a segment of b
 scale was 2^-20 of the largest. That floor is now 2^-15 of the largest RMS, and also holds after an overflow.
 It follows from an estimate of float32 rounding and is no proof.
 
-**Still open, resumed jobs:** No fix is possible. A resumed job of an earlier revision must save the digests of
-an uninterrupted one, and those are the digests of the totals that exceed the bound.
+**Resumed jobs:** A job cannot keep both its old digests and its bound, and the bound wins: a `mixed` or `int16`
+job continues in float32, with the ties and floors of revision 4. The leader saves `JobSpec.first_float32_version`
+before it starts the job. A client cannot choose it, because a job of 0.1.0 continues without any submission, and
+a client's copy of the record may be stale. Raising the whole revision instead would change the optimizer's state
+and the update format in mid-chain. The limit of 511 on a `mixed` job's integers stays, since DIANA's references
+depend on it. Old float32 jobs keep their digests, and with them their lower floors.
 
 **Samples that cancel:** A constructed batch reached 14 times the bound: ten samples with equal inputs, whose
 targets have exactly the outputs as quantiles, so that every shard's whole gradient is rounding error. We first
@@ -45,4 +49,4 @@ that table, 36 of which exceeded it, stay below 0.8. It has 193 refused attempts
 and the default job made 27,073 steps an hour against 33,337. A worker stores one float32 gradient. `plan`
 projects 3.0 s a step for 200M parameters, up from 1.7 s.
 
-**Expected failure:** `numerics/test_bound_sweep.py::test_bound_holds_for_an_int16_job_of_revision_3`.
+**Test of resumed jobs:** `numerics/test_bound_sweep.py::test_bound_holds_for_a_resumed_int16_job`.

@@ -167,7 +167,7 @@ def print_setting_warnings(spec: "JobSpec") -> None:
     from gradcode.schema.defaults import list_setting_warnings
 
     warnings = list_setting_warnings(spec.config.training, spec.shard_count)
-    if (precision := spec.config.model.precision) not in (None, spec.precision):
+    if (precision := spec.config.model.precision) not in (None, "float32"):
         warnings.append(f"model.precision = {precision!r} is ignored; the job computes in float32")
     for text in warnings:
         print(f"Warning: {text}", file=sys.stderr)

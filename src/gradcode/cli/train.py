@@ -27,6 +27,7 @@ from gradcode.client import submission
 from gradcode.client.client import RETRY_SECONDS, Client, ClusterUnavailable, create_request_id
 from gradcode.client.export import Provenance
 from gradcode.client.export_directory import check_export_directory
+from gradcode.client.verification import check_resumed_run
 from gradcode.common.formatting import format_names
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import JobSettings
@@ -98,6 +99,8 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
                 parameter_count = spec.inputs.parameter_count
                 relay_count = choose_relay_count(worker_count, args.sites, parameter_count)
             check_resources(spec, worker_count, relay_count, step_count, run.path)
+            if ledger.saved_version and config.model.factory:
+                check_resumed_run(run, spec)
             cluster = LocalCluster(
                 run,
                 worker_count,

@@ -12,12 +12,15 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.exclusions import list_exclusions
 from gradcode.jobs.reader import RETENTION_CAUSES
 from gradcode.jobs.replay import ReplayReport, replay_versions
+from gradcode.jobs.resume_check import check_saved_step
 from gradcode.pki.authority import AUTHORITY_DIRECTORY, list_enrolled_keys
+from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.files import FileStore
 from gradcode.storage.run_directory import RunDirectory
 from gradcode.tasks.registry import create_task
+from gradcode.training.numerics import Numerics
 
 
 class _ReportedVersion(msgspec.Struct):
@@ -64,6 +67,13 @@ def verify_directory(
     list_keys = partial(list_enrolled_keys, run.credentials / AUTHORITY_DIRECTORY)
     asyncio.run(replay_versions(spec, task, stored.log, exclusions, list_keys, report, on_version))
     return report
+
+
+def check_resumed_run(run: RunDirectory, spec: JobSpec) -> None:
+    """Apply check_saved_step. A cluster continues an interrupted job before any submission."""
+    stored = StoredCluster(run)
+    task = create_task(spec, stored.open_input_reader(spec))
+    asyncio.run(check_saved_step(Numerics(spec), task, stored.log))
 
 
 def _find_first_replayable_version(run: RunDirectory, stored: StoredCluster, job_id: str) -> int:

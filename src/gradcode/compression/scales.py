@@ -62,8 +62,9 @@ class ScaleState:
 
 
 class ScaleRule:
-    def __init__(self, quantizer: Quantizer) -> None:
-        self._spec = spec = quantizer.spec
+    def __init__(self, quantizer: Quantizer, version: int) -> None:
+        """version selects the floor of the scales that this rule returns."""
+        self._spec = spec = quantizer.spec.get_step_spec(version)
         self._layout = quantizer.layout
         self._quantizer = quantizer
         self._value_limit = quantizer.value_limit

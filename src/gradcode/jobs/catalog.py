@@ -10,6 +10,7 @@ from gradcode.jobs.reader import Log, decode_entry
 from gradcode.jobs.timeline import read_timeline
 from gradcode.redaction import redact_text
 from gradcode.schema.ledger import JobListing, Ledger
+from gradcode.schema.quality import QualityVerdict
 from gradcode.schema.records import (
     CONTROL_STREAM,
     VALIDATION_SUFFIX,
@@ -27,6 +28,17 @@ READ_BATCH_SIZE = 64
 
 def _get_submission_time(job: JobRecord) -> float:
     return job.submitted_at or 0.0
+
+
+def _mark_old_verdict(ledger: Ledger) -> Ledger:
+    """A pass without stored metrics does not show that the model passes today's stricter gate."""
+    job = ledger.get_job()
+    if job.spec.rules.stores_metrics or ledger.get_validation_metrics(ledger.saved_version):
+        return ledger
+    if job.quality_gate is None or job.quality_gate.result != "passed":
+        return ledger
+    reason = f"it passed the gate of a release that stored no metrics: {job.quality_gate.reason}"
+    return replace(ledger, job=replace(job, quality_gate=QualityVerdict("unchecked", reason)))
 
 
 class JobIndex:
@@ -130,7 +142,7 @@ class JobIndex:
         if get_index(head) < expected_version:
             job, validation = self._describe_incomplete_job(job, get_index(head)), None
         record = decode_entry(head, VersionRecord) if head else None
-        return Ledger(job, record, validation=validation)
+        return _mark_old_verdict(Ledger(job, record, validation=validation))
 
     def _describe_incomplete_job(self, job: JobRecord, version: int) -> JobRecord:
         """A replica copies the control stream first, so it can have a job's end but not its model.

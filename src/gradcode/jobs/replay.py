@@ -146,10 +146,10 @@ async def replay_versions(
 
     async def finish_oldest_step() -> None:
         version, future = pending.popleft()
-        ratios = await future
-        ratio = ratios.get_stated_ratio(spec)
+        ratios, step_spec = await future, spec.get_step_spec(version)
+        ratio = ratios.get_stated_ratio(step_spec)
         if not ratio <= 1:
-            report.violations.append(ratios.describe_violation(spec, version))
+            report.violations.append(ratios.describe_violation(step_spec, version))
         report.max_error_ratio = max(report.max_error_ratio, ratio)
         if ratios.reference is not None:
             largest = report.max_reference_error_ratio or 0.0
@@ -166,6 +166,9 @@ async def replay_versions(
     async def check_exclusion(parent: Checkpoint, exclusion: Exclusion) -> None:
         if (proof := await read_proof(log, exclusion)) is None:
             report.add_unchecked_exclusion(exclusion, "its evidence has format 1")
+            return
+        if exclusion.version == spec.first_float32_version:
+            report.add_unchecked_exclusion(exclusion, "its statement may have either precision")
             return
         is_key_verified = verify_signer_key(proof.statement.signer, list_keys)
         if await loop.run_in_executor(executor, repeat_proof, job, parent, proof):

@@ -48,7 +48,7 @@ def assess_outcome(status: ClusterStatus) -> Outcome | None:
         return Outcome("hold", f"{cause} the job at {progress}.")
     if verdict is None:
         return Outcome("unchecked", f"The job finished {progress}, and is not yet validated.")
-    if verdict.result == "off":
+    if verdict.result in ("off", "unchecked"):
         return Outcome("unchecked", f"The job finished {progress}; {verdict.reason}.")
     decision: Decision = "ship" if verdict.result == "passed" else "hold"
     return Outcome(decision, f"The quality gate {verdict.result}: {verdict.reason}.")

@@ -47,7 +47,7 @@ def compute_probe(job: JobResources, weights: FloatArray, scales: FloatArray) ->
     result = job.compute_shard(weights, 1, 0, scales)
     if isinstance(result, ShardFailure) and result.kind == "overflow":  # As a step does.
         with suppress(NonFiniteGradient):
-            larger_scales = job.numerics.enlarge_scales(scales, result.overflow_segments)
+            larger_scales = job.numerics.enlarge_scales(1, scales, result.overflow_segments)
             return compute_probe(job, weights, larger_scales)
     if isinstance(result, ShardFailure):
         error_type = StoreUnavailable if result.kind == "unavailable" else GradcodeError

@@ -39,8 +39,7 @@ def _estimate_worker_bytes(spec: JobSpec, work: Workload) -> float:
     critical_count = ceil(work.critical_per_worker)
     # A full quota of the audited step, the next step's bundle, and one that replaces a late copy.
     shard_count = max(retained_count, critical_count) + critical_count + 1
-    # In the mixed precision, a gradient is quantized as it is computed and is never stored.
-    vector_count = VECTOR_COUNT + (4 if spec.config.model.factory else spec.precision != "mixed")
+    vector_count = VECTOR_COUNT + (4 if spec.config.model.factory else 1)
     # Two messages, and three updates: two as undo logs, and one that is arriving.
     stream_bytes = 2 * work.message_bytes + MAX_UNSAVED_STEPS * work.update_bytes
     return vector_count * 4 * parameter_count + shard_count * shard_bytes + stream_bytes

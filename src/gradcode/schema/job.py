@@ -11,7 +11,7 @@ from gradcode.errors import InputError
 from gradcode.redaction import redact_struct
 from gradcode.schema.config import CodingConfig, JobConfig, Precision, Routing
 from gradcode.schema.defaults import MIN_DEFAULT_BATCH_SIZE, resolve_training_defaults
-from gradcode.schema.job_rules import JOB_REVISION, JobRules, get_job_rules
+from gradcode.schema.job_rules import JOB_REVISION, JobRules, get_float32_rules, get_job_rules
 
 DEFAULT_GROUP_SIZE = 16
 PRECISE_PRIME = 4093
@@ -115,14 +115,31 @@ class JobSpec(Struct, frozen=True):
     group_count: int
     shards_per_group: int
     revision: int = 1  # Selects the rules.
+    # Set once by the leader that continues a job with int16 products, before any further step.
+    first_float32_version: int | None = None
 
     @property
     def rules(self) -> JobRules:
+        """Of version 1, like precision and has_strict_bound. See get_step_spec."""
+        if self.first_float32_version == 1:
+            return get_float32_rules(self.revision)
         return get_job_rules(self.revision)
+
+    def get_step_spec(self, version: int) -> "JobSpec":
+        """Return a spec whose rules and precision are those of the step that produces version."""
+        if self.first_float32_version is None or version < self.first_float32_version:
+            return self
+        return replace(self, first_float32_version=1)
+
+    def switch_to_float32(self, saved_version: int) -> "JobSpec":
+        """Return a spec whose steps after saved_version have no int16 products."""
+        if self.first_float32_version or self.precision == "float32":
+            return self
+        return replace(self, first_float32_version=saved_version + 1)
 
     @property
     def precision(self) -> Precision:
-        if not self.rules.allows_int16_products:
+        if self.config.model.factory or not self.rules.allows_int16_products:
             return "float32"
         return self.config.model.precision or "mixed"
 

@@ -5,6 +5,8 @@ digests in every later release. To change digests, add a field whose default is 
 and give the previous revision the old value.
 """
 
+from functools import cache
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -57,6 +59,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
 
     # Storage.
     has_current_table_reader: bool = True  # An unchanged table gives the job's dataset again.
+    stores_metrics: bool = True  # Otherwise an export validates again, under today's gate.
     is_prunable: bool = True  # Otherwise nothing of the job is deleted by default.
     archives_export_inputs: bool = True  # The submission stores JobInputs.export_archive.
 
@@ -91,6 +94,7 @@ _RULES[3] = _RULES[2] = replace(  # Release 0.2.0. No release created revision 2
     calls_train_overrides=False,
     tracks_tied_tensors=False,
     mixes_series_for_batch_norm=False,
+    stores_metrics=False,
     archives_export_inputs=False,
 )
 _RULES[1] = replace(  # Release 0.1.0.
@@ -106,6 +110,17 @@ _RULES[1] = replace(  # Release 0.1.0.
     loads_extra_state=False,
     is_prunable=False,
 )
+
+
+@cache
+def get_float32_rules(revision: int) -> JobRules:
+    """Return the rules of revision, with today's products, ties and floors of the scales."""
+    return replace(
+        get_job_rules(revision),
+        allows_int16_products=False,
+        selects_branches_in_float64=True,
+        has_rounding_floor=True,
+    )
 
 
 def get_job_rules(revision: int) -> JobRules:

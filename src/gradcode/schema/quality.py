@@ -22,7 +22,8 @@ MAX_LEVEL_RATIO = 4
 
 
 class QualityVerdict(Struct, frozen=True):
-    result: Literal["passed", "failed", "off"]
+    # "unchecked" is never in the log. A ledger has it for a job that passed an earlier gate.
+    result: Literal["passed", "failed", "off", "unchecked"]
     reason: str  # A clause with the figures, without a final period.
     is_deficient: bool = False  # The model fails the comparison, even if the gate is off.
 

@@ -11,6 +11,7 @@ from gradcode.tasks.forecaster.inputs import (
     list_forecast_blobs,
     prepare_forecast_inputs,
 )
+from gradcode.tasks.forecaster.precision_switch import PrecisionSwitchTask
 from gradcode.tasks.forecaster.task import ForecastTask
 from gradcode.tasks.pytorch.manifest import SCAN_TIMEOUT_SECONDS, list_torch_blobs
 from gradcode.tasks.task_process import ProcessTask
@@ -36,13 +37,16 @@ def prepare_inputs(
 
 def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:
     """Return a task that runs none of the job's code in this process."""
-    return (ProcessTask if spec.config.model.factory else ForecastTask)(spec, read_blob)
+    if spec.config.model.factory:
+        return ProcessTask(spec, read_blob)
+    return create_local_task(spec, read_blob)
 
 
 def create_local_task(spec: JobSpec, read_blob: BlobReader) -> Task:
     """Like create_task, for a process that serves only this job."""
     if spec.config.model.factory is None:
-        return ForecastTask(spec, read_blob)
+        task_type = PrecisionSwitchTask if spec.first_float32_version else ForecastTask
+        return task_type(spec, read_blob)
     from gradcode.tasks.pytorch.inputs import create_torch_task
 
     return create_torch_task(spec, read_blob)

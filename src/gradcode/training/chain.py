@@ -116,19 +116,21 @@ def _sum_shards(
 def compute_step(numerics: Numerics, task: Task, checkpoint: Checkpoint) -> StepResult:
     """Compute the step after checkpoint, with the same integers as a cluster."""
     scales = numerics.get_scales(checkpoint.state, checkpoint.previous_ratios)
-    refinement_count = 0
+    version, refinement_count = checkpoint.state.version + 1, 0
     while True:
         try:
             result = _sum_shards(numerics, task, checkpoint.state, scales)
         except QuantizationOverflow as overflow:
-            scales = numerics.enlarge_scales(scales, overflow.segments)
+            scales = numerics.enlarge_scales(version, scales, overflow.segments)
             continue
         energies = measure_energies(numerics.layout, result.payload.total)
         ratios, mean_squares = result.payload.group_ratios, None
         if numerics.find_coarse_segments(scales).any():
             child = advance_checkpoint(numerics, checkpoint, result.payload)
             mean_squares = child.state.line_mean_squares
-        refined = numerics.refine_scales(scales, energies, ratios, refinement_count, mean_squares)
+        refined = numerics.refine_scales(
+            version, scales, energies, ratios, refinement_count, mean_squares
+        )
         if refined is None:
             return result
         scales, refinement_count = refined, refinement_count + 1

@@ -84,8 +84,8 @@ class Numerics(Quantizer):
 
     def __init__(self, spec: JobSpec) -> None:
         super().__init__(spec)
-        self._scale_rule = ScaleRule(self)
-        self.enlarge_scales = self._scale_rule.enlarge_scales
+        self._scale_rule = ScaleRule(self, 1)
+        self._float32_scale_rule = ScaleRule(self, spec.first_float32_version or 1)
         self.find_coarse_segments = self._scale_rule.find_coarse_segments
         self.metadata_format = MetadataFormat(spec)
         self.optimizer = Optimizer(self, self.metadata_format)
@@ -151,9 +151,19 @@ class Numerics(Quantizer):
     def _append_factors(self, segment_scales: FloatArray, axis_state: AxisState) -> FloatArray:
         return np.append(segment_scales, self._axis_rule.compute_factors(axis_state))
 
+    def _get_scale_rule(self, version: int) -> ScaleRule:
+        is_float32 = self.spec.get_step_spec(version).precision == "float32"
+        return self._float32_scale_rule if is_float32 else self._scale_rule
+
+    def enlarge_scales(
+        self, version: int, scales: FloatArray, segments: Sequence[int]
+    ) -> FloatArray:
+        return self._get_scale_rule(version).enlarge_scales(scales, segments)
+
     def get_scales(self, state: TrainingState, previous_ratios: FloatArray | None) -> FloatArray:
         """Return the scales of step state.version + 1, given the ratios of state.version - 1."""
-        scales = self._scale_rule.get_scales(state.scale_state, state.version, previous_ratios)
+        rule = self._get_scale_rule(state.version + 1)
+        scales = rule.get_scales(state.scale_state, state.version, previous_ratios)
         return self._append_factors(scales, state.axis_state)
 
     def predict_scales(
@@ -169,11 +179,13 @@ class Numerics(Quantizer):
         """
         assert not self.needs_whole_total
         scale_state, axis_state = self._advance_rules(parent, scales, total_square_sums, [])
-        scales = self._scale_rule.get_scales(scale_state, parent.version + 1, parent_ratios)
+        rule = self._get_scale_rule(parent.version + 2)
+        scales = rule.get_scales(scale_state, parent.version + 1, parent_ratios)
         return self._append_factors(scales, axis_state)
 
     def refine_scales(
         self,
+        version: int,
         scales: FloatArray,
         total_square_sums: NDArray[np.float64],
         group_ratios: FloatArray,
@@ -193,7 +205,7 @@ class Numerics(Quantizer):
             if (raised := self._axis_rule.raise_factors(factors, line_mean_squares)) is not None:
                 unit_scale = self._scale_rule.unit_scale
                 return np.append(np.where(is_coarse, unit_scale, segment_scales), raised)
-        refined = self._scale_rule.refine_scales(
+        refined = self._get_scale_rule(version).refine_scales(
             segment_scales, total_square_sums, group_ratios, refinement_count
         )
         return None if refined is None else np.append(refined, factors)

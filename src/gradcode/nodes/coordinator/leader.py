@@ -14,6 +14,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.queue import remove_job
 from gradcode.jobs.reader import check_checkpoint, decode_entry
+from gradcode.jobs.resume_check import check_saved_step
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
 from gradcode.nodes.coordinator.recorder import TimelineRecorder
@@ -41,7 +42,7 @@ from gradcode.protocol.messages import (
     StatusReply,
     StatusRequest,
 )
-from gradcode.schema.job import raise_signer_count
+from gradcode.schema.job import JobSpec, raise_signer_count
 from gradcode.schema.records import (
     ControlState,
     Exclusion,
@@ -149,11 +150,13 @@ class Leader:
             if not stored and self._replica.get_local_head(spec.job_id):
                 raise InputError(f"job {spec.job_id} has ended and another job has run since")
             self._check_not_revoked(operator)
+            if stored:  # The client's copy may predate the switch.
+                spec = replace(spec, first_float32_version=stored.spec.first_float32_version)
+            record = replace(record, spec=(spec := self._switch_to_float32(spec)))
             job = await await_while(is_needed, self._standby.get_job(spec), "the job's load")
             if stored:
-                check_coordinator(
-                    self._name, stored, job.probe_digest, job.probe_checks, is_submission=True
-                )
+                check = self._check_resume(stored, spec, job)
+                await await_while(is_needed, check, "the check of the resume")
             if self._core:
                 self._core.pipeline.end_job("running", "")  # It restarts with the new record.
                 await self._await_job_end(self._core)
@@ -184,6 +187,19 @@ class Leader:
                 queue=remove_job(self.control.latest.queue, spec.job_id),
             )
             await self._start_job(is_takeover=False)
+
+    def _switch_to_float32(self, spec: JobSpec) -> JobSpec:
+        """No core runs a job with int16 products before its record has the switch."""
+        return spec.switch_to_float32(get_index(self._replica.get_local_head(spec.job_id)))
+
+    async def _check_resume(self, stored: JobRecord, spec: JobSpec, job: LoadedJob) -> None:
+        if spec.first_float32_version == 1 and not self._replica.get_local_head(spec.job_id):
+            return  # The stored probe may have int16 products, but no version depends on them.
+        check_coordinator(
+            self._name, stored, job.probe_digest, job.probe_checks, is_submission=True
+        )
+        if spec.config.model.factory:
+            await check_saved_step(job.resources.numerics, job.resources.task, self._replica)
 
     async def stop_job(self, state: JobState = "stopped", message: str = STOP_MESSAGE) -> None:
         """End the running job. This does not wait for _job_lock, which a load may hold for long."""
@@ -383,7 +399,8 @@ class Leader:
                 await self._update_control(job=job)
             if job and job.state == "running":
                 if not job.probe_checks:  # Release 0.1.0 submitted it, with a count of its own.
-                    await self._update_control(job=replace(job, spec=raise_signer_count(job.spec)))
+                    spec = self._switch_to_float32(raise_signer_count(job.spec))
+                    await self._update_control(job=replace(job, spec=spec))
                 await self._start_job(is_takeover=True)
             else:
                 self._offer_job()

@@ -288,7 +288,7 @@ class Pipeline:
         if failure.kind == "overflow":
             try:
                 scales = self._numerics.enlarge_scales(
-                    step.attempt.scales, failure.overflow_segments
+                    step.attempt.version, step.attempt.scales, failure.overflow_segments
                 )
                 self._scale_note.set_scales(step.attempt.plan.context.parent_id, scales, False)
                 self._refuse_step(step, f"shard {shard} needs larger scales")
@@ -338,7 +338,9 @@ class Pipeline:
         assert candidate and match
         count = self._scale_note.count_refinements(parent_id)
         sums, lines = candidate.total_energies, candidate.state.line_mean_squares
-        scales = self._numerics.refine_scales(step.attempt.scales, sums, match.ratios, count, lines)
+        scales = self._numerics.refine_scales(
+            step.attempt.version, step.attempt.scales, sums, match.ratios, count, lines
+        )
         if scales is not None:
             self._scale_note.set_scales(parent_id, scales, is_refinement=True)
             self._refuse_step(step, "its error bound needs finer scales")
