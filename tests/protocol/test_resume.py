@@ -23,7 +23,8 @@ def test_a_job_that_halts_while_its_resubmission_loads_is_not_resumed():
 
         leadership, standby = AsyncMock(), Mock(get_job=load_job)
         state = ControlState(record)
-        leader = Leader(Mock(), Mock(data_loss_id=None), leadership, state, Mock(), standby, Mock())
+        replica = Mock(get_local_head=lambda stream: None, data_loss_id=None)
+        leader = Leader(Mock(), replica, leadership, state, Mock(), standby, Mock())
         with pytest.raises(InputError, match="cannot be resumed: version 3 is wrong"):
             await leader.submit_job(record, "operator")
         assert leader.control.latest.job == halted
