@@ -45,9 +45,7 @@ from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.etcd_process import EXIT_PREFIX
 from gradcode.storage.offline import UnreadableLog
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
-from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import prepare_inputs
-from gradcode.tasks.resume import prepare_resumed_inputs
 
 if TYPE_CHECKING:
     from gradcode.testing.faults import FaultFile
@@ -155,9 +153,8 @@ def _prepare_spec(
             f"--workers {worker_count} is too few to resume job {stored.job_id}: each of its "
             f"{stored.group_count} groups needs {stored.min_group_size} workers"
         )
-    read_blob = open_input_reader(run.resolve_inputs(stored.inputs))
-    inputs = prepare_resumed_inputs(stored, config, run.inputs, read_blob)
-    return replace(stored, config=config, inputs=_relocate_inputs(inputs, run))
+    spec = submission.prepare_resumed_spec(Client(run.path), stored, config, run.inputs)
+    return replace(spec, inputs=_relocate_inputs(spec.inputs, run))
 
 
 def _run_job(
