@@ -92,7 +92,7 @@ def pytest_collection_modifyitems(items):
 
 
 def pytest_terminal_summary(terminalreporter, config):
-    if output_path := config.getoption("save_durations"):
+    if (output_path := config.getoption("save_durations")) and not hasattr(config, "workerinput"):
         durations = Counter()
         for reports in terminalreporter.stats.values():
             for report in reports:
