@@ -144,7 +144,7 @@ def measure_profile(profile):
     measure_command("init cluster", *(f"--coordinator={site}={LOOPBACK}" for site in "abc"))
     names = [f"worker-{index}" for index in range(profile.fleet_size)]
     measure_command("enroll --cluster cluster --site a", *names)
-    measure_command("replace-coordinator coordinator-0 --cluster cluster")
+    measure_command("replace-coordinator coordinator-0 --cluster cluster --offline")
     with LocalCluster("run", WORKER_COUNT) as cluster:
         with measure_time("coordinator, until there is a leader"):
             job_id = cluster.client.get_ledger().job.spec.job_id

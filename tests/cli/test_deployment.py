@@ -128,7 +128,7 @@ def test_api_refuses_a_revoked_operator(cluster, call_main):
         analyst.get_status()
     enroll = ["enroll", "analyst", "--role=operator", cluster.option]
     assert "is revoked" in call_main(*enroll, expected_status=2).err
-    (cluster.directory / "authority" / "revoked" / "analyst").unlink()
+    (cluster.directory / "authority" / "revocations.jsonl").unlink()
     assert "is revoked" in call_main(*enroll, expected_status=2).err
 
 

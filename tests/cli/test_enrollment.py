@@ -253,4 +253,4 @@ def test_failed_enroll_keeps_the_old_key_valid(authority, tmp_path, call_main):
     call_main(*command)
     (tmp_path / "file").touch()
     call_main(*command, f"--output-dir={tmp_path / 'file' / 'new'}", expected_status=2)
-    assert authority.read_revocations().key_generations["worker-0"] == 0
+    assert authority.is_enrolled_node("worker-0") and authority.get_key_generation("worker-0") == 0

@@ -15,6 +15,8 @@ from msgspec.structs import replace
 from gradcode import Client
 from gradcode.client import ClusterUnavailable
 from gradcode.client.authority_sync import AuthorityClient
+from gradcode.enrollment.issuer import read_grant
+from gradcode.enrollment.messages import Token
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
@@ -119,9 +121,11 @@ def test_restored_data_directory_serves_no_revoked_operator(tmp_path):
         stop_coordinators()
         for name in COORDINATOR_NAMES:
             cluster.get_data_directory(name).rename(tmp_path / f"lost-{name}")
-        for path in cluster.run.credentials.glob("*/revoked-*.txt"):  # The machines are new.
+        for path in cluster.run.credentials.glob("*/revocations-*.jsonl"):  # The machines are new.
             path.unlink()
         (tmp_path / "backup").rename(data_directory)
+        get_local_options = cluster._get_options  # The authority is on another machine.
+        cluster._get_options = lambda *args: get_local_options(*args) | {"authority_file": None}
         get_options = cluster._get_options
         with patch.object(
             cluster, "_get_options", lambda *args: get_options(*args) | {"accept_data_loss": True}
@@ -188,7 +192,7 @@ def test_restored_authority_lifts_no_revocation_of_a_coordinator(
     enroll = ["enroll", "--site=a", f"--cluster={directory}"]
     token = write_token(directory)
     shutil.copytree(directory / "authority", tmp_path / "backup")
-    call_main("replace-coordinator", "coordinator-1", f"--cluster={directory}")
+    call_main("replace-coordinator", "coordinator-1", f"--cluster={directory}", "--offline")
     call_main(*enroll, "old", f"--output-dir={machine}")
     shutil.rmtree(directory / "authority" if has_other_credentials else directory)
     shutil.copytree(tmp_path / "backup", directory / "authority")
@@ -282,8 +286,24 @@ def test_restored_authority_learns_the_address_of_the_leader_from_a_follower(
 
 
 def test_copy_of_a_certificate_is_not_revoked_while_no_leader_confirms_it(
-    tmp_path, call_main, port
+    tmp_path, call_main, port, monkeypatch
 ):
+    monkeypatch.setattr("gradcode.cli.cluster_commands.CLUSTER_TIMEOUT_SECONDS", 0)
     call_main("init", tmp_path, *[f"--coordinator=a=127.0.0.{i}:{port + 1}" for i in (1, 2, 3)])
     shutil.rmtree(tmp_path / "coordinator-1")
     call_main("replace-coordinator", "coordinator-1", f"--cluster={tmp_path}", expected_status=2)
+
+
+def test_withdrawal_outlasts_a_restored_authority(tmp_path, call_main, write_token):
+    with LocalCluster(tmp_path / "run", 0) as cluster:
+        directory, secrets = cluster.run.credentials, []
+        cluster.client.get_status()
+        for _ in range(2):
+            write_token(directory)
+            secrets.append(Token.decode((tmp_path / "token").read_text()).secret)
+        restored = Authority(shutil.copytree(directory / "authority", tmp_path / "backup"))
+        call_main("withdraw", tmp_path / "token", f"--cluster={directory}")
+        AuthorityClient(restored).merge_revocations()
+    assert read_grant(restored, secrets[0]).count == 9
+    with pytest.raises(InputError, match="withdrawn"):
+        read_grant(restored, secrets[1])

@@ -15,6 +15,7 @@ from cli.cli_fixtures import wait_until
 from transport.endpoints import Recorder
 
 from gradcode import Client
+from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.https import HttpsServer
 from gradcode.nodes.coordinator.api import OperatorApi
 from gradcode.nodes.links import COORDINATOR_LIMITS
@@ -47,6 +48,8 @@ class RevocationRun:
 
     def __init__(self, cluster, directory):
         self.cluster, self._directory = cluster, directory
+        get_options = cluster._get_options  # Restarted coordinators cannot read the authority.
+        cluster._get_options = lambda *args: get_options(*args) | {"authority_file": None}
         self.client = Client(self.enroll_name("valid", "operator"), timeout=TIMEOUT_SECONDS)
 
     def enroll_name(self, name, role):
@@ -120,8 +123,13 @@ class RevocationRun:
         (self._directory / "backup").rename(self.cluster.run.replicas)
         self.cluster._delete_volatile_state()  # A reboot, after which no mark shows the restore.
 
-    def list_revocation_copies(self):
-        return sorted(self.cluster.run.credentials.glob("*/revoked-*.txt"))
+    def count_copies(self, text):
+        """Return how many coordinators have a revocation record with text in their own file."""
+        paths = self.cluster.run.credentials.glob("*/revocations-*.jsonl")
+        return sum(text in path.read_text() for path in paths)
+
+    def merge_authority(self):
+        Client(self.cluster.run.credentials, timeout=TIMEOUT_SECONDS).get_ledger()
 
 
 @pytest.fixture
@@ -150,12 +158,12 @@ def test_restore_lifts_no_revocation_that_the_authority_lacks(run, accept_data_l
     run.back_up_disks()
     run.client.revoke("leaked")
     run.client.revoke("worker")
-    wait_until(lambda: sum("worker" in p.read_text() for p in run.list_revocation_copies()) == 3)
+    wait_until(lambda: run.count_copies('"revoked_name","worker"') == 3)
     run.stop_coordinators()
     run.restore_disks()
     run.start_coordinators(accept_data_loss=accept_data_loss)
-    if accept_data_loss:
-        Client(run.cluster.run.credentials, timeout=TIMEOUT_SECONDS).get_ledger()
+    run.wait_for_status("valid", 428)
+    run.merge_authority()
     run.wait_for_status("valid", 200)
     run.check_routes("leaked")
     wait_until(lambda: run.client.get_ledger().revoked == ("leaked", "worker"))
@@ -166,11 +174,14 @@ def test_restore_lifts_no_revocation_that_the_authority_lacks(run, accept_data_l
 def test_restore_without_accept_data_loss_keeps_a_replaced_key_invalid(run):
     run.enroll_name("worker", "worker")
     run.back_up_disks()
-    run.client.replace_key("worker", 1)
-    wait_until(lambda: len(list(run.cluster.run.credentials.glob("*/replaced-*.txt"))) == 3)
+    AuthorityClient(Authority.load(run.cluster.run.credentials), TIMEOUT_SECONDS).replace_key(
+        "worker", 1
+    )
+    wait_until(lambda: run.count_copies("replaced_key") == 3)
     run.stop_coordinators()
     run.restore_disks()
     run.start_coordinators()
+    run.merge_authority()
     assert run.is_worker_dismissed("worker", run.client.get_status().leader)
 
 

@@ -138,7 +138,7 @@ def test_replaced_keys_are_refused_by_servers_and_clients(tmp_path):
     assert main(["enroll", "worker-0", "--site=east", option]) == 0
     for name in COORDINATORS[:2]:
         shutil.copytree(cluster / name, tmp_path / name)
-        assert main(["replace-coordinator", name, option]) == 0
+        assert main(["replace-coordinator", name, option, "--offline"]) == 0
     for name in COORDINATORS[:2]:
         perform_handshake(cluster / "worker-0", cluster / name)
         perform_handshake(cluster / name, cluster / "coordinator-2")
@@ -154,7 +154,9 @@ def test_replaced_keys_are_refused_by_servers_and_clients(tmp_path):
 @pytest.mark.long
 def test_interrupted_replacement_is_completed_by_the_same_command(tmp_path, monkeypatch):
     """The command is interrupted before each of its renames in turn."""
-    monkeypatch.setattr("gradcode.cli.cluster_commands._try_merge_revocations", lambda *_: None)
+    monkeypatch.setattr(
+        "gradcode.client.authority_sync.AuthorityClient.fetch_revocations", lambda *_: None
+    )
     monkeypatch.setattr(os, "fsync", lambda _: None)
     original, replace_file = tmp_path / "original", os.replace
     assert main(["init", str(original), *[f"--coordinator=east={LOOPBACK}"] * 3]) == 0
@@ -166,7 +168,7 @@ def test_interrupted_replacement_is_completed_by_the_same_command(tmp_path, monk
 
     for rename_count in count():
         cluster, rename_counter = shutil.copytree(original, tmp_path / str(rename_count)), count()
-        arguments = ["replace-coordinator", "coordinator-0", f"--cluster={cluster}"]
+        arguments = ["replace-coordinator", "coordinator-0", f"--cluster={cluster}", "--offline"]
         with patch("os.replace", replace_or_interrupt), suppress(SystemExit):
             assert main(arguments) == 0 and rename_count > 0
             break

@@ -46,8 +46,9 @@ def test_queued_job_whose_inherited_exclusions_do_not_fit_fails():
 async def test_revocation_that_does_not_fit_is_refused_unless_it_is_stored():
     names, coordinator = create_names(16_100), Coordinator.__new__(Coordinator)
     coordinator.credentials = SimpleNamespace(cluster=SimpleNamespace(coordinators=()))
-    coordinator.revocation_copy = Mock()
+    coordinator.revocations = Mock()
     coordinator._leader, _ = create_manager(ControlState(revoked=names), None)
+    coordinator._leader.add_revocations = AsyncMock()
     await coordinator.revoke(names[0])
     with pytest.raises(InputError, match="16,101 revoked names"):
         await coordinator.revoke("worker")

@@ -29,7 +29,7 @@ from gradcode.protocol.messages import (
 
 
 def test_nodes_that_were_lost_together_become_unreachable_together():
-    sessions = Sessions(Mock(), Mock(), lambda: None, 10.0)
+    sessions = Sessions(Mock(), Mock(), lambda: None, 10.0, Mock())
     for name, seconds in {"early": 0.5, "middle": 0.25, "late": 0.0, "alive": 0.0}.items():
         connection = Mock(peer=create_identity(name))
         sessions.by_name[name] = Session(connection, None, silent_seconds=seconds)

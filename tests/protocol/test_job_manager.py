@@ -27,7 +27,7 @@ def create_manager(state, load_job, data_loss_id=None):
         return Mock(index=1) if stream == "blocked" else None
 
     replica = Mock(data_loss_id=data_loss_id, get_local_head=lambda _: None, read_head=read_head)
-    replica.leader_name = "a"
+    replica.leader_name, replica.founding_id = "a", ""
     leadership, standby = AsyncMock(lost=asyncio.Event()), Mock(get_job=load_job)
     leader = Leader(Mock(), replica, leadership, state, Mock(), standby, Mock())
     leader._environment.save_control = lambda state, blobs, on_saved: on_saved()

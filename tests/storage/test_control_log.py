@@ -1,5 +1,6 @@
 """The size of the control log under churn."""
 
+import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -8,8 +9,11 @@ from msgspec.structs import replace
 from storage.test_retention_policy import create_job
 from transport.endpoints import run_on_uvloop
 
-from gradcode.nodes.coordinator.control_log import ControlLog, KeyGenerations
-from gradcode.schema.records import CONTROL_STREAM, KEY_STREAM, ControlState
+from gradcode.nodes.coordinator.control_log import ControlLog
+from gradcode.nodes.coordinator.revocation_log import RevocationLog, RevocationWriter
+from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState
+from gradcode.schema.revocations import RevocationRecord
+from gradcode.storage.entry import LeadershipLost
 
 
 async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover(cluster):
@@ -34,49 +38,79 @@ async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover
     assert await ControlLog(cluster[1], leadership).read_state() == other_state
 
 
-async def test_enrollments_add_a_bounded_number_of_bytes_each(cluster):
+def create_records(generations):
+    return [RevocationRecord("replaced_key", *item) for item in generations.items()]
+
+
+async def read_generations(replica):
+    await (log := RevocationLog(replica, list)).read_changes()
+    return log.records.key_generations
+
+
+async def test_enrollments_add_a_bounded_number_of_records_each(cluster):
     leadership = await cluster.bootstrap(entry_count=0)
-    log, follower = ControlLog(cluster[0], leadership), KeyGenerations(cluster[1])
+    writer, follower = (
+        RevocationWriter(cluster[0], leadership, list),
+        RevocationLog(cluster[1], list),
+    )
     generations, count = {}, 150
     for index in range(count):
         generations = generations | {f"worker-{index % 40}": index}
-        await log.write_state(ControlState(key_generations=generations), [])
+        await writer.save_records(create_records(generations))
         if index % 50 == 7 or index == count - 1:
-            await cluster[1].wait_for_entry(KEY_STREAM, index + 1)
+            await cluster[1].wait_for_entry(REVOCATION_STREAM, index + 1)
             await follower.read_changes()
-            assert follower.by_name == generations
-    assert cluster[0].get_local_head(CONTROL_STREAM).index == 1
-    entries = await cluster[0].read_entries(KEY_STREAM, 1, count)
-    assert sum(len(entry.body) for entry in entries) < 70 * count
+            assert follower.records.key_generations == generations
+    entries = await cluster[0].read_entries(REVOCATION_STREAM, 1, count)
+    assert sum(entry.body.count(b"replaced_key") for entry in entries) < 2 * count
 
     await cluster.stop(0)
-    leadership = await cluster[2].campaign()
-    assert (await ControlLog(cluster[2], leadership).read_state()).key_generations == generations
+    await cluster[2].campaign()
+    assert await read_generations(cluster[2]) == generations
 
 
 async def test_names_beyond_the_size_of_an_entry_are_stored(cluster):
     leadership = await cluster.bootstrap(entry_count=0)
-    log, generations = ControlLog(cluster[0], leadership), {}
+    writer = RevocationWriter(cluster[0], leadership, list)
     for name_count in (17_000, 34_000):  # All names, and then only changes.
         generations = {f"worker-{index:056}": index % 3 for index in range(name_count)}
-        await log.write_state(ControlState(key_generations=generations), [])
-    assert (await ControlLog(cluster[0], leadership).read_state()).key_generations == generations
+        await writer.save_records(create_records(generations))
+    assert await read_generations(cluster[0]) == generations
+
+
+def create_mock_replica(entries):
+    replica = Mock(get_local_head=lambda _: entries[-1] if entries else None)
+    replica.read_entries = AsyncMock(side_effect=lambda _, first, last: entries[first - 1 : last])
+    return replica
 
 
 @run_on_uvloop
 async def test_term_that_ends_between_key_entries_loses_no_name(monkeypatch):
-    monkeypatch.setattr("gradcode.nodes.coordinator.control_log.MAX_GENERATIONS_SIZE", 16)
-    entries, generations = [], {}
-    replica = Mock(get_local_head=lambda _: entries[-1] if entries else None)
-    replica.read_entries = AsyncMock(side_effect=lambda _, first, last: entries[first - 1 : last])
-    writer = KeyGenerations(replica)
+    monkeypatch.setattr("gradcode.nodes.coordinator.revocation_log.RECORDS_PER_MESSAGE", 1)
+    entries, saved = [], {}
+    replica = create_mock_replica(entries)
+
+    async def append_entry(stream, body):
+        entries.append(SimpleNamespace(stream=stream, index=len(entries) + 1, body=body))
+        recovered = await read_generations(replica)
+        assert all(recovered[name] >= value for name, value in saved.items())
+
+    writer = RevocationWriter(replica, Mock(append=append_entry), list)
     for index in range(30):
-        generations = generations | {f"worker-{index % 5}": index}
-        for entry in writer.create_entries(generations):
-            body = msgspec.msgpack.encode(entry)
-            entries.append(SimpleNamespace(stream=KEY_STREAM, index=len(entries) + 1, body=body))
-            await (reader := KeyGenerations(replica)).read_changes()
-            assert all(reader.by_name[name] >= value for name, value in writer.by_name.items())
-        await writer.read_changes()
-        assert reader.by_name == writer.by_name == generations
+        await writer.save_records(create_records(change := {f"worker-{index % 5}": index}))
+        saved |= change
+        assert await read_generations(replica) == saved
     assert len(entries) > 30
+
+
+@run_on_uvloop
+async def test_record_that_only_the_local_log_has_is_not_reported_as_saved():
+    async def append_entry(stream, body):
+        entries.append(SimpleNamespace(stream=stream, index=len(entries) + 1, body=body))
+        await asyncio.sleep(0)
+        raise LeadershipLost("no follower has acknowledged the entry")
+
+    writer = RevocationWriter(create_mock_replica(entries := []), Mock(append=append_entry), list)
+    writes = [writer.save_records(create_records({"worker": 1})) for _ in range(2)]
+    results = await asyncio.gather(*writes, return_exceptions=True)
+    assert list(map(type, results)) == [LeadershipLost] * 2

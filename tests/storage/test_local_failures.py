@@ -20,7 +20,7 @@ async def test_minority_does_not_deny_a_stored_blob(cluster):
     digest = await cluster[0].store_blob(b"input")
     await cluster.stop(0, 1)
     await cluster.start(2)
-    api = OperatorApi(SimpleNamespace(replica=cluster[2], revocation_copy=None))
+    api = OperatorApi(SimpleNamespace(replica=cluster[2], revocations=None))
     with pytest.raises(web.HTTPServiceUnavailable):
         await api._map_errors(SimpleNamespace(match_info={"digest": digest}), api._get_blob)
     entry = Entry(STREAM, 1, "", b"", (digest,))

@@ -7,16 +7,16 @@ from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
+from transport.coordinator_sessions import create_sessions
 from transport.endpoints import HOST, LIMITS, Recorder, run_on_uvloop
 from transport.test_admission import wait_until
 
 from gradcode.common.hashing import compute_short_digest
-from gradcode.nodes.coordinator.sessions import Sessions
 from gradcode.nodes.relay import node
 from gradcode.protocol.channels import CoordinatorInput, RelayClientInput
 from gradcode.protocol.messages import PROTOCOL_VERSION, BlobRequest, Denylist, Hello
 from gradcode.protocol.relay.blobs import BlobServer
-from gradcode.schema.records import ControlState
+from gradcode.schema.revocations import RevocationRecord, RevocationSet
 from gradcode.transport.connection import connect, listen
 
 
@@ -40,8 +40,9 @@ async def test_relay_disconnects_only_the_names_of_its_denylist(credentials, mon
 
 @run_on_uvloop
 async def test_relay_disconnects_a_key_that_the_cluster_has_replaced(credentials):
-    coordinator, controls = credentials["coordinator"], [ControlState(key_generations={"a": 1})]
-    sessions = Sessions(coordinator, None, lambda: controls[-1], None)
+    sessions = create_sessions(coordinator := credentials["coordinator"])
+    records = [RevocationRecord("replaced_key", name, 1) for name in ("a", "worker")]
+    sessions.revocations.records = RevocationSet(records[:1])
     sessions.leader_term = 1
     async with await listen(coordinator, HOST, 0, CoordinatorInput, sessions, LIMITS) as listener:
         address = replace(coordinator.cluster.coordinators[0], host=HOST, node_port=listener.port)
@@ -55,7 +56,7 @@ async def test_relay_disconnects_a_key_that_the_cluster_has_replaced(credentials
         with contextlib.closing(await connect(credentials["worker"], *arguments)) as client:
             client.send(Hello(PROTOCOL_VERSION))
             await wait_until(lambda: relay.list_workers(("south",)))
-            controls.append(ControlState(key_generations={"a": 1, "worker": 1}))
+            sessions.revocations.records = RevocationSet(records)
             sessions.enforce_denials()
             await wait_until(lambda: client.is_closed and not relay.list_workers(("south",)))
         task.cancel()

@@ -45,7 +45,7 @@ async def test_refused_enrollment_keeps_the_last_key_valid(credentials, tmp_path
         identity = await enroll_machine("second")
         with pytest.raises(InputError, match="enrolls too often"):
             await enroll_machine("third")
-    generations = Authority.load(tmp_path / "cluster").read_revocations().key_generations
+    generations = Authority.load(tmp_path / "cluster").read_records().key_generations
     assert generations[identity.name] == identity.key_generation == 1
 
 

@@ -6,10 +6,10 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from unittest.mock import Mock
 
 import pytest
+from transport.coordinator_sessions import create_sessions
 from transport.endpoints import HOST, LIMITS, run_on_uvloop
 from transport.test_admission import wait_until
 
-from gradcode.nodes.coordinator.sessions import Sessions
 from gradcode.nodes.ports import reserve_ports
 from gradcode.nodes.worker.node import Worker
 from gradcode.pki.authority import create_cluster
@@ -47,7 +47,7 @@ async def run_old_worker(directory):
 
         async def start_coordinator(path, *frames):
             credentials = Credentials.load(directory / path)
-            sessions = Sessions(credentials, None, lambda: None, None)
+            sessions = create_sessions(credentials)
             sessions.handler = Mock(handle_join=lambda s: list(map(s.connection.send, frames)))
             port = credentials.cluster.get_coordinator(credentials.identity.name).node_port
             listener = await listen(credentials, HOST, port, CoordinatorInput, sessions, LIMITS)

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-from argparse import Namespace
 from unittest.mock import Mock
 
 import pytest
@@ -10,6 +9,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from gradcode.cli import cluster_commands
+from gradcode.cli.main import main
 from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.https import HttpsServer
 from gradcode.enrollment.issuer import Grant, create_token, redeem_token
@@ -19,6 +19,14 @@ from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import parse_identity, read_cluster_config
 from gradcode.pki.issuer import list_revoked_serials
 from gradcode.pki.replacement import replace_coordinator, restore_lost_certificate
+from gradcode.schema.revocations import ClusterRevocations
+
+
+def read_revocations(authority):
+    """Return what a cluster reports after a merge with authority."""
+    authority.update_records()
+    ca_file = (authority.directory / "ca.pem").read_bytes()
+    return ClusterRevocations(tuple(authority.read_records()), ca_file, authority.cluster)
 
 
 @pytest.fixture
@@ -41,7 +49,7 @@ def create_backup(credentials, tmp_path):
             return parse_identity(certificate).address_rank
 
         def restore_backup():
-            merged = authority.read_revocations()
+            merged = read_revocations(authority)
             shutil.rmtree(authority.directory)
             shutil.copytree(tmp_path / "backup", authority.directory)
             authority.merge_revocations(merged)
@@ -131,26 +139,37 @@ def test_restore_keeps_a_withdrawn_token_of_an_earlier_release_invalid(create_ba
     for name in ("cluster/authority", "backup"):
         shutil.rmtree(tmp_path / name / "created-tokens")
     authority = Authority.load(tmp_path / "cluster")
-    authority.merge_revocations(authority.read_revocations())
+    authority.merge_revocations(read_revocations(authority))
     shutil.rmtree(authority.directory / "tokens")
     restore_backup()
     with pytest.raises(InputError, match="withdrawn"):
         enroll_worker(1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only the lost directory shows the withdrawal"
-)
-def test_restore_keeps_a_withdrawal_that_no_merge_has_followed(create_backup, tmp_path):
-    enroll_worker, _ = create_backup()
-    authority = Authority.load(tmp_path / "cluster")
-    merged = authority.read_revocations()
-    shutil.rmtree(authority.directory / "tokens")
-    shutil.rmtree(authority.directory)
-    shutil.copytree(tmp_path / "backup", authority.directory)
-    authority.merge_revocations(merged)
+def test_withdraw_fails_until_the_cluster_has_stored_it(
+    create_backup, tmp_path, monkeypatch, capsys
+):
+    monkeypatch.setattr(cluster_commands, "CLUSTER_TIMEOUT_SECONDS", 0)
+    enroll_worker, restore_backup = create_backup()
+    assert main(["withdraw", "--all", f"--cluster={tmp_path / 'cluster'}"]) == 1
+    assert "a restore of authority/ would undo it" in capsys.readouterr().err
     with pytest.raises(InputError, match="withdrawn"):
         enroll_worker(1)
+    restore_backup()
+    with pytest.raises(InputError, match="withdrawn"):
+        enroll_worker(1)
+
+
+def test_withdraw_with_bad_input_changes_nothing(credentials, foreign_credentials, tmp_path):
+    for name in ("cluster", "foreign"):
+        token = create_token(
+            Authority.load(tmp_path / name), ("127.0.0.1", 0), Grant("worker", "a", 1, 1e12)
+        )
+        (tmp_path / f"{name}.token").write_text(token.encode())
+    own, foreign, absent = (f"{tmp_path}/{name}.token" for name in ("cluster", "foreign", "absent"))
+    for arguments in ([], [own, "--all"], [own, foreign], [own, absent]):
+        assert main(["withdraw", *arguments, f"--cluster={tmp_path / 'cluster'}"]) == 2
+    assert not list(Authority.load(tmp_path / "cluster").read_records())
 
 
 def test_merge_with_a_coordinator_of_an_earlier_release_names_the_cause(
@@ -172,8 +191,8 @@ def test_backup_alone_replaces_a_coordinator_unless_it_lacks_the_current_certifi
     serial = x509.load_pem_x509_certificate(certificate_file.read_bytes()).serial_number
     restore_lost_certificate(authority, "coordinator")
     replace_coordinator(authority, authority.cluster.coordinators[0])
-    assert list_revoked_serials(authority.read_revocations().ca_file) == {serial}
-    stale.merge_revocations(authority.read_revocations())
+    assert list_revoked_serials(read_revocations(authority).ca_file) == {serial}
+    stale.merge_revocations(read_revocations(authority))
     restore_lost_certificate(stale, "coordinator")
     with pytest.raises(InputError, match="must be the certificate to revoke"):
         replace_coordinator(stale, stale.cluster.coordinators[0])
@@ -182,30 +201,26 @@ def test_backup_alone_replaces_a_coordinator_unless_it_lacks_the_current_certifi
 def test_only_a_later_replacement_changes_the_addresses_of_an_authority(credentials, tmp_path):
     current = Authority.load(tmp_path / "cluster")
     restored = Authority(shutil.copytree(current.directory, tmp_path / "restored" / "authority"))
-    earlier = replace(current.read_revocations(), cluster=current.cluster)
+    earlier = replace(read_revocations(current), cluster=current.cluster)
     replace_coordinator(current, address := replace(current.cluster.coordinators[0], node_port=7))
     current = Authority.load(tmp_path / "cluster")
     current.merge_revocations(earlier)
-    restored.merge_revocations(replace(current.read_revocations(), cluster=current.cluster))
+    restored.merge_revocations(replace(read_revocations(current), cluster=current.cluster))
     for authority in (current, restored):
         assert read_cluster_config(authority.directory).coordinators == (address,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a backup is old")
-def test_replacement_without_a_reachable_coordinator_keeps_later_ones(credentials, tmp_path):
-    shutil.copytree(tmp_path / "cluster", tmp_path / "restored")
-    serials = {}
-    for name in ("cluster", "cluster", "restored"):
-        authority = Authority.load(tmp_path / name)
-        replace_coordinator(authority, authority.cluster.coordinators[0])
-        serials[name] = list_revoked_serials(authority.read_revocations().ca_file)
-    assert serials["restored"] >= serials["cluster"]
+def test_replacement_without_a_reachable_coordinator_is_refused(
+    credentials, tmp_path, monkeypatch, capsys
+):
+    monkeypatch.setattr(cluster_commands, "CLUSTER_TIMEOUT_SECONDS", 0)
+    assert main(["replace-coordinator", "coordinator", f"--cluster={tmp_path / 'cluster'}"]) == 2
+    assert "--offline" in capsys.readouterr().err
+    assert not list_revoked_serials((tmp_path / "cluster/authority/ca.pem").read_bytes())
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the authority's copy may be outdated")
-def test_replacement_without_a_leader_needs_no_certificate_file(credentials, tmp_path, monkeypatch):
-    monkeypatch.setattr(cluster_commands, "_try_merge_revocations", lambda _: None)
+def test_offline_replacement_needs_no_certificate_file(credentials, tmp_path):
     (certificate_file := credentials["coordinator"].directory / "certificate.pem").unlink()
-    arguments = Namespace(cluster=tmp_path / "cluster", name="coordinator", address=None)
-    cluster_commands.run_replace_coordinator(arguments)
+    options = [f"--cluster={tmp_path / 'cluster'}", "--offline"]
+    assert main(["replace-coordinator", "coordinator", *options]) == 0
     assert certificate_file.exists()

@@ -5,11 +5,11 @@ import contextlib
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from transport.coordinator_sessions import create_sessions
 from transport.endpoints import HOST, LIMITS, Recorder, run_on_uvloop
 from transport.test_admission import wait_until
 
 from gradcode.nodes.coordinator import sessions as sessions_module
-from gradcode.nodes.coordinator.sessions import Sessions
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.channels import CoordinatorInput, CoordinatorOutput
@@ -28,7 +28,7 @@ from gradcode.transport.connection import connect, listen
 @contextlib.asynccontextmanager
 async def open_session(coordinator, peer, hello, replica=None, recorder=None):
     """Yield the coordinator's sessions and the peer's connection, once its session exists."""
-    sessions = Sessions(coordinator, replica, lambda: None, None)
+    sessions = create_sessions(coordinator, replica)
     sessions.handler, recorder = Mock(), recorder or Recorder()
     async with await listen(coordinator, HOST, 0, CoordinatorInput, sessions, LIMITS) as listener:
         arguments = (HOST, listener.port, "coordinator", CoordinatorOutput, recorder, LIMITS, 30)

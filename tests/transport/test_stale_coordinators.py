@@ -7,12 +7,13 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 from protocol.protocol_fixtures import create_identity
+from transport.coordinator_sessions import create_sessions
 
 from gradcode.client.https import HttpsServer
 from gradcode.common.hashing import compute_digest
 from gradcode.jobs.catalog import JobIndex
 from gradcode.nodes.coordinator.api import serve_api
-from gradcode.nodes.coordinator.sessions import Sessions
+from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.ports import reserve_ports
 from gradcode.pki.authority import create_cluster
@@ -44,7 +45,7 @@ def test_stale_follower_authorizes_by_the_current_log(tmp_path, current_head, ex
             raise current_head
         return current_head
 
-    replica = AsyncMock(is_ready=True, data_loss_id=None, read_head=read_head)
+    replica = AsyncMock(is_ready=True, data_loss_id=None, founding_id="", read_head=read_head)
     replica.get_local_head = lambda stream: create_control_entry(1)
     replica.read_blob.return_value = b"data"
     replica.read_entries.return_value = [create_control_entry(1), current_head]
@@ -53,7 +54,7 @@ def test_stale_follower_authorizes_by_the_current_log(tmp_path, current_head, ex
         credentials = Credentials.load(tmp_path / address.name)
         coordinator = Mock(credentials=credentials, replica=replica, listen_host=address.host)
         coordinator.control, coordinator.job_index = ControlState(), JobIndex(replica)
-        coordinator.revocation_copy.names = frozenset()
+        coordinator.revocations = CoordinatorRevocations(credentials, replica)
         context = Credentials.load(tmp_path / "operator").client_context
         server = HttpsServer((address.host, address.api_port), context, address.name)
         async with serve_api(coordinator):
@@ -115,9 +116,9 @@ def test_relay_uses_the_denylist_of_each_new_leader(deliver_frames):
     assert deliver_frames(*frames) == [JobOffer(1), first, second, JobOffer(2)]
 
 
-def test_stored_exclusion_ends_a_node_only_if_two_coordinators_have_it(deliver_frames):
+def test_stored_exclusion_ends_a_node_only_if_two_coordinators_have_it(deliver_frames, credentials):
     control = ControlState(exclusions={"worker": Exclusion("worker", "job", 1, "lied", "")})
-    sessions = Sessions(Mock(), Mock(), lambda: control, None)
+    sessions = create_sessions(credentials["coordinator"], get_control=lambda: control)
     of_follower = sessions.access.find_denial(create_identity("worker"))
     sessions.leader_term = 4
     of_leader = sessions.access.find_denial(create_identity("worker"))

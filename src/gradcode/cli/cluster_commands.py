@@ -24,11 +24,11 @@ from gradcode.errors import GradcodeError, InputError
 if TYPE_CHECKING:
     from gradcode.pki.authority import Authority
     from gradcode.schema.cluster import CoordinatorAddress
-    from gradcode.schema.ledger import Revocations
 
 DEFAULT_COORDINATOR_PORT = 7400
 DEFAULT_ENROLLMENT_PORT = 7430
 COORDINATOR_PORT_COUNT = 6
+CLUSTER_TIMEOUT_SECONDS = 10.0  # Longer than an election.
 parse_port: Callable[[str], int] = create_integer_type(1, 65536 - COORDINATOR_PORT_COUNT)
 
 
@@ -85,8 +85,15 @@ def add_commands(subparsers: Subparsers) -> None:
         help="on a new machine: obtain credentials from `enroll-server` with this token",
     )
 
-    parser = add_command(subparsers, "revoke", run_revoke, "withdraw a machine's credentials")
+    parser = add_command(subparsers, "revoke", run_revoke, "invalidate a machine's credentials")
     parser.add_argument("names", metavar="NAME", nargs="+")
+    add_cluster_option(parser)
+
+    parser = add_command(subparsers, "withdraw", run_withdraw, "invalidate enrollment tokens")
+    parser.add_argument(
+        "token_files", metavar="FILE", nargs="*", type=Path, help="the output of `token`"
+    )
+    parser.add_argument("--all", action="store_true", help="every token that the authority has")
     add_cluster_option(parser)
 
     parser = add_command(
@@ -102,6 +109,12 @@ def add_commands(subparsers: Subparsers) -> None:
         metavar="SITE=HOST[:PORT]",
         type=parse_coordinator,
         help="as for `init` (default: unchanged)",
+    )
+    parser.add_argument(
+        "--offline",
+        action="store_true",
+        help="continue if the cluster is unreachable; this declares that the cluster directory "
+        "is not a backup from before another replacement",
     )
 
     parser = add_command(
@@ -172,6 +185,7 @@ def _create_address(
 
 
 def run_replace_coordinator(args: argparse.Namespace) -> int:
+    from gradcode.client.authority_sync import AuthorityClient
     from gradcode.pki.authority import Authority
     from gradcode.pki.replacement import (
         check_certificates_are_current,
@@ -180,7 +194,12 @@ def run_replace_coordinator(args: argparse.Namespace) -> int:
     )
 
     authority = Authority.load(args.cluster)
-    revocations = _try_merge_revocations(authority)
+    try:
+        revocations = AuthorityClient(
+            authority, 0 if args.offline else CLUSTER_TIMEOUT_SECONDS
+        ).fetch_revocations()
+    except GradcodeError as error:
+        revocations, cause = None, str(error)
     addresses = {address.name: address for address in authority.cluster.coordinators}
     if args.name not in addresses:
         raise InputError(f"NAME {args.name!r} is not one of {', '.join(addresses)}")
@@ -190,7 +209,13 @@ def run_replace_coordinator(args: argparse.Namespace) -> int:
         addresses[args.name] = _create_address(args.name, site, host, port, others)
     if revocations:
         check_certificates_are_current(authority, revocations.ca_file)
-        restore_lost_certificate(authority, args.name)
+    elif not args.offline:
+        raise InputError(
+            f"no coordinator confirms that {authority.directory} has every earlier replacement: "
+            f"{cause}. A backup that lacks one would make a replaced key valid again. Start the "
+            "cluster, or pass --offline if the directory is current"
+        )
+    restore_lost_certificate(authority, args.name)
     replace_coordinator(authority, addresses[args.name])
     print(f"Replaced the keys of {args.name}. Stop all three coordinators, then:")
     for name, address in addresses.items():
@@ -235,7 +260,7 @@ def run_enroll(args: argparse.Namespace) -> int:
     if AUTHORITY_NAME in args.names:
         raise InputError(f"name {AUTHORITY_NAME!r} is reserved")
     authority = Authority.load(args.cluster)
-    is_reachable = _try_merge_revocations(authority) is not None
+    is_reachable = _try_merge_revocations(authority)
     if known_names := [name for name in args.names if authority.is_enrolled_node(name)]:
         _check_not_barred(authority, known_names)
 
@@ -259,13 +284,14 @@ def run_enroll(args: argparse.Namespace) -> int:
     return ExitStatus.DONE
 
 
-def _try_merge_revocations(authority: "Authority") -> "Revocations | None":
-    """Update an authority that may be a restored one. Return None if no leader answers."""
+def _try_merge_revocations(authority: "Authority") -> bool:
+    """Update an authority that may be a restored one. Return False if no leader answers."""
     from gradcode.client.authority_sync import AuthorityClient
 
     with suppress(GradcodeError):
-        return AuthorityClient(authority, timeout=0).merge_revocations()
-    return None
+        AuthorityClient(authority, timeout=0).merge_revocations()
+        return True
+    return False
 
 
 def _invalidate_old_keys(authority: "Authority") -> None:
@@ -325,6 +351,27 @@ def run_revoke(args: argparse.Namespace) -> int:
     for name in args.names:
         client.revoke(name)
         print(f"Revoked {name}")
+    return ExitStatus.DONE
+
+
+def run_withdraw(args: argparse.Namespace) -> int:
+    from gradcode.client.authority_sync import AuthorityClient
+    from gradcode.enrollment.issuer import find_grant_path, list_grant_paths, withdraw_tokens
+    from gradcode.pki.authority import Authority
+
+    if args.all == bool(args.token_files):
+        raise InputError("give either the FILE of each token or --all")
+    authority = Authority.load(args.cluster)
+    paths = {find_grant_path(authority, token_file) for token_file in args.token_files}
+    withdraw_tokens(authority, paths := paths or set(list_grant_paths(authority)))
+    print(f"Withdrew {len(paths)} token{'s' * (len(paths) != 1)} in {authority.directory}")
+    try:
+        AuthorityClient(authority, CLUSTER_TIMEOUT_SECONDS).merge_revocations()
+    except GradcodeError as error:
+        raise GradcodeError(
+            "the cluster has not stored the withdrawal, so a restore of authority/ would undo it; "
+            f"repeat the command: {error}"
+        ) from error
     return ExitStatus.DONE
 
 

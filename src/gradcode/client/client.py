@@ -314,10 +314,6 @@ class Client:
         if authority := self._find_authority():
             authority.record_revocation(name)
 
-    def replace_key(self, name: str, generation: int) -> None:
-        """Refuse the certificates of name whose key generation is below generation."""
-        self._send_write(f"/v1/key-generations/{quote(name, safe='')}?generation={generation}")
-
     def readmit(self, name: str) -> None:
         """Lift the exclusion of name. The ledger's readmissions record who did so, and when."""
         if not name.strip("."):
@@ -346,7 +342,7 @@ class Client:
         return self._retry(send_request)
 
     def _retry(self, operation: Callable[["RemoteCluster | StoredCluster"], Result]) -> Result:
-        deadline = time.monotonic() + self.timeout
+        deadline, has_merged = time.monotonic() + self.timeout, False
         while True:
             try:
                 return operation(self._open_source())
@@ -355,6 +351,9 @@ class Client:
                     from gradcode.client.authority_sync import AuthorityClient
 
                     AuthorityClient(authority, self.timeout).merge_revocations()
+                    if not has_merged:  # Even a timeout of 0 permits one attempt after a merge.
+                        has_merged = True
+                        continue
                 if time.monotonic() > deadline:
                     raise
             time.sleep(RETRY_SECONDS)

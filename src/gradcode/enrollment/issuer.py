@@ -1,4 +1,4 @@
-"""Creation and redemption of tokens, on the machine that holds the authority."""
+"""Creation, redemption and withdrawal of tokens, on the machine that holds the authority."""
 
 import re
 import secrets
@@ -25,15 +25,16 @@ from gradcode.enrollment.messages import (
 from gradcode.errors import InputError
 from gradcode.pki.authority import (
     CREATED_TOKEN_DIRECTORY,
-    WITHDRAWN_TOKEN_USE_COUNT,
     Authority,
     check_label,
-    format_token_name,
     get_issued_host,
+    get_token_id,
 )
 from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE
+from gradcode.pki.issuer import has_same_root
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
 from gradcode.schema.config import CodingConfig
+from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.run_directory import write_json
 
 # With its one name from a default token, an address then has too few votes to forge a step.
@@ -85,23 +86,49 @@ def create_token(authority: Authority, server: tuple[str, int], grant: Grant) ->
     return token
 
 
-def read_token_usage(authority: Authority, secret: str) -> tuple[str, int]:
-    """Return the name under which the cluster stores the token's use count, and that count."""
-    name = format_token_name(_get_grant_path(authority, secret))
-    return name, authority.get_key_generation(name)
+def withdraw_tokens(authority: Authority, grant_paths: Collection[Path]) -> None:
+    authority.add_records(
+        RevocationRecord("withdrawn_token", get_token_id(path)) for path in grant_paths
+    )
+
+
+def find_grant_path(authority: Authority, token_file: Path) -> Path:
+    """The path may not exist, as in an authority whose backup precedes the token."""
+    try:
+        token = Token.decode(token_file.read_text().strip())
+        is_own = has_same_root(
+            token.ca_certificate.encode(), (authority.directory / CA_FILE).read_bytes()
+        )
+    except (OSError, ValueError) as error:
+        raise InputError(f"{token_file} is not a readable token: {error}") from error
+    if not is_own:
+        raise InputError(f"{token_file} is a token of another cluster")
+    return _get_grant_path(authority, token.secret)
+
+
+def list_grant_paths(authority: Authority) -> list[Path]:
+    return sorted(authority.directory.glob("tokens/[!.]*.json"))
+
+
+def read_token_usage(authority: Authority, secret: str) -> RevocationRecord:
+    """Return an unsigned record whose value is the token's use count."""
+    token_id = get_token_id(_get_grant_path(authority, secret))
+    use_count = authority.read_records().get_value("token_uses", token_id)
+    return RevocationRecord("token_uses", token_id, use_count)
 
 
 def read_grant(authority: Authority, secret: str) -> Grant:
     """Raise InputError unless secret belongs to a token that has not expired."""
+    path = _get_grant_path(authority, secret)
     try:
-        grant = msgspec.json.decode(_get_grant_path(authority, secret).read_bytes(), type=Grant)
+        grant = msgspec.json.decode(path.read_bytes(), type=Grant)
     except FileNotFoundError:
         raise InputError("the token is unknown") from None
     if grant.format != TOKEN_FORMAT:
         raise InputError(f"the token's grant has format {grant.format}; expected {TOKEN_FORMAT}")
     if time.time() > grant.expires_at:
         raise InputError("the token has expired")
-    if read_token_usage(authority, secret)[1] == WITHDRAWN_TOKEN_USE_COUNT:
+    if authority.read_records().has_record("withdrawn_token", get_token_id(path)):
         raise InputError("the token was withdrawn")
     return grant
 
@@ -142,10 +169,10 @@ def redeem_token(
     nodes = grant.nodes | {node}
     if nodes_path.exists():
         nodes |= msgspec.json.decode(nodes_path.read_bytes(), type=set[str])
-    token_name, use_count = read_token_usage(authority, request.secret)
+    usage = read_token_usage(authority, request.secret)
     # After a restore, nodes lacks the later ones. An enrolled name may be one of those.
     is_enrolled = authority.is_enrolled_node(name)
-    if (use_count := max(len(nodes), use_count + (not is_enrolled))) > grant.count:
+    if (use_count := max(len(nodes), usage.value + (not is_enrolled))) > grant.count:
         raise InputError(f"the token has already admitted its {grant.count} machines")
     used_votes = {item for item in nodes if item.partition("/")[0] == address}
     if grant.nodes_per_address > 1 and not grant.is_network_trusted:
@@ -155,7 +182,7 @@ def redeem_token(
     for barred_name in (item.removesuffix(HOSTED_RELAY_SUFFIX) for item in barred_names):
         barred_host = get_issued_host(authority.directory, barred_name) or _derive_host(barred_name)
         is_barred = barred_name == name or barred_host in (host, address)
-        if is_barred or authority.has_lost_host(barred_name, address):
+        if is_barred or authority.has_enrolled_host(barred_name, address):
             raise InputError(f"host {host} was excluded or revoked as {barred_name}")
         if barred_host.endswith(f".{address_label}"):
             used_votes.add(f"{address}/{barred_name.rpartition('-')[2]}")
@@ -181,7 +208,7 @@ def redeem_token(
     rank = _assign_address_rank(authority, address_label, name) if is_ranked else 0
     certificate = authority.certify_key(public_key, name, grant.role, grant.site, host, rank)
     write_json(nodes_path, sorted(nodes))
-    authority.write_key_generation(token_name, use_count)
+    authority.add_records([msgspec.structs.replace(usage, value=use_count)])
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(), read_public_files(authority)
     )
@@ -247,7 +274,7 @@ def _reserve_lost_votes(authority: Authority, address_label: str, name: str) -> 
 
 def _count_unrestricted_worker(authority: Authority, name: str) -> None:
     directory = authority.directory / UNRESTRICTED_DIRECTORY
-    for path in authority.directory.glob("tokens/*.json"):  # Release 0.2.0 recorded them only here.
+    for path in list_grant_paths(authority):  # Release 0.2.0 recorded them only here.
         try:
             grant = msgspec.json.decode(path.read_bytes(), type=Grant)
         except FileNotFoundError:  # The token has just been withdrawn.

@@ -8,7 +8,6 @@ from http.client import HTTPException
 from pathlib import Path
 
 import msgspec
-from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from gradcode.client.https import HttpsServer
@@ -34,7 +33,7 @@ from gradcode.pki.credentials import (
     Identity,
 )
 from gradcode.pki.files import create_private_directory, write_key
-from gradcode.pki.issuer import list_revoked_serials
+from gradcode.pki.issuer import has_same_root, list_revoked_serials
 
 logger = logging.getLogger(__name__)
 TIMEOUT_SECONDS = 60.0
@@ -98,9 +97,8 @@ def _write_public_files(directory: Path, files: PublicFiles) -> None:
 def _update_credentials(token: Token, credentials: Credentials) -> Identity:
     """Fetch the coordinators' addresses and revoked certificates, if the server is reachable."""
     directory = credentials.directory
-    own_root = x509.load_pem_x509_certificate(ca_file := (directory / CA_FILE).read_bytes())
-    token_root = x509.load_pem_x509_certificate(token.ca_certificate.encode())
-    if own_root.public_key() != token_root.public_key():
+    ca_file = (directory / CA_FILE).read_bytes()
+    if not has_same_root(ca_file, token.ca_certificate.encode()):
         raise InputError(f"{directory} holds the credentials of another cluster")
     try:
         create_private_directory(directory)

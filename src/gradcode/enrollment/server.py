@@ -25,6 +25,7 @@ from gradcode.enrollment.messages import (
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials, get_peer_identity, parse_identity
+from gradcode.schema.revocations import RevocationRecord
 from gradcode.transport.http import serve_http
 from gradcode.transport.quotas import RateLimit
 
@@ -97,10 +98,11 @@ class EnrollmentServer:
         names = (self._barred_names, self._connected_names)
         return redeem_token(self._authority, message, address, self._replace_key, *names)
 
-    def _store_new_name(self, response: EnrollmentResponse) -> None:
-        identity = parse_identity(x509.load_pem_x509_certificate(response.certificate.encode()))
-        if identity.key_generation == 0:  # A restored authority counts the cluster's names.
-            self._client.replace_key(identity.name, 0)
+    def _store_enrollment(self, secret: str, response: EnrollmentResponse) -> None:
+        """A restored authority counts the cluster's names and uses."""
+        name = parse_identity(x509.load_pem_x509_certificate(response.certificate.encode())).name
+        usage = read_token_usage(self._authority, secret)
+        self._client.store_records([RevocationRecord("enrolled_name", name), usage])
 
     def _replace_key(self, name: str, generation: int) -> None:
         limit, now = self._replacements[name], time.monotonic()
@@ -120,9 +122,7 @@ class EnrollmentServer:
                     self._redeem_token, message, address, received_at
                 )
             # Outside the lock, so that concurrent enrollments share a write to the cluster's log.
-            await asyncio.to_thread(self._store_new_name, response)
-            usage = read_token_usage(self._authority, message.secret)
-            await asyncio.to_thread(self._client.replace_key, *usage)
+            await asyncio.to_thread(self._store_enrollment, message.secret, response)
         except (InputError, ValueError) as error:
             logger.warning("refused an enrollment: %s", error, extra={"address": address})
             raise web.HTTPForbidden(text=str(error)) from error

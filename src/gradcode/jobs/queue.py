@@ -41,7 +41,7 @@ def check_record_size(job: JobRecord, other_jobs: Sequence[JobRecord]) -> None:
 
 def check_control_size(control: ControlState) -> None:
     """Raise InputError if control exceeds MAX_REQUESTED_BYTES. See check_record_size."""
-    size = len(msgspec.msgpack.encode(replace(control, groups={}, key_generations={})))
+    size = len(msgspec.msgpack.encode(replace(control, groups={})))
     if size > MAX_REQUESTED_BYTES:
         raise InputError(
             f"the control state would have {size:,} bytes, and the limit is "

@@ -28,6 +28,7 @@ from gradcode.pki.authority import (
     create_cluster,
 )
 from gradcode.pki.credentials import CERTIFICATE_FILE, CLUSTER_FILE, read_cluster_config
+from gradcode.pki.revocation_file import AUTHORITY_REVOCATION_FILE
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.etcd_binary import find_etcd
@@ -248,6 +249,7 @@ class LocalCluster:
         return {
             "data_directory": self.get_data_directory(name),
             "bootstrap": bootstrap,
+            "authority_file": self._authority.directory / AUTHORITY_REVOCATION_FILE,
             "listen_host": host,
             "etcd_path": self._etcd_path,
             "failure_timeout": self._failure_timeout,

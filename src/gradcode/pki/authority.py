@@ -3,7 +3,7 @@
 import re
 import secrets
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import get_args
@@ -34,13 +34,18 @@ from gradcode.pki.files import (
     write_pem,
 )
 from gradcode.pki.issuer import Issuer, PublicKey, generate_key, is_ip_address, list_revoked_serials
+from gradcode.pki.record_signatures import RecordVerifier, sign_records
+from gradcode.pki.revocation_file import (
+    AUTHORITY_REVOCATION_FILE,
+    RevocationFile,
+    read_legacy_authority_files,
+)
 from gradcode.schema.cluster import ClusterConfig, CoordinatorAddress
-from gradcode.schema.ledger import Revocations
+from gradcode.schema.revocations import ClusterRevocations, RevocationRecord, RevocationSet
 
 AUTHORITY_DIRECTORY = "authority"
 KEY_DIRECTORY = "keys"  # An empty file NAME.GENERATION.PUBLIC_KEY for each certificate.
 CREATED_TOKEN_DIRECTORY = "created-tokens"  # An empty file for each one that tokens/ has had.
-WITHDRAWN_TOKEN_USE_COUNT = 2**62
 OPERATOR_NAME = "operator"
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _SERVER_ROLES = ("coordinator", "relay")
@@ -58,14 +63,12 @@ def check_label(key: str, value: str) -> None:
         )
 
 
-def format_token_name(grant_path: Path) -> str:
-    """Return the name whose generation is the token's use count, which no merge decreases."""
-    return f"gradcode-token-{grant_path.stem[:32]}"
+def get_token_id(grant_path: Path) -> str:
+    return grant_path.stem[:32]
 
 
-def format_host_name(name: str, host: str) -> str:
-    """Return the name whose presence in the cluster shows that name was enrolled for host."""
-    return f"gradcode-host-{compute_digest(f'{name} {host}'.encode())[:32]}"
+def _compute_host_digest(name: str, host: str) -> str:
+    return compute_digest(f"{name} {host}".encode())[:32]
 
 
 def check_revocable(cluster: ClusterConfig, name: str) -> None:
@@ -122,10 +125,14 @@ class Authority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.cluster = read_cluster_config(directory)
-        self._host_names: dict[str, str | None] = {}  # The results of _find_host_name.
+        self._host_digests: dict[str, str | None] = {}  # The results of _find_host_digest.
         try:
             self._node_issuer = Issuer(directory, "")
             self._etcd_issuer = Issuer(directory, ETCD_PREFIX)
+            self._verifier = RecordVerifier((directory / CA_FILE).read_bytes())
+            self._file = RevocationFile(directory / AUTHORITY_REVOCATION_FILE, self._verifier)
+            if legacy_records := read_legacy_authority_files(directory):
+                self.add_records(legacy_records)
         except (OSError, ValueError) as error:
             raise InputError(f"cannot load the authority in {directory}: {error}") from error
 
@@ -235,84 +242,87 @@ class Authority:
     def is_enrolled_node(self, name: str) -> bool:
         """Return whether name was enrolled with a role other than coordinator."""
         is_coordinator = any(name == address.name for address in self.cluster.coordinators)
-        # Of a name that was enrolled after a backup, a restored authority has only the generation.
-        has_generation = (
-            re.fullmatch(_LABEL, name) and (self.directory / "generations" / name).exists()
-        )
-        return not is_coordinator and bool(get_issued_host(self.directory, name) or has_generation)
+        # Of a name that was enrolled after a backup, a restored authority has only the records.
+        records = self.read_records()
+        has_record = records.has_record("enrolled_name", name) or name in records.key_generations
+        return not is_coordinator and bool(has_record or get_issued_host(self.directory, name))
+
+    def read_records(self) -> RevocationSet:
+        return self._file.read_records()
+
+    def sign_records(self, records: Iterable[RevocationRecord]) -> list[RevocationRecord]:
+        return sign_records(records, self._node_issuer.sign_data)
+
+    def add_records(self, records: Iterable[RevocationRecord]) -> None:
+        """Sign and store those of records that are new."""
+        self._file.add_records(self.sign_records(self.read_records().select_missing(records)))
 
     def get_key_generation(self, name: str) -> int:
-        path = self.directory / "generations" / name
-        return int(path.read_text()) if path.exists() else 0
+        return self.read_records().get_value("replaced_key", name)
 
     def advance_key_generation(self, name: str) -> int:
         """Return the generation of name's next certificate, which outranks all earlier ones."""
         check_label("name", name)
-        self.write_key_generation(name, generation := self.get_key_generation(name) + 1)
+        generation = self.get_key_generation(name) + 1
+        self.add_records([RevocationRecord("replaced_key", name, generation)])
         return generation
-
-    def write_key_generation(self, name: str, generation: int) -> None:
-        write_atomically(self.directory / "generations" / name, str(generation).encode())
 
     def record_revocation(self, name: str) -> None:
         """Keep a copy of the cluster's revocation, for when it is unreachable or restored."""
         check_label("name", name)
-        write_atomically(self.directory / "revoked" / name, b"")
+        self.add_records([RevocationRecord("revoked_name", name)])
 
     def list_issued_names(self, prefix: str) -> list[str]:
         return [path.name for path in self.directory.glob(f"issued/{prefix}*")]
 
     def list_lost_names(self, prefix: str) -> list[str]:
         """Return the names that were enrolled after the backup of a restored authority."""
-        names = {path.name for path in self.directory.glob(f"generations/{prefix}*")}
-        return sorted(names.difference(self.list_issued_names(prefix)))
+        names = self.read_records().list_subjects("enrolled_name")
+        issued_names = self.list_issued_names(prefix)
+        return sorted({name for name in names if name.startswith(prefix)}.difference(issued_names))
 
     def list_revoked_names(self) -> list[str]:
-        return [path.name for path in self.directory.glob("revoked/[!.]*")]
+        names = self.read_records().list_subjects("revoked_name")
+        return [name.partition("/")[0] for name in names]  # Release 0.2.0 revoked NAME/relay too.
 
-    def has_lost_host(self, name: str, host: str) -> bool:
-        """Return whether a merge has shown that name was enrolled for host after the backup."""
-        return (self.directory / "generations" / format_host_name(name, host)).exists()
+    def has_enrolled_host(self, name: str, host: str) -> bool:
+        """Unlike get_issued_host, this covers enrollments after the backup of this directory."""
+        return self.read_records().has_record("enrolled_host", _compute_host_digest(name, host))
 
-    def _find_host_name(self, name: str) -> str | None:
-        """Return format_host_name for the IP address of name, unless name itself contains it."""
-        if name not in self._host_names:
+    def _find_host_digest(self, name: str) -> str | None:
+        """Return the digest of name and its IP address, unless name itself contains that."""
+        if name not in self._host_digests:
             host = get_issued_host(self.directory, name) or ""
             is_needed = is_ip_address(host) and name.partition("-")[2] != host.replace(".", "-")
-            self._host_names[name] = format_host_name(name, host) if is_needed else None
-        return self._host_names[name]
+            self._host_digests[name] = _compute_host_digest(name, host) if is_needed else None
+        return self._host_digests[name]
 
-    def read_revocations(self) -> Revocations:
+    def update_records(self) -> None:
+        """Add the records that issued/ and tokens/ imply. A deleted grant is a withdrawal."""
         names = self.list_issued_names("[!.]")
-        generations = dict.fromkeys([*names, *filter(None, map(self._find_host_name, names))], 0)
-        for path in self.directory.glob("generations/[!.]*"):
-            generations[path.name] = self.get_key_generation(path.name)
+        records = [RevocationRecord("enrolled_name", name) for name in names]
+        for digest in filter(None, map(self._find_host_digest, names)):
+            records.append(RevocationRecord("enrolled_host", digest))
         for path in self.directory.glob("tokens/[!.]*.json"):
+            if not (marker := self.directory / CREATED_TOKEN_DIRECTORY / path.name).exists():
+                write_atomically(marker, b"")  # Releases up to 0.2.0 wrote none.
             # A grant that was just deleted, or is malformed, admits no machine.
             with suppress(FileNotFoundError, msgspec.DecodeError):
                 usage = msgspec.json.decode(path.read_bytes(), type=_GrantUsage)
-                if len(usage.addresses) > generations.get(name := format_token_name(path), 0):
-                    generations[name] = len(usage.addresses)
+                if use_count := len(usage.addresses):
+                    records.append(RevocationRecord("token_uses", get_token_id(path), use_count))
         for path in self.directory.glob(f"{CREATED_TOKEN_DIRECTORY}/[!.]*"):
             if not (self.directory / "tokens" / path.name).exists():
-                generations[format_token_name(path)] = WITHDRAWN_TOKEN_USE_COUNT
-        ca_file = (self.directory / CA_FILE).read_bytes()
-        return Revocations(tuple(self.list_revoked_names()), generations, ca_file)
+                records.append(RevocationRecord("withdrawn_token", get_token_id(path)))
+        self.add_records(records)
 
-    def merge_revocations(self, revocations: Revocations) -> None:
+    def merge_revocations(self, revocations: ClusterRevocations) -> None:
         """Record what the cluster knows and this directory, perhaps a restored one, does not."""
-        for path in self.directory.glob("tokens/[!.]*.json"):  # Releases up to 0.2.0 wrote none.
-            if not (marker := self.directory / CREATED_TOKEN_DIRECTORY / path.name).exists():
-                write_atomically(marker, b"")
-        own = self.read_revocations()
-        for name in {name.partition("/")[0] for name in revocations.names}.difference(own.names):
-            with suppress(InputError):  # Release 0.2.0 revoked any text.
-                self.record_revocation(name)
-        for name, generation in revocations.key_generations.items():
-            if generation > own.key_generations.get(name, -1) and re.fullmatch(_LABEL, name):
-                self.write_key_generation(name, generation)
-        is_behind = list_revoked_serials(revocations.ca_file) > list_revoked_serials(own.ca_file)
-        if is_behind and revocations.cluster:
+        missing = self.read_records().select_missing(revocations.records)
+        self._verifier.check_records(missing)
+        self._file.add_records(missing)
+        own_serials = list_revoked_serials((self.directory / CA_FILE).read_bytes())
+        if is_behind := list_revoked_serials(revocations.ca_file) > own_serials:
             self._adopt_addresses(revocations.cluster)
         self._node_issuer.merge_revocation_list(revocations.ca_file)
         if is_behind:

@@ -10,7 +10,7 @@ import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from cryptography.hazmat.primitives.serialization import Encoding, load_pem_private_key
 from cryptography.x509.oid import NameOID
 
 from gradcode.common.hashing import Buffer
@@ -85,11 +85,17 @@ class Credentials:
     """The contents of one directory written by Authority.enroll."""
 
     def __init__(
-        self, directory: Path, identity: Identity, cluster: ClusterConfig, key: Ed25519PrivateKey
+        self,
+        directory: Path,
+        identity: Identity,
+        cluster: ClusterConfig,
+        key: Ed25519PrivateKey,
+        certificate: bytes,
     ) -> None:
         self.directory = directory
         self.identity = identity
         self.cluster = cluster
+        self.certificate = certificate  # As DER.
         self._key = key
         # These files exist only for coordinators.
         self.etcd_ca_path = directory / (ETCD_PREFIX + CA_FILE)
@@ -115,7 +121,7 @@ class Credentials:
                 raise ValueError(f"{CA_FILE} is not the issuer of {CERTIFICATE_FILE}")
         except (OSError, ValueError) as error:
             raise InputError(f"cannot load the credentials in {directory}: {error}") from error
-        return cls(directory, identity, cluster, key)
+        return cls(directory, identity, cluster, key, certificate.public_bytes(Encoding.DER))
 
     def sign(self, data: Buffer) -> bytes:
         return self._key.sign(data)

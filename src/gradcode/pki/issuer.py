@@ -79,6 +79,11 @@ def _sign_certificate(
     return builder.sign(issuer_key, _select_hash(issuer_key))
 
 
+def has_same_root(first_ca_file: bytes, second_ca_file: bytes) -> bool:
+    first, second = map(x509.load_pem_x509_certificate, (first_ca_file, second_ca_file))
+    return first.public_key() == second.public_key()
+
+
 def list_revoked_serials(ca_file: bytes) -> set[int]:
     if REVOCATION_LIST_HEADER not in ca_file:
         return set()
@@ -130,6 +135,10 @@ class Issuer:
         extensions = [x509.SubjectAlternativeName(names), x509.ExtendedKeyUsage(usages)]
         issuer = self._certificate.subject
         return _sign_certificate(subject, public_key, issuer, self._key, extensions)
+
+    def sign_data(self, data: bytes) -> bytes:
+        assert isinstance(self._key, Ed25519PrivateKey)
+        return self._key.sign(data)
 
     def write_leaf(self, directory: Path, key: PrivateKey, leaf: x509.Certificate) -> None:
         write_key(directory / (self._prefix + KEY_FILE), key)

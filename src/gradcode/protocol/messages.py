@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from gradcode.schema.job import JobSpec
+from gradcode.schema.revocations import RevocationRecord
 from gradcode.schema.trace import Time
 
 PROTOCOL_VERSION = 3
@@ -125,8 +126,7 @@ class FollowerReport(Message, frozen=True):
     job_id: str = ""
     validation_version: int | None = None
     validation: dict[str, float] | None = None
-    lost_revocations: tuple[str, ...] = ()  # In the follower's RevocationCopy, but not in its log.
-    lost_key_generations: dict[str, int] | None = None  # Likewise.
+    lost_revocations: tuple[RevocationRecord, ...] = ()  # In the follower's file, but not its log.
 
 
 class StatusRequest(Message, frozen=True):

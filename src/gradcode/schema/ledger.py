@@ -3,7 +3,6 @@
 from msgspec import Struct
 
 from gradcode.errors import GradcodeError, InputError
-from gradcode.schema.cluster import ClusterConfig
 from gradcode.schema.records import (
     Exclusion,
     JobRecord,
@@ -32,15 +31,6 @@ class JobListing(Struct, frozen=True):
     name: str = ""
     owner: str = ""
     message: str = ""  # Why the job has ended, unless it has finished.
-
-
-class Revocations(Struct, frozen=True):
-    """What the authority or the cluster knows to be invalid. A merge only adds to it."""
-
-    names: tuple[str, ...]
-    key_generations: dict[str, int]  # Of every enrolled name. Earlier generations are invalid.
-    ca_file: bytes  # Its revocation list has the certificates of replaced coordinators.
-    cluster: ClusterConfig | None = None  # The coordinators' addresses after those replacements.
 
 
 class Ledger(Struct, frozen=True):

@@ -12,7 +12,7 @@ RECORD_FORMAT = 1
 # Each entry of this stream is a whole ControlState. Each job has a stream named by its job_id,
 # whose entry N is the VersionRecord of version N, with one blob: the payload.
 CONTROL_STREAM = "control"
-KEY_STREAM = "keys"  # The changes of ControlState.key_generations.
+REVOCATION_STREAM = "keys"  # The additions to the cluster's RevocationSet.
 TIMELINE_SUFFIX = ".timeline"  # After a job_id, it names the stream of the job's events.
 VALIDATION_SUFFIX = ".validation"  # Likewise, of its ValidationRecords.
 
@@ -148,14 +148,13 @@ class ControlState(Struct, frozen=True):
     job: JobRecord | None = None
     groups: dict[str, int] = field(default_factory=dict)  # Stored apart from the entry.
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
+    # The names of the revoked_name records, so that one read of this entry authorizes a request.
     revoked: tuple[str, ...] = ()
-    # The latest recovery with data loss after which the authority has restored the revocations.
+    # Replica.founding_id and Replica.data_loss_id when the authority last merged its records.
+    revocations_founding_id: str = ""
     revocations_data_loss_id: int | None = None
     deleted_job_ids: tuple[str, ...] = ()
     readmissions: tuple[Readmission, ...] = ()
-    # For each name that was enrolled again: the keys of earlier generations are invalid.
-    # Stored apart from the entry.
-    key_generations: dict[str, int] = field(default_factory=dict)
     queue: tuple[JobRecord, ...] = ()  # In the order in which they start.
     dequeued: tuple[JobRecord, ...] = ()  # The last jobs that left the queue without a start.
     # By job id: the Unix time at which a client began to upload the job's inputs.

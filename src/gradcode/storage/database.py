@@ -49,6 +49,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     term: int = 0  # Highest promised term.
     is_complete: bool = False  # No acknowledged write is known to be missing.
     write_count: int = 0
+    file_identity: str = ""  # read_file_identity of the database when it was last opened.
+    is_copy: bool = False  # That has changed since the last recovery, so this may be a backup.
 
 
 def encode_row(value: object) -> tuple[bytes, str]:

@@ -69,6 +69,12 @@ def list_histories(statuses: Sequence[Status]) -> list[str]:
     return sorted({status.history for status in statuses if status.has_data and status.history})
 
 
+def has_intact_majority(statuses: Sequence[Status]) -> bool:
+    """Return whether the disks prove that a founding loses no saved entry."""
+    intact_count = sum(status.is_complete and not status.is_copy for status in statuses)
+    return intact_count >= MAJORITY and not any(status.accept_data_loss for status in statuses)
+
+
 def decide_founding(statuses: Sequence[Status]) -> Decision:
     """Decide whether the three replicas together certainly hold every saved entry."""
     if len(list_histories(statuses)) > 1:

@@ -15,6 +15,9 @@ STREAM_PATTERN = r"\w[\w.-]{0,127}"
 DIGEST_PATTERN = r"[0-9a-f]{64}"
 # Reserved. Its version is (0, 1 + the entry count at the last recovery with accept_data_loss).
 DATA_LOSS_NOTE_KEY = "storage/data-loss"
+# Reserved. Its value is the generation of the last founding without an intact majority.
+FOUNDING_NOTE_KEY = "storage/founding"
+RESERVED_NOTE_KEYS = (DATA_LOSS_NOTE_KEY, FOUNDING_NOTE_KEY)
 
 
 class Unavailable(GradcodeError):

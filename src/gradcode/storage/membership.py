@@ -12,9 +12,22 @@ from pathlib import Path
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.copier import MIN_FREE_BYTES, Copier, run_all
-from gradcode.storage.decisions import Action, compute_generation, decide_recovery, list_histories
+from gradcode.storage.decisions import (
+    Action,
+    compute_generation,
+    decide_recovery,
+    has_intact_majority,
+    list_histories,
+)
 from gradcode.storage.divergence import LogCopy, find_diverged_replica
-from gradcode.storage.entry import DATA_LOSS_NOTE_KEY, DivergedLog, Entry, Note, Unavailable
+from gradcode.storage.entry import (
+    DATA_LOSS_NOTE_KEY,
+    FOUNDING_NOTE_KEY,
+    DivergedLog,
+    Entry,
+    Note,
+    Unavailable,
+)
 from gradcode.storage.etcd_client import EtcdClient
 from gradcode.storage.etcd_process import EtcdProcess, get_peer_url
 from gradcode.storage.ledger import Ledger
@@ -91,6 +104,7 @@ class Membership:
             pin_count=database.pin_count,
             has_data=bool(state.term or database.heads or database.pin_count),
             is_complete=state.is_complete,
+            is_copy=state.is_copy,
             is_joining=self._is_joining,
             is_halted=self.fatal_error is not None,
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
@@ -271,8 +285,13 @@ class Membership:
             entry_count = sum(head.index for head in self._store.database.heads.values())
             note = Note(DATA_LOSS_NOTE_KEY, (0, entry_count + 1), b"")
             await self._store.merge_notes(_NO_GENERATION, [note])
+        if is_first_founder and not has_intact_majority(statuses):
+            previous = self._store.database.notes.get(FOUNDING_NOTE_KEY)
+            version = (0, previous.version[1] + 1 if previous else 1)
+            note = Note(FOUNDING_NOTE_KEY, version, generation.encode())
+            await self._store.merge_notes(_NO_GENERATION, [note])
         await asyncio.to_thread(self._process.create_member_directory)
-        await self._store.update_state(generation=generation, is_complete=True)
+        await self._store.update_state(generation=generation, is_complete=True, is_copy=False)
         await asyncio.sleep(FOUNDING_STAGGER_S * sum(p.name < self._name for p in self._peers))
         self._process.start(generation, "new")
         self._open_ledger()
@@ -289,7 +308,7 @@ class Membership:
             if inventories[0].status.generation != target.generation:
                 raise Unavailable("the peers have founded a new etcd cluster")
             await self._copy_data(target.history, inventories, ledger.heads.values())
-            await self._store.update_state(is_complete=True)
+            await self._store.update_state(is_complete=True, is_copy=False)
             member_id = await self._replace_member(client)
             await asyncio.to_thread(self._process.create_member_directory)
             self._process.start(target.generation, "existing")

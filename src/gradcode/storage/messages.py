@@ -46,6 +46,7 @@ class Status(Struct, frozen=True):
     pin_count: int = 0
     has_data: bool = False
     is_complete: bool = False
+    is_copy: bool = False  # See ReplicaState.
     is_joining: bool = False
     is_halted: bool = False  # Its log contradicts a committed entry.
     has_quorum: bool = False

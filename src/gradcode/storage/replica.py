@@ -24,6 +24,7 @@ from gradcode.schema.status import CoordinatorStatus
 from gradcode.storage import retention
 from gradcode.storage.entry import (
     DATA_LOSS_NOTE_KEY,
+    FOUNDING_NOTE_KEY,
     MAX_BODY_SIZE,
     MAX_NOTE_SIZE,
     BlobUnavailable,
@@ -261,6 +262,12 @@ class Replica:
         """Changes with each recovery by accept_data_loss, which may roll entries back."""
         note = self._get_service().store.database.notes.get(DATA_LOSS_NOTE_KEY)
         return note.version[1] if note else None
+
+    @property
+    def founding_id(self) -> str:
+        """Changes with each founding on empty or copied disks, or by accept_data_loss."""
+        note = self._get_service().store.database.notes.get(FOUNDING_NOTE_KEY)
+        return note.value.decode() if note else ""
 
     @property
     def leader_name(self) -> str | None:

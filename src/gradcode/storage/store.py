@@ -21,6 +21,7 @@ from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_
 from gradcode.storage.decisions import DiskState, assess_disk
 from gradcode.storage.entry import Entry, Expiry, LeadershipLost, Note, Unavailable, get_index
 from gradcode.storage.etcd_process import read_etcd_identity
+from gradcode.storage.file_identity import read_file_identity
 from gradcode.storage.files import FileStore, create_directory, delete_file
 from gradcode.storage.mark import Mark, MarkFile
 from gradcode.storage.messages import EntryRange, Fence, PinPage
@@ -97,11 +98,15 @@ class LocalStore:
         logger.info("disk is %s: %s", disk.name.lower(), reason)
         if disk is DiskState.INCOMPLETE:
             self._delete_unsupported_snapshots()
+        file_identity = read_file_identity(self.directory / DATABASE_FILE)
+        is_copy = self.state.is_copy or self.state.file_identity not in ("", file_identity)
         # This commit also fsyncs whatever a crashed process left in the page cache.
         self._execute(
             lambda database: database.update_state(
                 owner=self._owner,
                 is_complete=disk is not DiskState.INCOMPLETE,
+                file_identity=file_identity,
+                is_copy=is_copy and disk is not DiskState.CURRENT,
                 generation=self.state.generation if disk is DiskState.CURRENT else "",
                 write_count=max(self.state.write_count, mark.write_count if mark else 0) + 1,
             )
@@ -164,7 +169,11 @@ class LocalStore:
             write_count = database.state.write_count + 1
             database.close()
             self._replace_database()
-            self.database.update_state(owner=self._owner, write_count=write_count)
+            self.database.update_state(
+                owner=self._owner,
+                write_count=write_count,
+                file_identity=read_file_identity(self.directory / DATABASE_FILE),
+            )
             self._delete_unsupported_snapshots()
             self.is_damaged = False
 

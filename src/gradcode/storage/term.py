@@ -13,7 +13,7 @@ from gradcode.common.spans import record_span
 from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import (
-    DATA_LOSS_NOTE_KEY,
+    RESERVED_NOTE_KEYS,
     DivergedLog,
     Entry,
     Expiry,
@@ -192,4 +192,4 @@ class Term:
     async def read_notes(self) -> dict[str, bytes]:
         notes = self._store.database.notes
         self._store.check_fence(self._fence)
-        return {key: note.value for key, note in notes.items() if key != DATA_LOSS_NOTE_KEY}
+        return {key: note.value for key, note in notes.items() if key not in RESERVED_NOTE_KEYS}

@@ -21,8 +21,9 @@ from gradcode.jobs.validation import read_best_weights, read_validations
 from gradcode.nodes.coordinator.authorization import PING_PATH, Authorizer, get_request_identity
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.pki.credentials import AUTHORITY_NAME
-from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE, Revocations
+from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
 from gradcode.schema.records import JobRecord
+from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.entry import DIGEST_PATTERN, LeadershipLost, Unavailable
 from gradcode.storage.files import FileStore
 from gradcode.transport.http import serve_http
@@ -62,6 +63,11 @@ def _get_operator_name(request: web.Request) -> str:
     return get_request_identity(request).name
 
 
+def _check_is_authority(request: web.Request) -> None:
+    if _get_operator_name(request) != AUTHORITY_NAME:
+        raise web.HTTPForbidden(text=f"only {AUTHORITY_NAME} may merge revocations")
+
+
 def _find_intact_blobs(data_directory: Path, digests: list[str]) -> list[str]:
     files, intact_digests = FileStore(data_directory), []
     for digest in digests:
@@ -75,7 +81,7 @@ class OperatorApi:
     def __init__(self, coordinator: "Coordinator") -> None:
         self._coordinator = coordinator
         self._replica = coordinator.replica
-        self.authorizer = Authorizer(self._replica, coordinator.revocation_copy)
+        self.authorizer = Authorizer(self._replica, coordinator.revocations)
         self._restore_lock = asyncio.Lock()  # Bounds the memory of concurrent exports.
 
     def create_application(self) -> web.Application:
@@ -100,10 +106,9 @@ class OperatorApi:
                 web.get(f"{JOB_PATH}/validations", self._list_validations),
                 web.get(f"{JOB_PATH}/versions", self._list_versions),
                 web.get(f"{JOB_PATH}/weights", self._get_weights),
-                web.get("/v1/replacements", self._get_replacements),
-                web.post("/v1/revocations", self._merge_revocations),
+                web.get("/v1/revocation-records", self._get_revocations),
+                web.post("/v1/revocation-records", self._add_revocations),
                 web.post("/v1/revocations/{name}", self._revoke_name),
-                web.post("/v1/key-generations/{name}", self._replace_key),
                 web.post("/v1/readmissions/{name}", self._readmit_name),
                 web.post("/v1/blobs", self._store_blob),
                 web.post("/v1/blobs/stored", self._list_stored_blobs),
@@ -228,18 +233,14 @@ class OperatorApi:
         await self._coordinator.revoke(request.match_info["name"])
         return web.Response()
 
-    async def _get_replacements(self, request: web.Request) -> web.Response:
-        return _encode_response(self._coordinator.read_replacements())
+    async def _get_revocations(self, request: web.Request) -> web.Response:
+        _check_is_authority(request)
+        return _encode_response(await self._coordinator.read_revocations())
 
-    async def _merge_revocations(self, request: web.Request) -> web.Response:
-        if _get_operator_name(request) != AUTHORITY_NAME:
-            raise web.HTTPForbidden(text=f"only {AUTHORITY_NAME} may merge revocations")
-        revocations = msgspec.msgpack.decode(await request.read(), type=Revocations)
-        return _encode_response(await self._coordinator.merge_revocations(revocations))
-
-    async def _replace_key(self, request: web.Request) -> web.Response:
-        generation = _get_version(request, "generation", minimum=0)
-        await self._coordinator.replace_key(request.match_info["name"], generation)
+    async def _add_revocations(self, request: web.Request) -> web.Response:
+        _check_is_authority(request)
+        records = msgspec.msgpack.decode(await request.read(), type=list[RevocationRecord])
+        await self._coordinator.add_revocations(records, request.query.get("founding"))
         return web.Response()
 
     async def _readmit_name(self, request: web.Request) -> web.Response:

@@ -6,8 +6,9 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gradcode.jobs.reader import decode_entry
-from gradcode.pki.credentials import AUTHORITY_NAME, Identity, get_peer_identity
-from gradcode.pki.revocation_copy import RevocationCopy
+from gradcode.nodes.coordinator.denials import UNMERGED
+from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
+from gradcode.pki.credentials import Identity, get_peer_identity
 from gradcode.schema.ledger import LEADER_HEADER
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.entry import Entry, Unavailable
@@ -16,10 +17,6 @@ from gradcode.storage.replica import Replica
 BODY_TIMEOUT_SECONDS = 600.0
 PING_PATH = "/v1/ping"
 PING_TIMEOUT_SECONDS = 1.0  # Below the timeout of the client's probe.
-LOCKED_MESSAGE = (
-    "a recovery with --accept-data-loss may have lost revocations; to restore them, run "
-    "`gradcode status DIR` with the directory that holds authority/"
-)
 
 
 def get_request_identity(request: web.Request) -> Identity:
@@ -29,14 +26,15 @@ def get_request_identity(request: web.Request) -> Identity:
 
 
 class Authorizer:
-    def __init__(self, replica: Replica, revocation_copy: RevocationCopy) -> None:
-        self._replica, self._revocation_copy = replica, revocation_copy
+    def __init__(self, replica: Replica, revocations: CoordinatorRevocations) -> None:
+        self._replica, self._revocations = replica, revocations
         self._decoded: tuple[Entry | None, ControlState] = (None, ControlState())
 
     def find_denial(self, peer: Identity) -> str | None:
         """Judge by the local log. It may be stale, so only a denial is final."""
         head = self._replica.get_local_head(CONTROL_STREAM) if self._replica.is_ready else None
-        return self._find_denial(peer, self._decode_control(head))
+        error = self._find_error(peer, self._decode_control(head))
+        return error.text if isinstance(error, web.HTTPForbidden) else None
 
     @web.middleware
     async def serve_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -72,22 +70,17 @@ class Authorizer:
         except (Unavailable, TimeoutError) as error:
             text = f"cannot read the revocations: {str(error) or 'no quorum'}"
             raise web.HTTPServiceUnavailable(text=text, headers={LEADER_HEADER: ""}) from error
-        if denial := self._find_denial(peer, control):
-            raise web.HTTPForbidden(text=denial)
-        if self._lacks_revocations(control) and peer.name != AUTHORITY_NAME:
-            raise web.HTTPPreconditionRequired(text=LOCKED_MESSAGE)
+        if (refusal := self._find_error(peer, control)) is not None:
+            raise refusal
 
-    def _lacks_revocations(self, control: ControlState) -> bool:
-        return control.revocations_data_loss_id != self._replica.data_loss_id
-
-    def _find_denial(self, peer: Identity, control: ControlState) -> str | None:
-        """While revocations are missing, check_request tells every operator how to restore them."""
+    def _find_error(self, peer: Identity, control: ControlState) -> web.HTTPError | None:
         if peer.role != "operator":
-            return f"{peer.name} has the role {peer.role}, not operator"
-        is_revoked = peer.name in control.revoked or peer.name in self._revocation_copy.names
-        if is_revoked and not self._lacks_revocations(control):
-            return f"the credentials of {peer.name} are revoked"
-        return None
+            return web.HTTPForbidden(text=f"{peer.name} has the role {peer.role}, not operator")
+        if (denial := self._revocations.find_denial(peer, control)) is None:
+            return None
+        if denial is UNMERGED:
+            return web.HTTPPreconditionRequired(text=denial.reason)
+        return web.HTTPForbidden(text=f"the credentials of {peer.name} are {denial.reason}")
 
     def _decode_control(self, head: Entry | None) -> ControlState:
         if head != self._decoded[0]:

@@ -28,6 +28,7 @@ from gradcode.jobs.validation import (
 )
 from gradcode.nodes.coordinator.cancellation import OperationCancelled, await_while
 from gradcode.nodes.coordinator.retention import Retention
+from gradcode.nodes.coordinator.revocations import has_all_records
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.redaction import redact_text
 from gradcode.schema.quality import QualityVerdict, judge_missing_validation, judge_quality
@@ -315,7 +316,7 @@ class JobManager:
             return  # enforce_deadlines removes it.
         if previous and previous.needs_verdict:
             return  # It has ended since the last call of _store_verdict.
-        if self._control.saved.revocations_data_loss_id != self._replica.data_loss_id:
+        if not has_all_records(self._replica, self._control.saved):
             return  # Its owner may be revoked.
 
         def is_queued() -> bool:

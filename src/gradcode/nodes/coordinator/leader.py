@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -16,14 +16,16 @@ from gradcode.jobs.queue import remove_job
 from gradcode.jobs.reader import check_checkpoint, decode_entry
 from gradcode.jobs.resume_check import check_saved_step
 from gradcode.nodes.coordinator.cancellation import await_while
+from gradcode.nodes.coordinator.denials import UNMERGED, list_aliases
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
 from gradcode.nodes.coordinator.recorder import TimelineRecorder
-from gradcode.nodes.coordinator.sessions import Session, Sessions, list_aliases
+from gradcode.nodes.coordinator.revocation_log import RevocationWriter
+from gradcode.nodes.coordinator.revocations import has_all_records
+from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.nodes.probe import check_coordinator, check_probe, check_release
 from gradcode.nodes.runtime import wait_for_tick
 from gradcode.pki.credentials import Credentials
-from gradcode.pki.revocation_copy import select_later_generations
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.core import JobStart, LeaderCore
 from gradcode.protocol.leader.status import (
@@ -51,6 +53,7 @@ from gradcode.schema.records import (
     Readmission,
     VersionRecord,
 )
+from gradcode.schema.revocations import RevocationRecord
 from gradcode.schema.status import ClusterStatus, NodeStatus
 from gradcode.storage.entry import get_index
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
@@ -91,6 +94,8 @@ class Leader:
         self._meter = meter
         self._environment = LeadershipEnvironment(credentials, sessions, replica, leadership, meter)
         self.control = ControlWriter(self._environment, state)
+        self._revocations = sessions.revocations
+        self._record_writer = RevocationWriter(replica, leadership, self._revocations.sign_records)
         self.events = TimelineRecorder(replica, leadership, self._get_own_status, sessions.spans)
         self._core: LeaderCore | None = None
         self._final_status: ClusterStatus | None = None  # Of the job that ended last.
@@ -236,31 +241,28 @@ class Leader:
             await self._update_control(job=job, deleted_job_ids=deleted_job_ids)
 
     async def add_revocations(
-        self, names: Sequence[str], key_generations: dict[str, int], is_complete: bool = False
-    ) -> ControlState:
-        """With is_complete, these are all that the authority has recorded."""
-        state = self.control.latest
-        stored = state.key_generations
-        newer = {name: n for name, n in key_generations.items() if n > stored.get(name, -1)}
+        self, records: Sequence[RevocationRecord], founding_id: str | None = None
+    ) -> None:
+        """With founding_id, records are all of the authority's that the log then lacked."""
+        names = (await self._record_writer.save_records(records)).list_subjects("revoked_name")
+        await self._revocations.read_changes()
         changes: dict[str, Any] = {
-            "revoked": tuple(dict.fromkeys((*state.revoked, *names))),
-            "key_generations": stored | newer,
+            "revoked": tuple(dict.fromkeys((*self.control.latest.revoked, *names)))
         }
-        if is_complete:
+        if founding_id == self._replica.founding_id:
+            changes["revocations_founding_id"] = founding_id
             changes["revocations_data_loss_id"] = self._replica.data_loss_id
-        if replace(self.control.saved, **changes) != self.control.saved:
+        if is_changed := replace(self.control.saved, **changes) != self.control.saved:
             await self._update_control(**changes)
+        if is_changed or records:
             self._sessions.enforce_denials()
-        return self.control.saved
+            await self._revocations.update_file()
 
-    def restore_revocations(self, names: Iterable[str], key_generations: dict[str, int]) -> None:
-        """Start to store the names and key_generations that a restore has removed from the log."""
-        state = self.control.latest
-        lost_names = sorted(set(names).difference(state.revoked))
-        lost_generations = select_later_generations(key_generations, state.key_generations)
-        if lost_names or lost_generations:
-            write = self.add_revocations(lost_names, lost_generations)
-            self._environment.start_task(write, lambda: None)
+    def restore_revocations(
+        self, records: Sequence[RevocationRecord], founding_id: str | None = None
+    ) -> None:
+        """Like add_revocations, in the background."""
+        self._environment.start_task(self.add_revocations(records, founding_id), lambda: None)
 
     async def readmit(self, name: str, operator: str, request_id: str = "") -> None:
         """Lift the exclusion of name. A repeated request_id does not lift a later one."""
@@ -304,6 +306,8 @@ class Leader:
                 status.activity = "loading the job"
             final = self._final_status or status
             status.steps_per_hour, status.nodes = final.steps_per_hour, self._list_idle_nodes(final)
+        if not has_all_records(self._replica, state):
+            status.activity, status.waiting = UNMERGED.reason, True
         if state.job and self._validation.job_id == state.job.spec.job_id:
             status.validation_version = self._validation.validation_version
             status.validation = self._validation.validation or {}
@@ -344,7 +348,8 @@ class Leader:
         if isinstance(message, FollowerReport):
             self._meter.add_bytes(message.received_bytes, message.sent_bytes)
             self._validation = message if message.validation else self._validation
-            self.restore_revocations(message.lost_revocations, message.lost_key_generations or {})
+            if message.lost_revocations:
+                self.restore_revocations(message.lost_revocations)
         elif isinstance(message, StatusRequest):
             session.connection.send(StatusReply(), msgspec.msgpack.encode(self.get_status()))
         elif self._core and session.connection.peer.role == "coordinator":

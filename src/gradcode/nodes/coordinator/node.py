@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Awaitable
-from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,18 +17,19 @@ from gradcode.jobs.queue import check_control_size, check_job_name
 from gradcode.jobs.reader import decode_entry
 from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.coordinator.api import serve_api
-from gradcode.nodes.coordinator.control_log import ControlLog, KeyGenerations
+from gradcode.nodes.coordinator.control_log import ControlLog
 from gradcode.nodes.coordinator.environment import TrafficMeter
 from gradcode.nodes.coordinator.follower import Follower
 from gradcode.nodes.coordinator.jobs import JobManager
 from gradcode.nodes.coordinator.leader import Leader
 from gradcode.nodes.coordinator.retention import Retention
+from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.nodes.coordinator.sessions import LIMITS_BY_ROLE, Sessions
 from gradcode.nodes.coordinator.standby import Standby
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.pki.authority import check_revocable
 from gradcode.pki.credentials import CA_FILE, Credentials, read_cluster_config
-from gradcode.pki.revocation_copy import RevocationCopy, select_later_generations
+from gradcode.pki.revocation_file import RevocationFile
 from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
@@ -39,10 +39,17 @@ from gradcode.protocol.messages import (
     StatusReply,
     StatusRequest,
 )
-from gradcode.schema.ledger import Ledger, Revocations
-from gradcode.schema.records import CONTROL_STREAM, ControlState, JobRecord
+from gradcode.schema.ledger import Ledger
+from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState, JobRecord
+from gradcode.schema.revocations import (
+    RECORDS_PER_MESSAGE,
+    ClusterRevocations,
+    RevocationRecord,
+    convert_legacy_records,
+)
 from gradcode.schema.status import ClusterStatus, redact_status
 from gradcode.schema.trace import ClusterTrace
+from gradcode.storage.entry import get_index
 from gradcode.storage.health import Workload
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 from gradcode.transport.connection import listen
@@ -87,8 +94,14 @@ class Coordinator:
         thread_count: int | None = None,
         failure_timeout: float | None = 10.0,
         accept_data_loss: bool = False,
+        authority_file: Path | None = None,
     ) -> None:
-        """failure_timeout only drops silent sessions. No hedge depends on it."""
+        """failure_timeout only drops silent sessions. No hedge depends on it.
+
+        authority_file has the revocation records of an authority on this machine. A leader merges
+        them itself, and so never waits for the authority's client.
+        """
+        self._authority_file = authority_file
         self.credentials, self.data_directory = credentials, data_directory
         self.listen_host, self.status_host = listen_host, status_host
         self.replica = Replica(
@@ -100,7 +113,10 @@ class Coordinator:
             accept_data_loss=accept_data_loss,
         )
         self._thread_count = thread_count or min(get_core_count(), MAX_DEFAULT_THREADS)
-        self._sessions = Sessions(credentials, self.replica, lambda: self.control, failure_timeout)
+        self.revocations = CoordinatorRevocations(credentials, self.replica)
+        self._sessions = Sessions(
+            credentials, self.replica, lambda: self.control, failure_timeout, self.revocations
+        )
         self._standby = Standby(self.replica, lambda: self.control)
         self._sessions.is_uploaded_input = self._standby.is_uploaded_input
         self.retention = Retention(self.replica, data_directory)
@@ -109,10 +125,6 @@ class Coordinator:
         self._leader: Leader | None = None
         self._jobs: JobManager | None = None  # Set together with _leader.
         self._local_control: tuple[int, ControlState | None] = (0, None)
-        self._keys = KeyGenerations(self.replica)
-        self.revocation_copy = RevocationCopy(credentials)
-        self._sessions.get_copied_generation = self.revocation_copy.get_key_generation
-        self._sessions.has_copied_revocation = lambda name: name in self.revocation_copy.names
         self._status_replies: list[asyncio.Future[Buffer]] = []
 
     @property
@@ -128,8 +140,6 @@ class Coordinator:
         index, state = self._local_control
         if head and head.index != index:
             index, state = head.index, decode_entry(head, ControlState)
-        if state and state.key_generations is not self._keys.by_name:
-            state = replace(state, key_generations=self._keys.by_name)
         self._local_control = index, state
         return state
 
@@ -197,27 +207,23 @@ class Coordinator:
         leader = self._get_leader()
         if name not in (state := leader.control.latest).revoked:
             check_control_size(replace(state, revoked=(*state.revoked, name)))
-        state = await leader.add_revocations([name], {})
-        self.revocation_copy.add_names(state.revoked)
+        records = self.revocations.sign_records([RevocationRecord("revoked_name", name)])
+        await asyncio.shield(leader.add_revocations(records))
 
-    async def replace_key(self, name: str, generation: int) -> None:
-        await self._get_leader().add_revocations([], {name: generation})
-        self.revocation_copy.add_key_generations({name: generation})
+    async def add_revocations(
+        self, records: list[RevocationRecord], founding_id: str | None
+    ) -> None:
+        leader = self._get_leader()
+        await asyncio.to_thread(self.revocations.verifier.check_records, records)
+        await asyncio.shield(leader.add_revocations(records, founding_id))
 
-    async def merge_revocations(self, revocations: Revocations) -> Revocations:
-        """Store the authority's revocations, and return those of the cluster."""
-        state = await self._get_leader().add_revocations(
-            revocations.names, revocations.key_generations, is_complete=True
-        )
-        self.revocation_copy.add_key_generations(state.key_generations)
-        replacements = self.read_replacements()
-        return replace(replacements, names=state.revoked, key_generations=state.key_generations)
-
-    def read_replacements(self) -> Revocations:
-        """Return only the revoked certificates and the addresses in this coordinator's files."""
-        ca_file = (self.credentials.directory / CA_FILE).read_bytes()
-        cluster = read_cluster_config(self.credentials.directory)
-        return Revocations((), {}, ca_file, cluster)
+    async def read_revocations(self) -> ClusterRevocations:
+        """Return the log's records, and the replacements in this coordinator's files."""
+        directory, founding_id = self.credentials.directory, self.replica.founding_id
+        await self.replica.read_head(REVOCATION_STREAM)
+        await self.revocations.read_changes()
+        records, ca_file = tuple(self.revocations.log.records), (directory / CA_FILE).read_bytes()
+        return ClusterRevocations(records, ca_file, read_cluster_config(directory), founding_id)
 
     async def readmit(self, name: str, operator: str, request_id: str) -> None:
         await self._run_write(self._get_leader().readmit(name, operator, request_id))
@@ -266,8 +272,8 @@ class Coordinator:
                 )
                 tasks.create_task(self._standby.run(self._is_validator))
                 tasks.create_task(self._send_reports())
-                tasks.create_task(self._follow_keys())
-                tasks.create_task(self._copy_revocations())
+                tasks.create_task(self._follow_revocations())
+                tasks.create_task(self._admit_waiting_nodes())
                 tasks.create_task(self.retention.run())
                 tasks.create_task(self._campaign())
                 tasks.create_task(self._follower.run())
@@ -308,26 +314,24 @@ class Coordinator:
         )
         return Workload(reached_count, self._standby.is_prepared(job))
 
-    async def _follow_keys(self) -> None:
+    async def _follow_revocations(self) -> None:
         while True:
             try:
-                await self._keys.read_changes()
-                self.revocation_copy.add_key_generations(self._keys.by_name)
+                await self.revocations.read_changes()
             except (GradcodeError, OSError) as error:
-                logger.warning("cannot read the key generations: %s", error)
+                logger.warning("cannot read the revocation records: %s", error)
+            await self.revocations.update_file()
             await asyncio.sleep(REPORT_SECONDS)
 
-    async def _copy_revocations(self) -> None:
+    async def _admit_waiting_nodes(self) -> None:
+        """A follower learns of the authority's merge from a control entry."""
         while True:
-            await asyncio.sleep(REPORT_SECONDS)
-            if self.revocation_copy.names.issuperset(self._list_revoked_names()):
-                continue
-            with suppress(GradcodeError, OSError):  # The local head may not be saved yet.
-                if head := await self.replica.read_head(CONTROL_STREAM):
-                    self.revocation_copy.add_names(decode_entry(head, ControlState).revoked)
-
-    def _list_revoked_names(self) -> tuple[str, ...]:
-        return control.revoked if (control := self.control) else ()
+            index = get_index(self.replica.get_local_head(CONTROL_STREAM))
+            self._sessions.admit_waiting_nodes()
+            try:
+                await self.replica.wait_for_entry(CONTROL_STREAM, index + 1)
+            except (GradcodeError, OSError):
+                await asyncio.sleep(REPORT_SECONDS)
 
     async def _send_reports(self) -> None:
         while True:
@@ -337,12 +341,8 @@ class Coordinator:
             if link and not self._leader:
                 validation, self._standby.validation = self._standby.validation, None
                 report = FollowerReport(*self._meter.take_bytes(), *(validation or ()))
-                lost_names = self.revocation_copy.names.difference(self._list_revoked_names())
-                lost_generations = select_later_generations(
-                    self.revocation_copy.key_generations, self._keys.by_name
-                )
-                report = replace(report, lost_key_generations=lost_generations or None)
-                link.send(replace(report, lost_revocations=tuple(lost_names)))
+                lost_records = tuple(self.revocations.unlogged_records[:RECORDS_PER_MESSAGE])
+                link.send(replace(report, lost_revocations=lost_records))
 
     async def _campaign(self) -> None:
         while True:
@@ -360,8 +360,21 @@ class Coordinator:
             await leadership.resign()
             await asyncio.sleep(backoff_seconds)
 
+    async def _list_local_records(self, state: ControlState) -> list[RevocationRecord]:
+        """Return the records of this machine that the log lacks."""
+        await (revocations := self.revocations).read_changes()
+        # Releases up to 0.3.0 stored revoked names only in the control entry.
+        names = revocations.records.select_missing(convert_legacy_records(state.revoked, {}))
+        records = revocations.unlogged_records + revocations.sign_records(names)
+        if self._authority_file:
+            file = RevocationFile(self._authority_file, revocations.verifier)
+            records += await asyncio.to_thread(file.read_records)
+        return records
+
     async def _lead(self, leadership: Leadership) -> None:
         state = await ControlLog(self.replica, leadership).read_state()
+        records = await self._list_local_records(state)
+        self._sessions.enforce_denials()  # Some sessions may precede the replica's recovery.
         self._standby.is_following = False
         self._leader = Leader(
             self.credentials,
@@ -373,7 +386,7 @@ class Coordinator:
             self._meter,
         )
         self._leader.restore_revocations(
-            self.revocation_copy.names, self.revocation_copy.key_generations
+            records, self.replica.founding_id if self._authority_file else None
         )
         self._jobs = JobManager(
             self._leader, leadership, self.replica, self._standby, self.retention, self.job_index

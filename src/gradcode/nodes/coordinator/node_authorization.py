@@ -5,8 +5,9 @@ import time
 
 from gradcode.errors import GradcodeError
 from gradcode.jobs.reader import decode_entry
-from gradcode.nodes.coordinator.control_log import KeyGenerations
-from gradcode.schema.records import CONTROL_STREAM, KEY_STREAM, ControlState
+from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
+from gradcode.pki.credentials import Identity
+from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState
 from gradcode.storage.copier import run_all
 from gradcode.storage.replica import Replica
 from gradcode.transport.quotas import RateLimit
@@ -18,35 +19,32 @@ READ_COST_SECONDS, READ_BURST_SECONDS = 0.02, 2.0
 class NodeAuthorizer:
     """All requests that arrive before a linearizable read starts share that read."""
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: Replica, revocations: CoordinatorRevocations) -> None:
         self.started_read_count = 0
         self._finished_read_count = 0
-        self._replica, self._keys = replica, KeyGenerations(replica)
+        self._replica, self._revocations = replica, revocations
         self._read_task: asyncio.Task[None] | None = None
         self._rate_limit = RateLimit(READ_BURST_SECONDS)
-        self._denied_names: frozenset[str] | None = None  # None if the last read has failed.
+        self._control: ControlState | None = None  # None if the last read has failed.
 
-    async def is_authorized(
-        self, aliases: tuple[str, str], key_generation: int, read_count: int
-    ) -> bool:
+    async def is_authorized(self, peer: Identity, read_count: int) -> bool:
         """read_count is the value of started_read_count when the request arrived."""
         while self._finished_read_count <= read_count:
             if self._read_task is None or self._read_task.done():
                 self._read_task = asyncio.create_task(self._read_denials())
             await asyncio.shield(self._read_task)
-        if self._denied_names is None or not self._denied_names.isdisjoint(aliases):
-            return False
-        return key_generation >= self._keys.by_name.get(aliases[0], 0)
+        return self._control is not None and not self._revocations.find_denial(peer, self._control)
 
     async def _read_denials(self) -> None:
         await asyncio.sleep(self._rate_limit.get_delay(time.monotonic()))
         self._rate_limit.charge(time.monotonic(), READ_COST_SECONDS)
         self.started_read_count += 1
         try:
-            head, _ = await run_all(map(self._replica.read_head, (CONTROL_STREAM, KEY_STREAM)))
-            await self._keys.read_changes()
-            control = decode_entry(head, ControlState) if head else ControlState()
-            self._denied_names = frozenset((*control.revoked, *control.exclusions))
+            head, _ = await run_all(
+                map(self._replica.read_head, (CONTROL_STREAM, REVOCATION_STREAM))
+            )
+            await self._revocations.read_changes()
+            self._control = decode_entry(head, ControlState) if head else ControlState()
         except (GradcodeError, OSError):
-            self._denied_names = None
+            self._control = None
         self._finished_read_count = self.started_read_count

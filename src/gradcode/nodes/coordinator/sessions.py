@@ -16,7 +16,9 @@ from msgspec.structs import replace
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
 from gradcode.nodes.allowances import Allowances
+from gradcode.nodes.coordinator.denials import UNMERGED, Denial, list_aliases
 from gradcode.nodes.coordinator.node_authorization import NodeAuthorizer
+from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.nodes.coordinator.span_collector import SpanCollector
 from gradcode.nodes.links import (
     COORDINATOR_LIMITS,
@@ -74,12 +76,6 @@ UNREACHABLE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 MAX_CONNECTIONS_WITHOUT_HELLO = 4  # For each identity.
 
 
-def list_aliases(name: str) -> tuple[str, str]:
-    """Return the names that share the credentials of name: a worker's and its relay's."""
-    worker_name = name.removesuffix(HOSTED_RELAY_SUFFIX)
-    return worker_name, worker_name + HOSTED_RELAY_SUFFIX
-
-
 @dataclass(eq=False)
 class Session:
     connection: Connection
@@ -116,10 +112,12 @@ class Sessions(Network):
         replica: Replica,
         get_control: Callable[[], ControlState | None],
         failure_timeout: float | None,
+        revocations: CoordinatorRevocations,
     ) -> None:
+        self.revocations = revocations
         self._credentials = credentials
         self._replica = replica
-        self._authorizer = NodeAuthorizer(replica)
+        self._authorizer = NodeAuthorizer(replica, revocations)
         self._get_control = get_control
         self._failure_timeout = failure_timeout
         self._input_cache = BlobCache(INPUT_CACHE_BYTES)
@@ -127,14 +125,14 @@ class Sessions(Network):
         self._allowances = Allowances()
         self._connections: dict[str, Connection] = {}
         self._new_connections: dict[str, list[Connection]] = {}  # Those without a Hello so far.
+        self._hellos: dict[str, Hello] = {}  # Of each of _connections.
+        self._waiting_names: set[str] = set()  # They get a session once the authority has merged.
         self._relay_checks: dict[Connection, asyncio.Task[None]] = {}
         self._unreachable_names: set[str] = set()  # Each is logged once.
         self.by_name: dict[str, Session] = {}
         self._silent_names: frozenset[str] = frozenset()  # At the last check.
         self._lost_names: frozenset[str] = frozenset()  # Their heartbeats have stopped.
         self.is_uploaded_input: Callable[[str], bool] = lambda _: False
-        self.get_copied_generation: Callable[[str], int] = lambda _: 0  # See RevocationCopy.
-        self.has_copied_revocation: Callable[[str], bool] = lambda _: False
         self.handler: SessionHandler | None = None
         self.leader_term = 0  # Nonzero while this coordinator leads.
         self.access = AccessControl(self._find_dismissal)
@@ -183,7 +181,8 @@ class Sessions(Network):
         if check := self._relay_checks.pop(connection, None):
             check.cancel()
         if self._connections.get(name) is connection:
-            del self._connections[name]
+            del self._connections[name], self._hellos[name]
+            self._waiting_names.discard(name)
             self._remove_session(name)
 
     def handle_frame(
@@ -227,15 +226,25 @@ class Sessions(Network):
         denied_names = (*control.exclusions, *control.revoked) if control else ()
         names = tuple(alias for name in denied_names for alias in list_aliases(name))
         self.access.enforce_denials()
-        for name in self.by_name.keys() & names:
-            self._remove_session(name)
+        for session in list(self.by_name.values()):
+            if denial := self._find_denial(session.connection.peer):
+                self._remove_session(session.name)
+                if denial is UNMERGED:
+                    self._waiting_names.add(session.name)
+        self.admit_waiting_nodes()
         denylist = Denylist(names)
         for session in self.by_name.values():
             if session.address and session.denylist != denylist:
                 session.denylist = denylist
                 session.connection.send(denylist)
-        if control and self.leader_term:
-            self._send_key_generations(control.key_generations)
+        if self.leader_term:
+            self._send_key_generations(self.revocations.records.key_generations)
+
+    def admit_waiting_nodes(self) -> None:
+        names, self._waiting_names = self._waiting_names, set()
+        for name in sorted(names):
+            if connection := self._connections.get(name):
+                self._admit_node(connection, self._hellos[name])
 
     def _send_key_generations(self, generations: dict[str, int]) -> None:
         """generations is replaced, never modified, so most sessions share the earlier one."""
@@ -264,28 +273,21 @@ class Sessions(Network):
                 logger.info("%s sent nothing for %.0f s", session.name, session.silent_seconds)
                 session.connection.close()
 
+    def _find_denial(self, peer: Identity) -> Denial | None:
+        return self.revocations.find_denial(peer, self._get_control() or ControlState())
+
     def _find_dismissal(self, peer: Identity) -> Dismissal | None:
-        control, reason = self._get_control(), self._find_denial(peer.name)
-        stored_generation = control.key_generations.get(peer.name, 0) if control else 0
-        if peer.key_generation < max(stored_generation, self.get_copied_generation(peer.name)):
-            reason = reason or "replaced: its name was enrolled again with another key"
-        return self._create_dismissal(peer.name, reason) if reason else None
+        if (denial := self._find_denial(peer)) is None or denial is UNMERGED:
+            return None
+        return Dismissal(denial.reason, self.leader_term, needs_majority=denial.kind == "excluded")
 
-    def _create_dismissal(self, name: str, reason: str) -> Dismissal:
-        control = self._get_control()
-        is_excluded = bool(control and control.exclusions.keys() & list_aliases(name))
-        return Dismissal(reason, self.leader_term, needs_majority=is_excluded)
-
-    def _find_denial(self, name: str) -> str | None:
-        control = self._get_control()
-        for alias in list_aliases(name):
-            if control and alias in control.exclusions:
-                subject = "it" if alias == name else alias
-                exclusion = control.exclusions[alias]
-                return f"{exclusion.state}: {subject} {exclusion.reason}"
-            if (control and alias in control.revoked) or self.has_copied_revocation(alias):
-                return "revoked"
-        return None
+    def _check_admission(self, connection: Connection) -> bool:
+        """Return whether connection may have a session. If not, dismiss it or let it wait."""
+        if (denial := self._find_denial(connection.peer)) is UNMERGED:
+            self._waiting_names.add(connection.peer.name)
+        elif dismissal := self._find_dismissal(connection.peer):
+            connection.send(dismissal)
+        return denial is None
 
     def _remove_new_connection(self, connection: Connection) -> bool:
         connections = self._new_connections.get(connection.peer.name, [])
@@ -297,7 +299,7 @@ class Sessions(Network):
 
     def _handle_hello(self, connection: Connection, hello: Hello) -> None:
         peer = connection.peer
-        if is_hosted_relay := peer.role == "worker" and hello.port != 0:
+        if peer.role == "worker" and hello.port != 0:
             peer = connection.peer = replace(
                 peer, name=peer.name + HOSTED_RELAY_SUFFIX, role="relay"
             )
@@ -308,21 +310,27 @@ class Sessions(Network):
         if previous := self._connections.get(peer.name):
             previous.close()
         self._remove_session(peer.name)
-        self._connections[peer.name] = connection
-        reason = self._find_denial(peer.name)
+        self._waiting_names.discard(peer.name)
+        self._connections[peer.name], self._hellos[peer.name] = connection, hello
+        reason = None
         if hello.protocol_version != PROTOCOL_VERSION:
             reason = f"incompatible: protocol {hello.protocol_version}, not {PROTOCOL_VERSION}"
         elif peer.role == "relay" and not 0 < hello.port < 2**16:
             reason = "incompatible: its port is invalid"
         if reason:
-            connection.send(self._create_dismissal(peer.name, reason))
+            connection.send(Dismissal(reason, self.leader_term))
+        else:
+            self._admit_node(connection, hello)
+
+    def _admit_node(self, connection: Connection, hello: Hello) -> None:
+        if not self._check_admission(connection):
             return
-        if peer.role == "worker":
+        if (peer := connection.peer).role == "worker":
             connection.send(self._revocation_list)
         # Other nodes dial this host, so only the certificate can replace the source address.
         host = peer.host if hello.host == peer.host else connection.remote_host
         address = RelayAddress(peer.name, host, hello.port)
-        if is_hosted_relay:
+        if peer.name.endswith(HOSTED_RELAY_SUFFIX):
             check = self._admit_hosted_relay(
                 connection, replace(address, public_key=peer.public_key), hello.release
             )
@@ -345,7 +353,7 @@ class Sessions(Network):
                     "not using %s, which is unreachable at %s: %r", address.name, location, error
                 )
             return
-        if not connection.is_closed and not self._find_denial(address.name):
+        if not connection.is_closed and self._check_admission(connection):
             self._add_session(Session(connection, address, release))
 
     def _add_session(self, session: Session) -> None:
@@ -377,7 +385,7 @@ class Sessions(Network):
             digest, read_count = session.requested_digests.popleft()
             data = await self._read_blob(digest)
             if data is not None and not await self._authorizer.is_authorized(
-                list_aliases(name), connection.peer.key_generation, read_count
+                connection.peer, read_count
             ):
                 data = None
             self._reply_quota.charge_bytes(name, len(data or b""), time.monotonic())

@@ -12,7 +12,7 @@ from gradcode.errors import InputError
 from gradcode.jobs.reader import decode_entry
 from gradcode.schema.records import (
     CONTROL_STREAM,
-    KEY_STREAM,
+    REVOCATION_STREAM,
     TIMELINE_SUFFIX,
     VALIDATION_SUFFIX,
     ControlState,
@@ -60,7 +60,7 @@ def dump_disk(data_directory: Path, output_directory: Path, name: str, label: st
     with closing(HistoryWriter(output_directory, "disk", name, label)) as writer:
         streams, files = _read_streams(data_directory), FileStore(data_directory)
         control_entries, _ = streams.pop(CONTROL_STREAM, ({}, 0))
-        streams.pop(KEY_STREAM, None)
+        streams.pop(REVOCATION_STREAM, None)
         states = [decode_entry(entry, ControlState) for _, entry in sorted(control_entries.items())]
         jobs = {state.job.spec.job_id: state.job for state in states if state.job}
         exclusions = states[-1].get_liar_exclusions().values() if states else ()
