@@ -131,6 +131,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Quotas for identities and source addresses](design/quotas.md)
 - [Joining traffic, unreported quotients, and the key of a proof](design/traffic-and-proofs.md)
 - [Enrolling autoscaled machines](design/enrollment.md)
+- [One set of revocation records](design/revocation-records.md)
 - [A dataset's secrets and a relay's address](design/dataset-secrets.md)
 
 ### Jobs and operation
@@ -191,10 +192,8 @@ Some of these are fixed in part.
 - [H12a: an outage penalizes workers if the leader has cached their batch (open)](bugs/protocol/h12a-outage-penalizes-workers.md)
 - [H13: suspicions about the gate and the forecasts (open in part)](bugs/forecaster/h13-forecast-suspicions.md)
 - [H15: suspicions about PyTorch jobs (open in part)](bugs/pytorch/h15-pytorch-suspicions.md)
-- [K3: a restored data directory lifted a revocation (open in part)](bugs/security/k3-data-restore-lifts-revocation.md)
 - [K6: one token's holder got a forged version saved (open in part)](bugs/security/k6-token-holder-forges-version.md)
 - [night-1: a night's retry could undo a stop (open in part)](bugs/operations/night-1-retry-undoes-a-stop.md)
-- [ops2-1: a restored authority forgot the votes of tokens (open in part)](bugs/security/ops2-1-authority-restore-resets-vote-limits.md)
 - [ops3-1: over 1 MiB of enrolled names ended every leader's term (open in part)](bugs/security/ops3-1-enrolled-names-overflow-key-entry.md)
 - [ops3-4: a preempted machine never rejoined after its address was reused (open in part)](bugs/jobs/ops3-4-preempted-machine-keeps-replaced-key.md)
 - [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
@@ -203,7 +202,6 @@ Some of these are fixed in part.
 - [recheck-core-4: a flipped bit in the WAL shortened an offline history (open in part)](bugs/jobs/recheck-core-4-wal-bit-flip-exports-older-version.md)
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [review2-1: a shard's first copies can share a host (open in part)](bugs/protocol/review2-1-team-shares-a-host.md)
-- [security2-1: a restored authority did not reach a leader that had moved (open in part)](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bugs/pytorch/torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one (open)](bugs/pytorch/torch2-3-trial-misses-pooled-loss.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
@@ -348,6 +346,7 @@ Some of these are fixed in part.
 - [core4-2: a WAL that was cut right after the schema read as an empty history](bugs/jobs/core4-2-wal-cut-after-schema-reads-as-empty.md)
 - [core4-3: a paused worker catches up more slowly, as a cost of the fix of H11](bugs/jobs/core4-3-paused-worker-catches-up-slowly.md)
 - [core4-4: a revoked worker got blobs just after a restore of all disks](bugs/security/core4-4-revoked-worker-served-after-restore.md)
+- [core5-1: a revoked worker got every input blob after a recovery with data loss](bugs/security/core5-1-revoked-worker-served-after-data-loss.md)
 - [core-2: an exception on the leader alone failed the job](bugs/jobs/core-2-leader-only-exception-fails-job.md)
 - [core-3: a queued job overflowed the control entry](bugs/protocol/core-3-queue-overflows-control-entry.md)
 - [core-4: two unreachable relays slowed every step](bugs/jobs/core-4-two-unreachable-relays-slow-every-step.md)
@@ -430,6 +429,7 @@ Some of these are fixed in part.
 - [H14: suspicions about the night and its units](bugs/operations/h14-night-suspicions.md)
 - [K1: a revoked operator started a job](bugs/security/k1-revoked-operator-starts-job.md)
 - [K2: a stale follower served a revoked operator](bugs/security/k2-stale-follower-serves-revoked-operator.md)
+- [K3: a restored data directory lifted a revocation](bugs/security/k3-data-restore-lifts-revocation.md)
 - [K4: a restored authority lifted the revocation of a coordinator](bugs/security/k4-authority-restore-lifts-revocation.md)
 - [K5: a host that was barred as `NAME/relay` enrolled again](bugs/security/k5-barred-relay-enrolls-again.md)
 - [K7: a URL was taken for a local path, and its password printed](bugs/security/k7-url-as-local-path.md)
@@ -485,6 +485,7 @@ Some of these are fixed in part.
 - [ops-7: retention deleted the inputs of a final model](bugs/jobs/ops-7-stale-export-inputs-lose-model.md)
 - [ops-8: a restore started cancelled and finished jobs again](bugs/protocol/ops-8-restore-restarts-ended-jobs.md)
 - [ops-9: wait shipped a job that an operator had stopped](bugs/jobs/ops-9-wait-judges-stale-record.md)
+- [ops2-1: a restored authority forgot the votes of tokens](bugs/security/ops2-1-authority-restore-resets-vote-limits.md)
 - [ops-10: the upgrade reset the limit of tokens without `--network`](bugs/security/ops-10-upgrade-resets-token-limit.md)
 - [ops-11: a rerun of an earlier night moved `current` back](bugs/operations/ops-11-night-moves-current-back.md)
 - [ops-12: a rerun of a night started a second job](bugs/operations/ops-12-night-restarts-instead-of-resuming.md)
@@ -543,6 +544,7 @@ Some of these are fixed in part.
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bugs/pytorch/scan1-pause-cancels-dataset-scan.md)
+- [security2-1: a restored authority did not reach a leader that had moved](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
 - [security2-2: a replacement revoked an earlier certificate](bugs/security/security2-2-replacement-revokes-stale-certificate.md)
 - [security2-3: a resume built on a result that the leader could not repeat](bugs/security/security2-3-irreproducible-version-stays-valid.md)
 - [security2-4: a restored authority lacked the names of the last `enroll`](bugs/security/security2-4-restored-authority-lacks-last-fixed-name.md)

@@ -1,4 +1,4 @@
-# K3: a restored data directory lifted a revocation (open in part)
+# K3: a restored data directory lifted a revocation
 
 **Found by.** Independent test of the operator's tools.
 
@@ -15,12 +15,12 @@ That left a restore without `--accept-data-loss`, which looks like a reboot, and
 reached the authority. So each coordinator also copies the saved revoked names into its credentials
 directory. It refuses those operators, and the leader stores the names of all three copies again.
 
-If every copy is lost or as old as the backup, no machine has the name. That includes the Kubernetes
-manifests, whose credentials directory ends with the pod: there the documented restore, with
-`--accept-data-loss` and the authority, is needed.
+On Kubernetes those copies end with the pod. So a replica now detects that its database is a copy, and
+every founding without two intact disks waits for the authority
+([design](../../design/revocation-records.md)).
 
 **Test.** `tests/cli/test_revocation.py::test_restored_data_directory_serves_no_revoked_operator`, and
-`tests/cli/test_revoked_identities.py`. The expected failure, with every copy lost, is
+`tests/cli/test_revoked_identities.py`. With every copy lost:
 `tests/storage/test_restored_revocations.py::test_restore_without_accept_data_loss_serves_no_revoked_operator`.
 
 **Cost.** After a recovery with data loss, operators on other machines wait for one command on the

@@ -1,4 +1,4 @@
-# ops2-1: a restored authority forgot the votes of tokens (open in part)
+# ops2-1: a restored authority forgot the votes of tokens
 
 **Found by.** Independent test of the operator's tools.
 
@@ -18,9 +18,8 @@ the generation of the name `gradcode-token-DIGEST`, so it is stored and merged l
 grows. A directory that has created a token, or has had its grant during a merge, reports it with a count of 2^62
 once the grant is deleted. Another copy of the authority does not, since it may never have had the grant.
 
-**Still open.** A withdrawal is lost if no merge follows it, or if none preceded it for a token of an earlier release.
-No fix is possible: the deletion runs no code, and only the lost directory shows it. The expected failure is
-`test_restore_keeps_a_withdrawal_that_no_merge_has_followed`.
+A deletion runs no code, so it was lost if no merge followed it. `gradcode withdraw` now stores a typed record in
+the cluster, or fails ([design](../../design/revocation-records.md)).
 
 **Test.** `tests/transport/test_restored_authority.py`, and
 `tests/cli/test_revocation.py::test_restored_authority_counts_the_last_enrolled_worker`.

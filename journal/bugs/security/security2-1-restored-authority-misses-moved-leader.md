@@ -1,4 +1,4 @@
-# security2-1: a restored authority did not reach a leader that had moved (open in part)
+# security2-1: a restored authority did not reach a leader that had moved
 
 **Found by.** Independent test of the security fixes.
 
@@ -7,9 +7,9 @@
 **Cause.** Only the leader returned the cluster's `ca.pem` and addresses.
 
 **Fix.** Any coordinator serves them, and the authority adopts them before each merge. While no coordinator
-answers, nothing shows that a restored directory is old.
+answers, nothing shows that a restored directory is old, so `replace-coordinator` then exits 2 unless `--offline`
+declares that it is current.
 
-**Test.** `tests/cli/test_revocation.py`. The expected failure for that remainder is in
-`tests/transport/test_restored_authority.py`.
+**Test.** `tests/cli/test_revocation.py` and `tests/transport/test_restored_authority.py`.
 
 **Cost.** One more request for each merge.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of ops2-5 checked the authority's copy against the backup's own revocation list.
 
-**Fix.** The copy is used only after a merge with the cluster.
+**Fix.** The copy is used only after a merge with the cluster, or with `--offline`.
 
 **Test.** `tests/cli/test_revocation.py`.
 
-**Cost.** Without a leader, the command needs the coordinator's `certificate.pem`.
+**Cost.** None known.
