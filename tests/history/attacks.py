@@ -39,15 +39,15 @@ def cancel_errors_between_groups():
 
 
 def claim_both_lanes():
-    """A faulty relay sends zeros as the sum of both lanes, also ahead of the next revision."""
+    """A faulty relay sends zeros as the sum of both lanes, also ahead of the next epoch."""
     handle_order = FaultyRelayCore.handle_order
 
     def handle_order_with_claims(core, order):
         handle_order(core, order)
         for task in order.tasks if core.behavior and isinstance(order, SumOrder) else ():
             zeros = pack_integers(np.zeros(core.layout.get_length(range(*task.segments)), np.int32))
-            for revision in task.revision, task.revision + 1:
-                term = Term(order.step_id, task.slice_index, revision, (order.lane, 1 - order.lane))
+            for epoch in task.epoch, task.epoch + 1:
+                term = Term(order.step_id, task.slice_index, epoch, (order.lane, 1 - order.lane))
                 core.environment.send(task.owner, term, zeros)
 
     FaultyRelayCore.handle_order = handle_order_with_claims

@@ -57,7 +57,7 @@ def test_checksums_of_shards_that_were_not_assigned_outvote_no_honest_copy():
         simulation.leader.core.handle_message(name, Progress(step.step_id, 0, b"false"))
     finish_simulation(simulation)
     assert b"false" not in step.attempt.tasks.checksums[0].values()
-    assert step.routes.revision == 0
+    assert step.routes.epoch == 0
 
 
 def test_a_group_whose_checksums_all_differ_still_finishes():

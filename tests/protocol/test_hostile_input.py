@@ -89,11 +89,11 @@ def test_a_flood_of_every_message_type_uses_bounded_memory(monkeypatch, is_trace
         sent_types = set(send_mutations(simulation, frames, 1000, random))
         routes = simulation.leader.core.pipeline.steps[0].routes
         # The correction that ends the trace allocates one candidate.
-        while not (is_trace_open or routes.revision):
+        while not (is_trace_open or routes.epoch):
             sent_types.update(send_mutations(simulation, frames, 100, random))
         flood = send_mutations(simulation, frames, 3000, random)
         retained_bytes = measure_retained_bytes(lambda: sent_types.update(flood))
-    assert (routes.revision == 0) == is_trace_open
+    assert (routes.epoch == 0) == is_trace_open
     assert sent_types >= set(get_args(WorkerReport | RelayReport | Probe | Part | Term))
     assert retained_bytes < 8 * simulation.spec.byte_budget
     finish_simulation(simulation)

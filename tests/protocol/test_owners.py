@@ -51,7 +51,7 @@ def test_a_lost_or_slow_follower_moves_only_its_slices(kind):
     commits = finish_simulation(simulation).history.commits
     leader_name = simulation.leader.name
     assert list_owners(step) == [leader_name if name == follower.name else name for name in owners]
-    assert [route.revision for route in step.routes.routes] == [n == follower.name for n in owners]
+    assert [route.epoch for route in step.routes.routes] == [n == follower.name for n in owners]
     assert (commits[2].plan, list_refusals(simulation)) == (step.attempt.plan, [])
     parts = [f for f in select_frames(frames, Part) if f.message.step_id == step.step_id]
     assert set(Counter((part.sender, part.message) for part in parts).values()) == {1}
@@ -83,15 +83,15 @@ def test_a_follower_that_missed_the_plan_of_the_parent_owns_no_slice_yet(monkeyp
     assert offenses == {}
 
 
-def test_a_follower_that_misses_an_order_keeps_no_slice_of_an_earlier_revision():
+def test_a_follower_that_misses_an_order_keeps_no_slice_of_an_earlier_epoch():
     fault = RelayFault(step=2, until_step=3, relays=("relay-0",), behavior="add_prime")
     simulation = Simulation(replace(SHARED, behaviors=(fault,)))
     step, follower = run_until_planned(simulation, 3), simulation.list_followers()[0]
     handle_order = follower.owner.handle_order
     follower.owner.handle_order = lambda o: (
-        (isinstance(o, RouteOrder) and o.revision) or handle_order(o)
+        (isinstance(o, RouteOrder) and o.epoch) or handle_order(o)
     )
-    simulation.run_until(lambda: step.routes.revision)
+    simulation.run_until(lambda: step.routes.epoch)
     simulation.run_for_seconds(0.005)
     follower.owner.handle_order = handle_order
     step._reopen_slices([len(step.routes.routes) - 1])

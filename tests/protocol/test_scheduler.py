@@ -74,7 +74,7 @@ def test_only_the_late_senders_are_replaced_and_penalized():
     offenses = record_offenses(simulation)
     simulation.run_until(lambda: step.candidate)
     assert offenses == {worker.name: [Offense.LATE_MESSAGE] for worker in team[:2]}
-    assert (step.attempt.event_counts["replaced_senders"], step.routes.revision) == (2, 0)
+    assert (step.attempt.event_counts["replaced_senders"], step.routes.epoch) == (2, 0)
     assert count_recoveries(finish_simulation(simulation), "rerouted_slices") == 0
 
 

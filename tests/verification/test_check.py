@@ -86,12 +86,15 @@ def test_no_majority_settles_a_conflict():
     assert check.conflicts == {0}
 
 
-@pytest.mark.parametrize(("summary", "revision"), [(TRUE, 0), (FALSE, 1)])
-def test_a_recomputation_verifies_a_shard_and_overrides_every_statement(summary, revision):
+@pytest.mark.parametrize(("summary", "expected_count"), [(TRUE, 0), (FALSE, 1)])
+def test_a_recomputation_verifies_a_shard_and_overrides_every_statement(summary, expected_count):
     check = create_check(MEMBERS, summary)
     add_attestations(check, "A", b"other")
     check.settle_shard(0, TRUE)
-    assert (check.verified, check.revision) == ({0: check.add_summary(TRUE)}, revision)
+    assert (check.verified, check.replacement_count) == (
+        {0: check.add_summary(TRUE)},
+        expected_count,
+    )
     assert check.list_opponents(0) == {"A", *(MEMBERS if summary == FALSE else "")}
 
 

@@ -59,7 +59,7 @@ class StepAllowance:
     def __post_init__(self) -> None:
         self._report_units = 128 + 8 * self.spec.shard_count
         self._part_units = 2 * self.spec.byte_budget / PAYLOAD_BYTES_PER_UNIT
-        # Several lanes and revisions of every slice.
+        # Several lanes and epochs of every slice.
         self._term_units = 16 * self.spec.budgeted_parameter_count / PAYLOAD_BYTES_PER_UNIT
 
     def cover_cost(self, name: str, role: str, cost: float) -> int:

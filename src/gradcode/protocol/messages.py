@@ -320,7 +320,7 @@ class SignedPart(Struct, frozen=True, array_like=True):
 class SumTask(Struct, frozen=True, array_like=True):
     slice_index: int
     segments: Bounds
-    revision: int
+    epoch: int
     owner: str
     # With coding.routing = "merged", a child has a root, and a root the relay of each other lane.
     root: RelayAddress | None = None
@@ -346,7 +346,7 @@ class Term(Message, frozen=True):
 
     step_id: bytes
     slice_index: int
-    revision: int
+    epoch: int
     lanes: tuple[int, ...]
 
 
@@ -390,7 +390,7 @@ class Usage(Message, frozen=True):
 
 
 class SliceRoute(Struct, frozen=True, array_like=True, gc=False):
-    revision: int  # A slice has one owner, and so one total, in each revision.
+    epoch: int  # Each change of the route raises it. A slice has one total in each epoch.
     owner: str
     sources: dict[int, tuple[str, ...]]  # By lane: whose term is accepted. The last is current.
 
@@ -398,7 +398,7 @@ class SliceRoute(Struct, frozen=True, array_like=True, gc=False):
 class OwnerPlan(Message, frozen=True):
     step_id: bytes
     context: StepContext
-    parent: tuple[bytes, int] | None  # The step_id and the revision of an unsaved parent.
+    parent: tuple[bytes, int] | None  # The step_id and the epoch of an unsaved parent.
     slice_bounds: tuple[int, ...]
     live_steps: tuple[bytes, ...]
     sites_by_lane: dict[int, tuple[str, ...]]  # Whose workers get the update from its relays.
@@ -408,7 +408,7 @@ class OwnerPlan(Message, frozen=True):
 
 class RouteOrder(Message, frozen=True):
     step_id: bytes
-    revision: int  # Of the step: the highest of any slice.
+    epoch: int  # Of the step: the highest of any slice.
     routes: tuple[SliceRoute, ...]  # Of every slice, since an owner may have missed an order.
     # The step's gradient metadata. Owners wait while it is None. A change reopens every slice.
     metadata: bytes | None = b""
@@ -416,7 +416,7 @@ class RouteOrder(Message, frozen=True):
 
 class SliceReport(Struct, frozen=True, array_like=True, gc=False):
     slice_index: int
-    revision: int
+    epoch: int
     update_digest: bytes
     chunk_digests: tuple[str, ...]
     square_sums: bytes  # float64[segment], of the total.
@@ -441,7 +441,7 @@ class Total(Message, frozen=True):
 
     step_id: bytes
     slice_index: int
-    revision: int
+    epoch: int
     digest: bytes = b""
 
 
@@ -460,10 +460,10 @@ class WrongTerms(Message, frozen=True):
 
 
 class Verified(Message, frozen=True):
-    """The candidate of this revision is the next version, and will be saved."""
+    """The candidate of this epoch is the next version, and will be saved."""
 
     step_id: bytes
-    revision: int
+    epoch: int
     ratios: bytes
 
 

@@ -25,9 +25,14 @@ def build_put(key: str, value: str | bytes) -> Json:
     return {"request_put": {"key": encode_text(key), "value": encode_text(value)}}
 
 
-def build_revision_comparison(key: str, revision: int) -> Json:
-    """The revision of an absent key is 0."""
-    return {"key": encode_text(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+def build_revision_comparison(key: str, mod_revision: int) -> Json:
+    """The mod_revision of an absent key is 0."""
+    return {
+        "key": encode_text(key),
+        "target": "MOD",
+        "result": "EQUAL",
+        "mod_revision": mod_revision,
+    }
 
 
 def build_value_comparison(key: str, value: str | bytes) -> Json:

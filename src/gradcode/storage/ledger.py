@@ -65,8 +65,8 @@ class Ledger:
         self.heads: dict[str, Entry] = {}
         self.incarnations: dict[str, str] = {}
         self.refreshed = asyncio.Event()  # Set and cleared at once, after each renewal attempt.
-        self._revision = 0
-        self._key_revisions: dict[str, int] = {}
+        self._etcd_revision = 0
+        self._mod_revisions: dict[str, int] = {}
 
     async def close(self) -> None:
         """Abort all requests, so that none reaches a later etcd member, and wake all waiters."""
@@ -76,7 +76,7 @@ class Ledger:
 
     def get_lease_revisions(self) -> tuple[int, int]:
         """Return a value that changes whenever the lease is acquired, renewed or released."""
-        get_revision = self._key_revisions.get
+        get_revision = self._mod_revisions.get
         return get_revision("leader", 0), get_revision(f"replica/{self.leader.name}", 0)
 
     async def _transact(self, comparisons: Sequence[Json], writes: Sequence[Json]) -> None:
@@ -86,7 +86,7 @@ class Ledger:
         does not hang after an election in etcd 3.4.
         """
         everything = {"key": encode_text("\0"), "range_end": encode_text("\0")}
-        changes: Json = everything | {"min_mod_revision": str(self._revision + 1)}
+        changes: Json = everything | {"min_mod_revision": str(self._etcd_revision + 1)}
         read = {"request_range": changes | {"limit": MAX_TRANSACTION_KEY_COUNT}}
         reply = await self.client.run_transaction(
             {"compare": comparisons, "success": [*writes, read], "failure": [read]}
@@ -98,10 +98,10 @@ class Ledger:
         _check_heads(values)
         for (key, value), item in zip(values.items(), items, strict=True):
             revision = int(item["mod_revision"])
-            if revision > self._key_revisions.get(key, 0):
-                self._key_revisions[key] = revision
+            if revision > self._mod_revisions.get(key, 0):
+                self._mod_revisions[key] = revision
                 self._apply(key, value)
-            self._revision = max(self._revision, revision)
+            self._etcd_revision = max(self._etcd_revision, revision)
 
     async def _read_all_pages(self, request: Json, page: Json) -> list[Json]:
         """Return the items of the range request, given its first page."""

@@ -23,7 +23,7 @@ class Check:
         self.verified: dict[int, bytes] = {}  # The digest of each verified shard's summary.
         self.conflicts: set[int] = set()
         self.recomputed: set[int] = set()
-        self.revision = 0  # The number of verified summaries that a recomputation has replaced.
+        self.replacement_count = 0  # Of verified summaries that a recomputation has replaced.
         self._signers: defaultdict[int, dict[bytes, set[str]]] = defaultdict(dict)
         self._summaries: dict[bytes, bytes] = {}
 
@@ -50,7 +50,7 @@ class Check:
     def settle_shard(self, shard: int, summary: bytes) -> None:
         """Accept a coordinator's own summary."""
         digest = self.add_summary(summary)
-        self.revision += self.verified.get(shard, digest) != digest
+        self.replacement_count += self.verified.get(shard, digest) != digest
         self.verified[shard] = digest
         self.recomputed.add(shard)
         self._detect_conflict(shard)

@@ -84,7 +84,7 @@ class ColludingRelay(RelayCore):
         coalition, fault = self.coalition, self._get_fault(header.step_id)
         plot = coalition.get_plot(header.step_id)
         role = "sum" if len(header.lanes) > 1 else "input" * (destination not in COORDINATOR_NAMES)
-        if header.revision and not self._is_forger(plot):
+        if header.epoch and not self._is_forger(plot):
             role = "reopened"
         is_withheld = coalition.is_withholding and role and role == plot.tactic.withheld_merge
         if fault.endswith("parity"):

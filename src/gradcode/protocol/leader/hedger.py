@@ -87,7 +87,7 @@ class Hedger:
                     self._penalize_overdue_term(watch, key[1])
                 watch.late.discard(key[1])
                 watch.cohort.record_finish(now)
-                if not (had_median or routes.revision) and watch.cohort.median_seconds is not None:
+                if not (had_median or routes.epoch) and watch.cohort.median_seconds is not None:
                     started_at = max(watch.cohort.started_at, self._attempt.hedged_at)
                     self._attempt.timings.upload.add_sample(now - started_at)
         routes.arrivals = []

@@ -38,7 +38,7 @@ class Routes:
     def __init__(self, attempt: Attempt) -> None:
         self._attempt, placement = attempt, attempt.placement
         self.lanes = placement.lanes
-        self.revision = 0
+        self.epoch = 0
         self.metadata = None if attempt.spec.inputs.has_gradient_metadata else b""
         self._sent_metadata = self.metadata
         self.change_count = 0  # Of any slice's relays.
@@ -111,7 +111,7 @@ class Routes:
         attempt, self.heard_at[owner] = self._attempt, now
         for term, source in report.terms:
             route = self.routes[term.slice_index]
-            if term.revision != route.revision:
+            if term.epoch != route.epoch:
                 continue
             attempt.progressed_at = now
             for lane in term.lanes:
@@ -123,7 +123,7 @@ class Routes:
             for name in sources[: sources.index(source)] if source in sources else ():
                 attempt.penalize(name, Offense.LATE_SUM)  # Its replacement has overtaken it.
         for item in report.slices:
-            if item.revision == self.routes[item.slice_index].revision:
+            if item.epoch == self.routes[item.slice_index].epoch:
                 self.reports[item.slice_index], attempt.progressed_at = item, now
                 self.reported_at[owner] = now
         if report.slices and self.is_reported and attempt.hedged_at == attempt.started_at:
@@ -193,13 +193,13 @@ class Routes:
 
     def reopen_slices(self, indexes: Iterable[int], owner: str | None = None) -> None:
         """Discard the terms and the totals of slices. Relays add again what they have kept."""
-        self.revision += 1
+        self.epoch += 1
         if self._attempt.job.numerics.needs_whole_total:  # Any total changes every update.
             indexes = range(len(self.routes))
         for index in indexes:
             route = self.routes[index]
             sources = {lane: names[-1:] for lane, names in route.sources.items()}
-            self.routes[index] = SliceRoute(self.revision, owner or route.owner, sources)
+            self.routes[index] = SliceRoute(self.epoch, owner or route.owner, sources)
             self.reports.pop(index, None)
             self.merged.discard(index)
             self._changed.add(index)
@@ -233,7 +233,7 @@ class Routes:
         if not indexes and self.metadata == self._sent_metadata:
             return indexes
         self._sent_metadata = self.metadata
-        order = RouteOrder(attempt.step_id, self.revision, tuple(self.routes), self.metadata)
+        order = RouteOrder(attempt.step_id, self.epoch, tuple(self.routes), self.metadata)
         for name in self._coordinators:
             attempt.environment.send(name, order)
         for lane in filter(lambda lane: not lane.is_supplied, self.lanes):
@@ -250,7 +250,7 @@ class Routes:
 
     def _create_task(self, lane: Lane, index: int) -> SumTask:
         route, segments = self.routes[index], self._attempt.slices[index]
-        task = SumTask(index, (segments.start, segments.stop), route.revision, route.owner)
+        task = SumTask(index, (segments.start, segments.stop), route.epoch, route.owner)
         peers = tuple(name for name in self._coordinators if name != route.owner)
         complete = replace(task, peers=peers) if self._has_copies else task
         if index not in self.merged:

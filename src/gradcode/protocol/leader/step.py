@@ -37,7 +37,7 @@ class Step:
     def __init__(
         self, attempt: Attempt, parent: tuple[bytes, int] | None, trusted: set[int]
     ) -> None:
-        """parent is the step_id and the revision of an unsaved parent."""
+        """parent is the step_id and the epoch of an unsaved parent."""
         self.attempt, self.parent = attempt, parent
         self.step_id, self.version = attempt.step_id, attempt.version
         self.routes = Routes(attempt)
@@ -61,7 +61,7 @@ class Step:
     @property
     def identity(self) -> tuple[bytes, int]:
         """Determines the total, and so the candidate on every coordinator."""
-        return self.step_id, self.routes.revision
+        return self.step_id, self.routes.epoch
 
     @property
     def match(self) -> Comparison | None:
@@ -120,7 +120,7 @@ class Step:
         if self.candidate is None:
             self._blocked_uploads = self.senders.handle_tick()
             self._supply_blocked_bundles()
-            is_current = owned is not None and owned.revision == self.routes.revision
+            is_current = owned is not None and owned.epoch == self.routes.epoch
             held = owned.list_held_slices() if owned and is_current else set()
             if late := self._hedger.handle_tick(held, now):
                 self.attempt.record_hedge("moved_slices", len(late[0]))
@@ -147,7 +147,7 @@ class Step:
                 seconds = {owner: time - cut_at for owner, time in reported_at.items()}
                 attempt.fleet.owner_shares.record_step(seconds, attempt.timings.slack_seconds)
         is_expected = self.verifier.round and not self.candidate
-        if is_expected and owned and owned.candidate and owned.revision == self.routes.revision:
+        if is_expected and owned and owned.candidate and owned.epoch == self.routes.epoch:
             self._accept_candidate(owned.candidate, now)
         if weights is not None:
             self.verifier.failure = self.verifier.failure or self._supplier.advance(weights)

@@ -30,7 +30,7 @@ class Supplier:
     def __init__(self, attempt: Attempt, routes: Routes) -> None:
         self._attempt, self._routes = attempt, routes
         self._sums: dict[int, LaneSum] = {}  # By lane. A supplied lane never loses a bundle.
-        self._sent: set[tuple[int, int, int]] = set()  # Lanes, slices and revisions.
+        self._sent: set[tuple[int, int, int]] = set()  # Lanes, slices and epochs.
         self.shard_metadata: dict[int, bytes] = {}
 
     def advance(self, weights: FloatArray) -> tuple[int, ShardFailure] | None:
@@ -73,12 +73,12 @@ class Supplier:
         attempt.environment.submit("check", add_slices, finish_adding)
 
     def _send_terms(self, lane: int, item: LaneSum) -> None:
-        """A further bundle can change a total while it is packed, but also ends that revision."""
+        """A further bundle can change a total while it is packed, but also ends that epoch."""
         environment = self._attempt.environment
         for index in sorted(self._routes.missing[lane]):
             route = self._routes.routes[index]
-            if (key := (lane, index, route.revision)) not in self._sent:
+            if (key := (lane, index, route.epoch)) not in self._sent:
                 self._sent.add(key)
-                header = Term(self._attempt.step_id, index, route.revision, (lane,))
+                header = Term(self._attempt.step_id, index, route.epoch, (lane,))
                 send = partial(environment.send, route.owner, header)
                 environment.submit("check", partial(pack_integers, item.totals[index]), send)

@@ -39,7 +39,7 @@ class Comparison:
     claims: Claims
     wrong_segments: tuple[int, ...]
     ratios: FloatArray
-    check_revision: int
+    replacement_count: int  # Of the check, when the comparison started.
     metadata: bytes  # The sum of that of the claims.
 
 
@@ -86,7 +86,7 @@ class Verifier:
         if (
             current
             and current.comparison
-            and current.comparison.check_revision == current.check.revision
+            and current.comparison.replacement_count == current.check.replacement_count
         ):
             return current.comparison
         return None
@@ -113,7 +113,7 @@ class Verifier:
         self._planned.difference_update(shards)
 
     def draw_key(self) -> None:
-        """Call only once the owners have fixed the total of every slice in its current revision."""
+        """Call only once the owners have fixed the total of every slice in its route epoch."""
         attempt, environment = self._attempt, self._attempt.environment
         key, tasks = environment.random.randbytes(KEY_SIZE), attempt.tasks
         members = [{member.name for member in group} for group in attempt.placement.groups]
@@ -351,7 +351,8 @@ class Verifier:
         attempt, check, fingerprints = self._attempt, current.check, current.fingerprints
         if current.is_comparing or fingerprints is None:
             return
-        current.is_comparing, summaries, revision = True, check.list_summaries(), check.revision
+        current.is_comparing = True
+        summaries, replacement_count = check.list_summaries(), check.replacement_count
 
         def compare_sum() -> Comparison:
             claims = Claims(attempt.job.layout, check.key, summaries, self._metadata_format.size)
@@ -366,7 +367,7 @@ class Verifier:
                 )
             shard_metadata = map(get_checksum_metadata, claims.checksums)
             metadata = self._metadata_format.add_metadata(shard_metadata)
-            return Comparison(claims, tuple(sorted(wrong)), ratios, revision, metadata)
+            return Comparison(claims, tuple(sorted(wrong)), ratios, replacement_count, metadata)
 
         def accept_comparison(comparison: Comparison) -> None:
             current.is_comparing, current.comparison = False, comparison

@@ -46,7 +46,7 @@ COPY_TIMEOUT_SECONDS = 0.6
 
 @dataclass(eq=False)
 class OwnedSlice:
-    """One revision of a slice."""
+    """One epoch of a slice."""
 
     route: SliceRoute
     terms: list[tuple[Term, str, Buffer]] = field(default_factory=list)  # Of disjoint lanes.
@@ -67,12 +67,12 @@ class OwnedStep:
     plan: OwnerPlan
     segments: list[range]
     slices: dict[int, OwnedSlice] = field(default_factory=dict)
-    revision: int = 0
+    epoch: int = 0
     metadata: bytes | None = None
     builder: StepBuilder | None = None
     started: set[int] = field(default_factory=set)  # The slices that builder has been given.
     applied: set[int] = field(default_factory=set)
-    reported: set[tuple[int, int]] = field(default_factory=set)  # Slices with their revisions.
+    reported: set[tuple[int, int]] = field(default_factory=set)  # Slices with their epochs.
     candidate: Candidate | None = None
     verified: Verified | None = None
     new_terms: list[tuple[Term, str]] = field(default_factory=list)  # For the next report.
@@ -140,7 +140,7 @@ class OwnerCore:
     def handle_term(self, source: str, header: Term, payload: Buffer) -> None:
         step = self.steps.get(header.step_id)
         item = step and step.slices.get(header.slice_index)
-        if step and item and header.revision < item.route.revision:
+        if step and item and header.epoch < item.route.epoch:
             return
         if not (step and item and self._is_expected(item.route, source, header)):
             self._early_terms.add_frame(source, header, payload)
@@ -165,9 +165,9 @@ class OwnerCore:
     def handle_total(self, source: str, header: Total, payload: Buffer) -> None:
         step = self.steps.get(header.step_id)
         item = step and step.slices.get(header.slice_index)
-        if not (step and item) or header.revision > item.route.revision:
+        if not (step and item) or header.epoch > item.route.epoch:
             self._early_totals.add_frame(source, header, payload)
-        elif header.revision < item.route.revision:
+        elif header.epoch < item.route.epoch:
             return
         elif item.route.owner == self._name:  # The peer requests the total.
             if inputs := item.list_inputs():
@@ -205,17 +205,17 @@ class OwnerCore:
     def find_verified(self, version: int) -> OwnedStep | None:
         """Return the step that is the saved version once it has a candidate."""
         for step in self.steps.values():
-            is_current = step.verified and step.verified.revision == step.revision
+            is_current = step.verified and step.verified.epoch == step.epoch
             if is_current and step.plan.context.version == version:
                 return step
         return None
 
     def _is_expected(self, route: SliceRoute, source: str, header: Term) -> bool:
         return (
-            route.revision == header.revision
+            route.epoch == header.epoch
             and (route.owner == self._name or len(header.lanes) == len(route.sources))
             # A reopened slice is never merged, so the relay of its wrong term can be traced.
-            and (len(header.lanes) == 1 or (bool(header.lanes) and route.revision == 0))
+            and (len(header.lanes) == 1 or (bool(header.lanes) and route.epoch == 0))
             and source in route.sources.get(header.lanes[0], ())
             and all(lane in route.sources for lane in header.lanes)
         )
@@ -223,7 +223,7 @@ class OwnerCore:
     def _announce_total(self, step: OwnedStep, term: Term, source: str, payload: Buffer) -> None:
         if source != LEADER:
             digest = step.slices[term.slice_index].digest = compute_short_digest(payload)
-            header = Total(term.step_id, term.slice_index, term.revision, digest)
+            header = Total(term.step_id, term.slice_index, term.epoch, digest)
             for peer in step.plan.peers:
                 self._environment.send(peer, header)
 
@@ -243,14 +243,14 @@ class OwnerCore:
         item, route = step.slices[index], step.slices[index].route
         if item.digest and item.total is None and route.owner != self._name:
             if not item.is_requested:
-                self._environment.send(route.owner, Total(step.plan.step_id, index, route.revision))
+                self._environment.send(route.owner, Total(step.plan.step_id, index, route.epoch))
             item.is_requested = True
 
     def _set_routes(self, step: OwnedStep, order: RouteOrder) -> None:
-        step.revision, step.metadata = order.revision, order.metadata
+        step.epoch, step.metadata = order.epoch, order.metadata
         for index, route in enumerate(order.routes):
             item = step.slices.get(index)
-            if item and item.route.revision == route.revision:
+            if item and item.route.epoch == route.epoch:
                 item.route = route
                 continue
             step.slices[index] = OwnedSlice(route)
@@ -265,7 +265,7 @@ class OwnerCore:
         if saved.state.version == plan.context.version - 1:
             return saved.state if saved.weights_id == plan.context.parent_id else None
         parent = self.steps.get(plan.parent[0]) if plan.parent else None
-        if parent and parent.candidate and plan.parent == (parent.plan.step_id, parent.revision):
+        if parent and parent.candidate and plan.parent == (parent.plan.step_id, parent.epoch):
             is_parent = parent.candidate.weights_id == plan.context.parent_id
             return parent.candidate.state if is_parent else None
         return None
@@ -326,18 +326,18 @@ class OwnerCore:
         self.updates.add_blob(digest.hex(), applied.update)
         item.total = applied.total  # This frees a received buffer.
         route = item.route
-        if route.owner != self._name or (index, route.revision) in step.reported:
+        if route.owner != self._name or (index, route.epoch) in step.reported:
             return
-        step.reported.add((index, route.revision))
+        step.reported.add((index, route.epoch))
         for lane, sites in plan.sites_by_lane.items():
             if lane in route.sources and sites:
                 header = UpdateSlice(plan.context.version, sites)
                 self._environment.send(route.sources[lane][-1], header, applied.update)
         for peer in plan.peers if not item.digest else ():
-            self._environment.send(peer, Total(plan.step_id, index, route.revision), applied.total)
+            self._environment.send(peer, Total(plan.step_id, index, route.epoch), applied.total)
         sums = applied.square_sums.tobytes()
         step.new_reports.append(
-            SliceReport(index, route.revision, digest, applied.chunk_digests, sums)
+            SliceReport(index, route.epoch, digest, applied.chunk_digests, sums)
         )
         if all(x.total is not None for x in step.slices.values() if x.route.owner == self._name):
             now, version = self._environment.get_time(), plan.context.version

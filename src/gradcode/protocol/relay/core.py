@@ -154,7 +154,7 @@ class RelayCore:
             item = step.sums.get((order.lane, task.segments))
             inputs = (order.bundles, order.banned_senders)
             if item and (item.order.bundles, item.order.banned_senders) == inputs:
-                if item.task.revision != task.revision:
+                if item.task.epoch != task.epoch:
                     item.child_terms = {}
                 item.task = task
                 continue
@@ -197,7 +197,7 @@ class RelayCore:
     def _add_child_term(self, step: RelayStep, sender: str, header: Term, payload: Buffer) -> bool:
         for item in step.sums.values():
             task = item.task
-            if (task.slice_index, task.revision) == (header.slice_index, header.revision):
+            if (task.slice_index, task.epoch) == (header.slice_index, header.epoch):
                 for lane, child in task.children.items():
                     if (child, (lane,)) == (sender, header.lanes):
                         if is_packed_vector(payload, self.layout, range(*task.segments)):
@@ -253,7 +253,7 @@ class RelayCore:
         if not item.child_terms.keys() >= task.children.keys():
             return
         item.sent_task = task
-        header = Term(order.step_id, task.slice_index, task.revision, (order.lane, *task.children))
+        header = Term(order.step_id, task.slice_index, task.epoch, (order.lane, *task.children))
 
         def send(term: Buffer) -> None:
             self.send_frame(task.root.name if task.root else task.owner, header, term)
