@@ -52,7 +52,7 @@ from gradcode.ingest.sources import merge_dataset_config
 from gradcode.job_file import load_job_config, load_job_settings
 from gradcode.jobs.validation import decide_early_stop
 from gradcode.monitoring.report import write_failure_report
-from gradcode.schema.config import TrainingConfig
+from gradcode.schema.config import JobConfig
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.quality import judge_quality
 from gradcode.storage.run_directory import write_json
@@ -168,9 +168,10 @@ class Night:
         self._latest_forecast = self._state_directory / "forecast.csv"
         self._settings = [f"--set={setting}" for setting in options.set]
         self._incoming = self._state_directory / "incoming"
-        self._training = TrainingConfig()
+        config = JobConfig()
         with suppress(GradcodeError):  # The commands report an invalid job file.
-            self._training = load_job_config(options.job, options.set).training
+            config = load_job_config(options.job, options.set)
+        self._training, self._data = config.training, config.data
         self._client = Client(options.cluster)
         self._submitted_job_id: str | None = None  # Of this run, and thus with its settings.
 
@@ -451,6 +452,8 @@ class Night:
         output = self._directory / "forecast.csv"
         # The model's code, if it has any, is the job's own.
         arguments = ["predict", self._current_model, "--run-model-code", "--output", output]
+        if self._data.covariate_paths or self._data.future_defaults or self._data.open_column:
+            arguments += ["--job", self._options.job, *self._settings]
         run_attempt = partial(run_command, *arguments, "--data", self._options.dataset)
         if (status := self._retry_on_failure("predict", run_attempt)) == ExitStatus.DONE:
             self._update_link(self._latest_forecast, output)

@@ -18,6 +18,7 @@ from gradcode.redaction import redact_text
 from gradcode.schema.config import CodingConfig, JobConfig, Section
 
 PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
+COVARIATE_PATHS_KEY = "data.covariate_paths"
 ARGUMENTS_KEY = "model.arguments"  # A table whose keys are the user's own.
 # The upgrade step of each key that only stored jobs may have.
 REMOVED_KEYS = {"coding.placement": "delete it; shards are always placed on teams of workers"}
@@ -75,7 +76,7 @@ def flatten_config(config: JobConfig) -> dict[str, Any]:
     """Return the value of every dotted key of config. A date in the arguments is a string."""
     values = dict(_flatten_table(msgspec.to_builtins(config)))
     values[ARGUMENTS_KEY] = decode_literals(values[ARGUMENTS_KEY], str)
-    return {key: value for key, value in values.items() if key not in REMOVED_KEYS}
+    return {key: values.get(key) for key in KEY_TYPES}  # None stands for UNSET.
 
 
 def check_early_stopping(config: JobConfig) -> None:
@@ -127,7 +128,7 @@ def _parse_value(key: str, text: str) -> Any:
         value = tomllib.loads(f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
         return text
-    takes_string = KEY_TYPES.get(key) in (str, str | None)
+    takes_string = KEY_TYPES.get(key) in (str, str | None, str | msgspec.UnsetType)
     return text if takes_string and not isinstance(value, str) else value
 
 
@@ -140,6 +141,8 @@ def _set_value(
         value = encode_literals(value)
     if key in PATH_KEYS:
         value = _resolve_path(key, value, base_directory)
+    if key == COVARIATE_PATHS_KEY:
+        value = [_resolve_path(f"an entry of {key}", path, base_directory) for path in value]
     *sections, name = key.split(".", 2)
     for section in sections:
         document = document.setdefault(section, {})

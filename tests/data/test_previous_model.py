@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from data.data_fixtures import build_rows, create_spec, export_model, get_date, open_task, write_csv
+from data.test_covariate_gaps import write_covariate_table
 from msgspec.structs import replace
 
 from gradcode.client.submission import create_job_record
@@ -50,13 +51,16 @@ def test_unused_warm_start_is_no_previous_model(tmp_path, caplog):
 def create_sparse_spec(directory, **options):
     """Return a job whose table has no rows for a random 30% of the days."""
     generator = np.random.default_rng(0)
+    flags = generator.integers(2, size=(8, 400))
     rows = [
         (series, get_date(day), 100 + 200 * flag, flag)
-        for (series, day), flag in np.ndenumerate(generator.integers(2, size=(8, 400)))
+        for (series, day), flag in np.ndenumerate(flags)
         if generator.random() > 0.3
     ]
     directory.mkdir(exist_ok=True)
     table = write_csv(directory / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    if "revision" not in options:
+        options["covariate_paths"] = write_covariate_table(directory, flags)
     return create_spec(directory, table, future_columns=("x",), missing="zero", **options)
 
 
@@ -69,10 +73,7 @@ def test_previous_model_is_scored_with_the_covariates_that_it_reads(tmp_path, re
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     error_sum = target_sum = 0
     for _, windows, _ in task.iterate_validation_forecasts(weights):
-        # As in predict, the horizon has every value for a network that reads the column.
-        for values in windows.covariates[:, 0] if revision < 4 else ():
-            for index in range(windows.history.shape[1], len(values)):
-                values[index] = next(value for value in values[index::-1] if not np.isnan(value))
+        assert not np.isnan(windows.covariates).any()  # As in predict.
         medians = forecast_windows(old_task.network, weights, windows, False)[:, :, 1]
         error_sum += np.abs(medians - windows.targets).sum()
         target_sum += windows.targets.sum()
@@ -140,7 +141,6 @@ def test_sparse_covariate_is_an_input_of_a_new_model(tmp_path):
     assert not np.array_equal(*inputs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: only lag 0 is fitted")
 def test_sparse_covariate_has_an_effect_on_the_next_day(tmp_path):
     generator = np.random.default_rng(0)
     flags = generator.integers(2, size=(8, 400))
@@ -150,7 +150,8 @@ def test_sparse_covariate_has_an_effect_on_the_next_day(tmp_path):
         if generator.random() > 0.1
     ]
     table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
-    task = open_task(create_spec(tmp_path, table, future_columns=("x",), missing="zero"))
+    options = {"missing": "zero", "covariate_paths": write_covariate_table(tmp_path, flags)}
+    task = open_task(create_spec(tmp_path, table, future_columns=("x",), **options))
     effects = task.features.covariate_effects
     assert effects and any(term.lag == 1 for term in effects.terms)
 

@@ -30,6 +30,7 @@ class ScriptedNights:
         self.appended, self.submissions, self.on_append = [], [], lambda: 0
         self.metrics, self.refuses_resume, self.export_time = {}, False, None
         self.verifications, self.verification_status = [], 0
+        self.predict_arguments = []
         self.client = Mock(**{"list_jobs.return_value": []})
         self.module.Client, self.module.run_command = lambda _: self.client, self._run_command
 
@@ -40,6 +41,7 @@ class ScriptedNights:
                 self.appended.append(text)
             return status or 0
         if command == "predict":
+            self.predict_arguments = list(map(str, arguments))
             shutil.copy(arguments[0] / "weights", arguments[arguments.index("--output") + 1])
             return 0
         if "--verify-only" in arguments:
@@ -82,6 +84,12 @@ def test_only_a_model_that_passed_the_gate_is_published(nights):
     assert [nights.run_night(1), nights.run_night(2, decision="unchecked")] == [0, 3]
     assert nights.read_published_models() == ["1", "1"]
     assert "--set=training.quality_gate=true" in nights.submissions[0]
+
+
+def test_forecast_gets_the_covariate_tables_of_the_job(nights):
+    nights.job_file.write_text('[data]\ncovariate_paths = ["calendar.csv"]')
+    assert nights.run_night(1, setting := "--set=data.future_defaults={x=0}") == 0
+    assert nights.predict_arguments[4:7] == ["--job", str(nights.job_file), setting]
 
 
 def test_rerun_replaces_the_published_model_only_if_it_ships(nights):

@@ -35,10 +35,11 @@ def test_previous_model_reads_a_sparse_covariate(tmp_path):
     spec = create_sparse_spec(tmp_path / "new", model=model | {"warm_start": str(export)})
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     metrics = compute_validation_metrics(job, task, task.create_weights())
-    assert metrics["previous_model_wape"] < 0.95 * metrics["validation_wape"]
+    hiding_task = open_task(create_sparse_spec(tmp_path / "hiding", model=model, revision=4))
+    hiding_wape = hiding_task.evaluate(hiding_task.create_weights())["validation_wape"]
+    assert metrics["previous_model_wape"] == metrics["validation_wape"] < 0.95 * hiding_wape
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="data2-3: the column is hidden")
 def test_new_model_reads_a_sparse_covariate(tmp_path):
     (tmp_path / "model.py").write_text(FACTORY)
     model = {"factory": f"{tmp_path}/model.py:create_model"}

@@ -65,8 +65,14 @@ def add_commands(subparsers: Subparsers) -> None:
             metavar="N",
             help=f"default: {default}",
         )
-    parser.add_argument(
+    kinds = parser.add_mutually_exclusive_group()
+    kinds.add_argument(
         "--covariates", action="store_true", help="add the columns promotion and region"
+    )
+    kinds.add_argument(
+        "--shipments",
+        action="store_true",
+        help="write one row per shipment, and the holidays to NAME-calendar.csv beside OUTPUT",
     )
 
     parser = add_command(subparsers, "prepare", run_prepare, "turn a table into a dataset")
@@ -152,14 +158,20 @@ def _convert_storage_errors(destination: object) -> Iterator[None]:
 
 
 def run_generate(arguments: argparse.Namespace) -> int:
-    from gradcode.ingest.synthetic import generate_history, write_history
+    from gradcode.ingest import synthetic
 
-    batches = generate_history(
-        arguments.series, arguments.days, arguments.seed, arguments.covariates
-    )
-    with _convert_storage_errors(arguments.output):
-        row_count = write_history(arguments.output, batches)
-    print(f"Wrote {row_count:,} rows of {arguments.series:,} series to {arguments.output}")
+    output, settings = arguments.output, (arguments.series, arguments.days, arguments.seed)
+    if arguments.shipments:
+        batches = synthetic.generate_shipments(*settings)
+    else:
+        batches = synthetic.generate_history(*settings, arguments.covariates)
+    with _convert_storage_errors(output):
+        row_count = synthetic.write_history(output, batches)
+    print(f"Wrote {row_count:,} rows of {arguments.series:,} series to {output}")
+    if arguments.shipments:
+        with _convert_storage_errors(path := output.with_name(f"{output.stem}-calendar.csv")):
+            synthetic.write_history(path, iter([synthetic.generate_calendar(arguments.days)]))
+        print(f"Wrote the column holiday to {path}; list that file in data.covariate_paths")
     return ExitStatus.DONE
 
 

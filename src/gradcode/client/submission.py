@@ -15,6 +15,7 @@ from gradcode.common.deadline import compute_stop_time, parse_future_time
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
 from gradcode.errors import InputError
 from gradcode.job_file import (
+    COVARIATE_PATHS_KEY,
     PATH_KEYS,
     JobSettings,
     check_early_stopping,
@@ -113,7 +114,7 @@ def merge_stored_config(job: JobRecord, settings: JobSettings) -> JobConfig:
     changes = [
         f"{key} was {old_values[key]!r} and is now {value!r}"
         for key, value in new_values.items()
-        if key not in (*MUTABLE_KEYS, *PATH_KEYS) and value != old_values[key]
+        if key not in (*MUTABLE_KEYS, *PATH_KEYS, COVARIATE_PATHS_KEY) and value != old_values[key]
     ]
     if changes:
         raise InputError(f"cannot resume job {stored.job_id}: {'; '.join(changes)}")

@@ -9,12 +9,15 @@ from itertools import chain, islice, pairwise
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradcode.calendars.frequency import IntegerArray
 from gradcode.common.hashing import derive_seed
+from gradcode.dataset.covariate_join import JoinedDataset
 from gradcode.dataset.holdout import MAX_WINDOW_COUNT, compute_holdout
 from gradcode.dataset.panel_stores import GroupStore
 from gradcode.dataset.reader import BLOCK_LENGTH, PANEL_CACHE_COUNT, PANEL_SIZE, Dataset, Panel
+from gradcode.dataset.window_gaps import fill_gaps, find_closed_seasons, select_open_steps
 from gradcode.schema.job import JobSpec
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
@@ -50,6 +53,14 @@ class Windows(Struct, frozen=True):
     ids: list[str]  # [sample]
     is_signed: np.ndarray  # [sample]: whether the series has a negative target at any time.
     stays_open: np.ndarray | bool = False  # [sample]; see tasks/forecaster/closures.py.
+    open_index: int | None = None  # Of data.open_column among the future columns.
+
+    @property
+    def is_closed(self) -> np.ndarray:
+        """[sample, horizon]: whether data.open_column is 0."""
+        if self.open_index is None:
+            return np.zeros(self.targets.shape, bool)
+        return np.asarray(self.covariates[:, self.open_index, self.history.shape[1] :] == 0)
 
 
 def concatenate_windows(parts: Sequence[Windows]) -> Windows:
@@ -64,6 +75,7 @@ def concatenate_windows(parts: Sequence[Windows]) -> Windows:
         [values for part in parts for values in part.static_values],
         [series_id for part in parts for series_id in part.ids],
         np.concatenate([part.is_signed for part in parts]),
+        open_index=parts[0].open_index,
     )
 
 
@@ -92,6 +104,7 @@ class WindowReader:
         self.dataset = dataset
         self.context_length = context_length
         self.horizon = horizon
+        self._join = dataset.join if isinstance(dataset, JoinedDataset) else None
 
         @lru_cache(PANEL_CACHE_COUNT)
         def get_holdout(panel_index: int, revision: int) -> tuple[IntegerArray, IntegerArray]:
@@ -153,7 +166,7 @@ class WindowReader:
         values = self.dataset.read_values(panel, distinct_rows, start, stop)
         windows = self._select_windows(panel, rows, origins, values, positions, start)
         windows.targets[np.arange(self.horizon) >= target_counts[:, None]] = np.nan
-        return windows
+        return self._apply_join(windows)
 
     def sample_windows(
         self,
@@ -187,7 +200,7 @@ class WindowReader:
         target_counts = np.concatenate([draw[3] for draw in draws])
         windows.targets[np.arange(self.horizon) >= target_counts[:, None]] = np.nan
         self._has_sampled = True
-        return windows
+        return self._apply_join(windows)
 
     def _draw_origins(
         self,
@@ -273,7 +286,71 @@ class WindowReader:
             for start, stop in pairwise([*starts, len(rows)])
         ]
 
+    def _apply_join(self, windows: Windows) -> Windows:
+        """Fill the gaps in the covariates, and remove the targets of closed time steps."""
+        if self._join is None:
+            return windows
+        length, open_index = self.context_length, self._join.open_index
+        covariates = fill_gaps(windows.covariates, length, open_index)
+        if open_index is None:
+            return replace(windows, covariates=covariates)
+        is_closed, absent = covariates[:, open_index] == 0, np.float32(np.nan)
+        return replace(
+            windows,
+            history=np.where(is_closed[:, :length], absent, windows.history),
+            targets=np.where(is_closed[:, length:], absent, windows.targets),
+            covariates=covariates,
+            open_index=open_index,
+        )
+
+    def _choose_skipped_length(self, season_length: int) -> int:
+        """Return the time steps by which a context can move and keep its phases and weekdays."""
+        frequency = self.dataset.manifest.frequency
+        week_length = len(frequency.slots or range(frequency.weekly_period_count))
+        has_weeks = 0 < week_length <= self.context_length and week_length % season_length == 0
+        return week_length if has_weeks else season_length
+
+    def _skip_closed_seasons(self, windows: Windows, open_index: int, season_length: int) -> None:
+        """Replace each context that is at least half closed seasons by earlier ones, in place."""
+        length = self.context_length
+        flags = windows.covariates[:, open_index, :length]
+        samples = np.flatnonzero(find_closed_seasons(flags, season_length).mean(axis=1) >= 0.5)
+        locations = (divmod(series, PANEL_SIZE) for series in windows.series[samples].tolist())
+        starts = [self.dataset.read_panel(index).starts[row] for index, row in locations]
+        ages, read_length = windows.origins[samples] - starts, length - length % season_length
+        while len(samples):
+            read_length *= 4
+            reader = WindowReader(self.dataset, read_length, 0)
+            earlier = reader._read_unfilled_windows(
+                windows.series[samples], windows.origins[samples]
+            )
+            flags = earlier.covariates[:, open_index]
+            steps = select_open_steps(flags, season_length, length)
+            history = np.take_along_axis(earlier.history, steps, 1)
+            covariates = np.take_along_axis(earlier.covariates, steps[:, None], 2)
+            has_level = ((np.abs(history) > 0) & (covariates[:, open_index] != 0)).any(axis=1)
+            windows.history[samples[has_level]] = history[has_level]
+            windows.covariates[samples[has_level], :, :length] = covariates[has_level]
+            open_lengths = season_length * (~find_closed_seasons(flags, season_length)).sum(1)
+            is_pending = (open_lengths < length) & (ages > read_length)
+            samples, ages = samples[is_pending], ages[is_pending]
+
+    def fill_forecast_windows(self, windows: Windows) -> Windows:
+        """Like _apply_join, but give a closed context a level. Training reads no earlier rows."""
+        if self._join is not None and (open_index := self._join.open_index) is not None:
+            history, covariates = windows.history.copy(), windows.covariates.copy()
+            windows = replace(windows, history=history, covariates=covariates)
+            season_length = self._choose_skipped_length(self._join.season_length)
+            self._skip_closed_seasons(windows, open_index, season_length)
+            flags, is_nonzero = covariates[:, open_index, : self.context_length], abs(history) > 0
+            # The targets of closed time steps are the only level of such a series.
+            flags[is_nonzero.any(axis=1) & ~(is_nonzero & (flags != 0)).any(axis=1)] = 1
+        return self._apply_join(windows)
+
     def read_windows(self, series: IntegerArray, origins: IntegerArray) -> Windows:
+        return self.fill_forecast_windows(self._read_unfilled_windows(series, origins))
+
+    def _read_unfilled_windows(self, series: IntegerArray, origins: IntegerArray) -> Windows:
         starts, parts = np.flatnonzero(np.diff(series // PANEL_SIZE, prepend=-1)).tolist(), []
         for start, stop in pairwise([*starts, len(series)]):
             panel = self.dataset.read_panel(int(series[start]) // PANEL_SIZE)
@@ -302,11 +379,14 @@ class WindowReader:
         stride = -(-self.dataset.panel_count // (MAX_VALIDATION_PANELS // window_count))
         for index in range(window_count):
             parts = chain.from_iterable(self.dataset.map_panels(partial(cut_panel, index), stride))
-            yield from ((index, windows) for windows in merge_windows(parts))
+            for windows in merge_windows(parts):
+                yield index, self.fill_forecast_windows(windows)
 
     def iterate_forecast_windows(self, stride: int = 1) -> Iterator[Windows]:
         """Yield the window after the last target of each series of every stride-th panel."""
+        return map(self.fill_forecast_windows, self.iterate_unfilled_forecast_windows(stride))
 
+    def iterate_unfilled_forecast_windows(self, stride: int = 1) -> Iterator[Windows]:
         def cut_panel(panel: Panel) -> list[Windows]:
             return self._cut_spread_windows(panel, np.arange(len(panel.ends)), panel.ends)
 

@@ -215,7 +215,9 @@ class GroupWriter:
         if self._settings.overlap.rule not in REPLACING_RULES:
             count = layout.plane_count - layout.has_shifts
             addends = old_planes[:count]
-            np.add(planes[:count], addends, out=planes[:count], where=~np.isnan(addends))
+            # Future columns are averaged over rows with a target. Any other value is a revision.
+            is_added = ~np.isnan(addends) & ~np.isnan(planes[0] + old_planes[0])
+            np.add(planes[:count], addends, out=planes[:count], where=is_added)
         np.copyto(planes, old_planes, where=np.isnan(planes))
 
     def _update_extents(self, planes: Planes, start: int) -> tuple[np.ndarray, np.ndarray]:

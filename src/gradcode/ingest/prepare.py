@@ -46,6 +46,7 @@ from gradcode.dataset.reader import Dataset, read_pointer
 from gradcode.errors import InputError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
+from gradcode.ingest.covariate_tables import select_history_columns
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
 from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.ingest.overlap import (
@@ -58,7 +59,7 @@ from gradcode.ingest.overlap import (
 )
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
-from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_dataset_config
+from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.table_scan import (
     Part,
     SplitSummary,
@@ -205,6 +206,9 @@ class Preparation:
             _check_escaped_partitions(self.files)
         time_format = self._list_earlier_columns()[0].convention
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
+        if config.covariate_paths or config.open_column:
+            columns = select_history_columns(config, self.files, self.base)
+            self.config = config = replace(config, future_columns=columns)
         self.source = TableSource(self.files, config)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
@@ -515,11 +519,11 @@ def _check_escaped_partitions(files: Sequence[TableFile]) -> None:
 def _merge_append_config(base: Dataset, config: DataConfig, options: PrepareOptions) -> DataConfig:
     """An append may narrow the default data.time_column to one of the columns that it matches."""
     if base.manifest.config.time_column == "ds" and config.time_column in UNAMBIGUOUS_TIME_COLUMNS:
-        merged = merge_dataset_config(
+        merged = merge_covariate_config(
             base, replace(config, time_column="ds"), options.explicit_keys
         )
         return replace(merged, time_column=config.time_column)
-    return merge_dataset_config(base, config, options.explicit_keys)
+    return merge_covariate_config(base, config, options.explicit_keys)
 
 
 def _inherit_integer_format(config: DataConfig, stored: Frequency) -> DataConfig:

@@ -10,8 +10,8 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
-from gradcode.calendars.timestamps import compute_shifts, compute_time_indices
-from gradcode.errors import InputError
+from gradcode.calendars.timestamps import compute_shifts, compute_time_indices, get_clock_times
+from gradcode.errors import InputError, UnsupportedTableError
 from gradcode.ingest.group_writer import NewRows, Records
 from gradcode.schema.config import DataConfig
 from gradcode.tables.chunks import Chunk, Codes, describe_static_conflict
@@ -67,6 +67,39 @@ def _merge_static_values(
     return [texts[code] for code in known_codes.tolist()]
 
 
+def _resolve_planned_values(
+    new: NewRows, timestamps: IntegerArray, config: DataConfig, frequency: Frequency
+) -> None:
+    """Keep rows without a target out of the means of data.duplicates = "sum", in place.
+
+    A row with a target and the same series and timestamp replaces their values. Otherwise they must
+    agree, because the rows of one table have no order.
+    """
+    records, is_planned = new.records, np.isnan(new.records.values[0])
+    planned_timestamps = np.unique(timestamps[is_planned])
+    rows = np.flatnonzero(np.isin(timestamps, planned_timestamps))
+    keys = records.rows[rows].astype(np.int64) << 32 | planned_timestamps.searchsorted(
+        timestamps[rows]
+    )
+    distinct_keys, cells = np.unique(keys, return_inverse=True)
+    if len(distinct_keys) == len(keys):
+        return
+    for name, values in zip(config.future_columns, records.values[1:], strict=False):
+        has_actual = np.bincount(cells, ~is_planned[rows] & ~np.isnan(values[rows])) > 0
+        values[rows[is_planned[rows] & has_actual[cells]]] = np.nan
+        planned_values = np.where(is_planned[rows], values[rows], np.nan)
+        maxima = np.full(len(distinct_keys), np.nan, planned_values.dtype)
+        np.fmax.at(maxima, cells, planned_values)
+        if (is_conflict := planned_values < maxima[cells]).any():
+            row, other_value = rows[is_conflict.argmax()], maxima[cells[is_conflict.argmax()]]
+            [time] = frequency.format_times(get_clock_times(timestamps[[row]]))
+            raise UnsupportedTableError(
+                f"series {new.ids[records.rows[row]]!r} has rows without a target for {time} in "
+                f"which {name!r} is both {values[row]:g} and {other_value:g}; append the revision "
+                "after the other rows, or list the tables in data.covariate_paths, oldest first"
+            )
+
+
 def collect_rows(
     chunks: Sequence[SortedChunk],
     first_id: str,
@@ -115,4 +148,8 @@ def collect_rows(
         )
         for index, name in enumerate(config.static_columns)
     ]
-    return NewRows(ids, static_values, records)
+    new = NewRows(ids, static_values, records)
+    if config.duplicates == "sum" and config.future_columns and np.isnan(records.values[0]).any():
+        parts = [c.timestamps[c.time_codes[c.row_bounds[a] : c.row_bounds[b]]] for c, a, b in spans]
+        _resolve_planned_values(new, np.concatenate(parts), config, frequency)
+    return new

@@ -32,10 +32,15 @@ def is_key_set(config: DataConfig, key: str, explicit_keys: Container[str]) -> b
 def merge_dataset_config(
     dataset: Dataset, config: DataConfig, explicit_keys: Container[str] = ()
 ) -> DataConfig:
-    """Return config with the schema keys of dataset; a key that is set must agree with it."""
+    """Return config with the schema keys of dataset; a key that is set must agree with it.
+
+    Covariate tables may supply the future columns that dataset lacks.
+    """
     schema = {key: getattr(dataset.manifest.config, key) for key in SCHEMA_KEYS}
     for key, stored_value in schema.items():
         value = getattr(config, key)
+        if key == "future_columns" and (config.covariate_paths or config.open_column):
+            value = stored_value if set(stored_value) <= set(config.covariate_columns) else value
         if value != stored_value and is_key_set(config, key, explicit_keys):
             raise InputError(
                 f"data.{key} = {value!r}, but the dataset was prepared with {stored_value!r}"
@@ -45,6 +50,22 @@ def merge_dataset_config(
         key: getattr(config, key) or msgspec.UNSET for key in POINTER_KEYS
     }
     return msgspec.structs.replace(config, **remembered, **schema)
+
+
+def merge_covariate_config(
+    dataset: Dataset, config: DataConfig, explicit_keys: Container[str] = ()
+) -> DataConfig:
+    """Like merge_dataset_config, but keep the future columns that only covariate tables have."""
+    merged = merge_dataset_config(dataset, config, explicit_keys)
+    return msgspec.structs.replace(
+        merged, future_columns=config.future_columns or merged.future_columns
+    )
+
+
+def create_export_config(dataset: Dataset, config: DataConfig) -> DataConfig:
+    """Return the keys that an export remembers. Only the user selects the files of predict."""
+    merged = merge_dataset_config(dataset, config)
+    return msgspec.structs.replace(merged, path=None, covariate_paths=msgspec.UNSET)
 
 
 def check_explicit_defaults(config: DataConfig, explicit_keys: Container[str]) -> None:

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct, UnsetType, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 Count = Annotated[int, Meta(ge=0)]
 Routing = Literal["site", "fleet", "merged"]
@@ -148,6 +148,17 @@ class DataConfig(Section, frozen=True):
     # last target, named as in frequency. None: the dataset's value, or else the table's dates.
     first_complete: str | UnsetType | None = None
     last_complete: str | UnsetType | None = None
+    # UNSET is not encoded, which keeps the digests of datasets and of earlier exports.
+    covariate_paths: Annotated[tuple[str, ...], Meta(max_length=64)] | UnsetType = UNSET
+    future_defaults: dict[str, float | Literal["previous"]] | UnsetType = UNSET
+    open_column: str | UnsetType = UNSET  # "" declares that no column marks closures.
+
+    @property
+    def covariate_columns(self) -> tuple[str, ...]:
+        """future_columns, and then open_column unless it is one of them."""
+        if not self.open_column or self.open_column in self.future_columns:
+            return self.future_columns
+        return *self.future_columns, self.open_column
 
 
 class StorageConfig(Section, frozen=True):

@@ -237,7 +237,8 @@ def redact_source_paths(spec: JobSpec) -> JobSpec:
     """Return spec without the secrets of the URLs that only the submitting machine reads."""
     config, redacted = spec.config, redact_job_spec(spec).config
     model = replace(redacted.model, arguments=config.model.arguments)
-    data = replace(config.data, path=redacted.data.path)
+    paths = redacted.data.covariate_paths
+    data = replace(config.data, path=redacted.data.path, covariate_paths=paths)
     return replace(spec, config=replace(config, model=model, data=data))
 
 

@@ -40,7 +40,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
     blends_seasonal_naive: bool = False  # In the export, although the gate scores the network.
     filters_outliers: bool = True
     fits_covariate_effects: bool = True
-    hides_sparse_covariates: bool = True
+    joins_covariates: bool = True  # Otherwise a gap has the mean, and closures are inferred.
+    hides_sparse_covariates: bool = False
     describes_previous_model: bool = True  # Version 0 of a warm start gives its forecasts.
 
     # PyTorch.
@@ -68,6 +69,8 @@ _RULES = {JOB_REVISION: JobRules()}
 _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
     has_current_table_reader=False,
+    joins_covariates=False,
+    hides_sparse_covariates=True,
 )
 _RULES[3] = _RULES[2] = replace(  # Release 0.2.0. No release created revision 2.
     _RULES[4],

@@ -226,6 +226,15 @@ def _parse_split(data: bytes, layout: _Layout, line_number: int) -> Iterator[Tab
     yield TableBatch(names, columns, layout.delimiter == ",", locate_row)
 
 
+def _read_first_lines(text: IO[str]) -> list[str]:
+    return [line.lstrip("\ufeff") for line in islice(text, MAX_TITLE_LINES)]
+
+
+def read_csv_header(file: IO[bytes], config: DataConfig) -> list[str]:
+    lines = _read_first_lines(io.TextIOWrapper(file, config.encoding))
+    return _find_header(lines, config)[2] if lines else []
+
+
 def iterate_csv_splits(
     file: IO[bytes],
     path: str,
@@ -234,7 +243,7 @@ def iterate_csv_splits(
     earlier_time_format: str | None,
 ) -> Iterator[SplitReader]:
     text = io.TextIOWrapper(file, config.encoding)
-    lines = [line.lstrip("\ufeff") for line in islice(text, MAX_TITLE_LINES)]
+    lines = _read_first_lines(text)
     if not lines:
         raise InputError(f"{path} is empty")
     header_index, delimiter, cells = _find_header(lines, config)

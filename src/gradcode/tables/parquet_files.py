@@ -83,6 +83,10 @@ def _has_delta_encoding(metadata: pyarrow.parquet.FileMetaData, name: str) -> bo
     return any(encoding.startswith("DELTA") for chunk in chunks for encoding in chunk.encodings)
 
 
+def read_parquet_header(file: Any) -> list[str]:
+    return list(pyarrow.parquet.read_metadata(file).schema.to_arrow_schema().names)
+
+
 def iterate_parquet_splits(
     open_file: FileOpener, path: str, partitions: dict[str, str | None], config: DataConfig
 ) -> Iterator[SplitReader]:

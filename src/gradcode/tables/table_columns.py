@@ -77,18 +77,22 @@ def select_partitions(
     return {name: partitions[name] for name in names}
 
 
+def list_unused_columns(header: list[str], config: DataConfig) -> list[str]:
+    used_indices = {i for _, name in list_columns(config) for i in find_column(header, name)}
+    return [
+        cell
+        for index, cell in enumerate(header)
+        if index not in used_indices and not _PANDAS_INDEX_NAME.fullmatch(cell.strip())
+    ]
+
+
 def select_columns(path: str, header: list[str], config: DataConfig) -> list[int | None]:
     """Return the index in header of each of list_columns, or None for an absent id column."""
     columns = list_columns(config)
     matches = [find_column(header, name) for _, name in columns]
-    used_indices = {index for indices in matches for index in indices}
     # Any unused column could be the id under another name.
-    has_only_used_columns = all(
-        index in used_indices or _PANDAS_INDEX_NAME.fullmatch(cell.strip())
-        for index, cell in enumerate(header)
-    )
     is_id_optional = not config.id_column or (
-        config.id_column == DataConfig().id_column and has_only_used_columns
+        config.id_column == DataConfig().id_column and not list_unused_columns(header, config)
     )
     selection: list[int | None] = []
     for (key, name), indices in zip(columns, matches, strict=True):
@@ -101,6 +105,7 @@ def select_columns(path: str, header: list[str], config: DataConfig) -> list[int
                 f"{path} has {count} named {name!r}; set {key} to one of its columns: "
                 + ", ".join(repr(cell[:40]) for cell in header[:30])
                 + ("" if selection else '; or to "" if the table is one series')
+                + ("; or add its table to data.covariate_paths" * (key == "data.future_columns"))
             )
         if indices[0] in selection:
             raise InputError(f"{key} names column {name!r}, which another data key also names")

@@ -35,9 +35,9 @@ from gradcode.stores.blobs import (
     is_remote_location,
     open_location,
 )
-from gradcode.tables.csv_files import iterate_csv_splits
+from gradcode.tables.csv_files import iterate_csv_splits, read_csv_header
 from gradcode.tables.hadoop_checksums import get_checksum_path, verify_checksums
-from gradcode.tables.parquet_files import iterate_parquet_splits
+from gradcode.tables.parquet_files import iterate_parquet_splits, read_parquet_header
 from gradcode.tables.table_columns import SplitReader, TableBatch, find_column, list_columns
 from gradcode.tables.table_logs import (
     check_databricks_commits,
@@ -391,21 +391,42 @@ def _is_utf8(file: TableFile) -> bool:
     return False
 
 
+def _select_encoding(file: TableFile, config: DataConfig) -> DataConfig:
+    if file.other_encoding and not _is_utf8(file):
+        return replace(config, encoding=file.other_encoding)
+    return config
+
+
+def _read_signature(stream: Any, name: str) -> bytes:
+    signature = bytes(stream.read(4))
+    stream.seek(0)
+    if signature in (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"):
+        raise InputError(f"{name} is a workbook or archive; save it as CSV or Parquet")
+    return signature
+
+
+def read_header(file: TableFile, config: DataConfig) -> list[str]:
+    """Return the names of the columns and partitions of file; none if it is empty."""
+    with _convert_read_errors(file.name, config), _open_file(file) as stream:
+        if _read_signature(stream, file.name) == b"PAR1":
+            names = read_parquet_header(stream)
+        else:
+            text = _decompress_stream(stream, file.plain_name)
+            names = read_csv_header(text, _select_encoding(file, config))
+    return names and [*names, *_parse_partitions(file.plain_name)]
+
+
 def _list_unguarded_splits(
     file: TableFile, config: DataConfig, allows_empty: bool
 ) -> Iterator[SplitReader]:
     partitions = _parse_partitions(file.plain_name)
     with _open_file(file) as stream:
-        signature = stream.read(4)
-        stream.seek(0)
-        if signature in (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"):
-            raise InputError(f"{file.name} is a workbook or archive; save it as CSV or Parquet")
+        signature = _read_signature(stream, file.name)
         if signature == b"PAR1":
             open_file = partial(_open_file, file)
             yield from iterate_parquet_splits(open_file, file.name, partitions, config)
         elif signature or not allows_empty:
-            if file.other_encoding and not _is_utf8(file):
-                config = replace(config, encoding=file.other_encoding)
+            config = _select_encoding(file, config)
             stream = _decompress_stream(stream, file.plain_name)
             yield from iterate_csv_splits(
                 stream, file.name, partitions, config, file.earlier_time_format

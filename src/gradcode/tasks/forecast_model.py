@@ -23,6 +23,7 @@ DESCRIPTION_FILE = "model.json"
 TORCH_DESCRIPTION_FILE = "torch_model.json"  # Replaces DESCRIPTION_FILE in a PyTorch export.
 WEIGHTS_FILE = "model.safetensors"
 SEASONAL_BASELINE_VERSION, RELATIVE_SCALE_VERSION, COVARIATE_EFFECTS_VERSION = 2, 3, 4
+NEWEST_VERSION = 5
 
 
 class ModelDescription(Struct, frozen=True, omit_defaults=True):
@@ -44,6 +45,8 @@ class ForecastModel(Struct, frozen=True):
 
 def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
     """Return the lowest format_version whose readers forecast correctly."""
+    if features.covariate_join is not None:
+        return NEWEST_VERSION
     is_robust = features.has_robust_baseline or features.min_outlier_ratio is not None
     if features.covariate_effects is not None or is_robust:
         return COVARIATE_EFFECTS_VERSION
@@ -103,7 +106,7 @@ def load_model(location: str) -> ForecastModel:
         )
     directory, data = found
     path = f"{directory}/{DESCRIPTION_FILE}"
-    description = decode_document(data, ModelDescription, path, COVARIATE_EFFECTS_VERSION)
+    description = decode_document(data, ModelDescription, path, NEWEST_VERSION)
     network = Network(description.architecture)
     path = f"{directory}/{WEIGHTS_FILE}"
     if (content := read_file(directory, WEIGHTS_FILE)) is None:

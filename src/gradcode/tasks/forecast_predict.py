@@ -11,11 +11,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, field
 from msgspec.structs import replace
 
 from gradcode.calendars.frequency import DAY, NAMED_FREQUENCIES, Frequency
 from gradcode.common.atomic_files import open_atomically
+from gradcode.dataset.covariate_join import JoinedDataset
 from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.forecast_dates import ForecastDates, plan_forecast_dates
 from gradcode.dataset.groups import NO_END
@@ -27,8 +28,14 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
 from gradcode.ingest.sources import is_key_set, merge_dataset_config
 from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import open_blob_reader
 from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
 from gradcode.tasks.forecaster.closures import add_earlier_evidence
+from gradcode.tasks.forecaster.covariates import (
+    check_forecast_windows,
+    create_join,
+    describe_gap_remedy,
+)
 from gradcode.tasks.forecaster.features import FeatureSpec
 from gradcode.tasks.forecaster.network import Architecture
 
@@ -95,20 +102,61 @@ def _check_dataset(dataset: Dataset, model: ForecastModel) -> None:
     frequency = description.architecture.features.frequency
     if str(manifest.frequency) != str(frequency):
         raise InputError(f"the data has an interval of {manifest.frequency}, the model {frequency}")
-    for key in ("static_columns", "future_columns"):
-        value, expected = getattr(manifest.config, key), getattr(description.data, key)
-        if value != expected:
-            raise InputError(f"data.{key} is {list(value)}, but the model needs {list(expected)}")
+    _check_columns("static_columns", manifest.config.static_columns, model)
 
 
-def _check_future_covariates(features: FeatureSpec, windows: Windows, dates: ForecastDates) -> None:
-    is_absent = np.isnan(windows.covariates[:, :, -features.horizon :])
+def _check_columns(key: str, columns: tuple[str, ...], model: ForecastModel) -> None:
+    if columns != (expected := getattr(model.description.data, key)):
+        raise InputError(f"data.{key} is {list(columns)}, but the model needs {list(expected)}")
+
+
+def _check_covariate_paths(features: FeatureSpec, config: DataConfig) -> None:
+    """Without its tables, a column's default would silently replace the events of the horizon."""
+    columns = features.covariate_join.columns if features.covariate_join else ()
+    if config.covariate_paths is UNSET and (names := [c.name for c in columns if c.sources]):
+        raise InputError(
+            f"the model was trained with {names} from data.covariate_paths; pass the current "
+            "tables with --job JOB.toml or --set, or set that key to [] if --data has all values"
+        )
+
+
+def _join_covariates(
+    dataset: Dataset, model: ForecastModel, config: DataConfig, location: str
+) -> Dataset:
+    features = model.description.architecture.features
+    if not config.covariate_paths and not features.covariate_join:
+        _check_columns("future_columns", dataset.manifest.config.future_columns, model)
+        if not (config.future_defaults or config.open_column):
+            return dataset
+    columns = config.future_columns or model.description.data.future_columns
+    config = replace(merge_dataset_config(dataset, config), future_columns=columns)
+    _check_columns("future_columns", config.covariate_columns, model)
+    join = create_join(config, dataset, features.season_length, location, requires_match=False)
+    if features.covariate_join and config.open_column is UNSET:
+        pairs = zip(join.columns, features.covariate_join.columns, strict=True)
+        join = replace(
+            join, columns=tuple(replace(new, closure_value=old.closure_value) for new, old in pairs)
+        )
+    return JoinedDataset(dataset, join, open_blob_reader(location))
+
+
+def _check_future_covariates(
+    features: FeatureSpec, dataset: Dataset, windows: Windows, dates: ForecastDates
+) -> None:
+    """windows has its gaps unfilled."""
+    values = windows.covariates[:, :, -features.horizon :]
+    is_absent = np.isnan(values)
+    if isinstance(dataset, JoinedDataset):
+        check_forecast_windows(dataset, windows)
+        if dataset.join.open_index is not None:
+            is_absent &= values[:, [dataset.join.open_index]] != 0
     if len(absent := np.argwhere(is_absent & dates.is_open[:, None])):
         sample, column, offset = absent[0]
         [time] = features.frequency.format_times(dates.times[sample, offset : offset + 1])
+        name = features.future_covariates[column].name
         raise InputError(
-            f"series {windows.ids[sample]!r} has no {features.future_covariates[column].name!r} "
-            f"for {time}; add {features.horizon} rows with an empty target after its last target"
+            f"series {windows.ids[sample]!r} has no {name!r} for {time}; add {features.horizon} "
+            f"rows with an empty target after its last target, {describe_gap_remedy(name)}"
         )
 
 
@@ -193,14 +241,15 @@ def _write_forecasts(
     estimator = PartialPeriodEstimator(dataset)
     report_limit, omit_limit = _find_ended_limits(dataset, features.horizon)
     limits = report_limit, NO_END if includes_ended else omit_limit
-    for windows in merge_windows(reader.iterate_forecast_windows()):
+    for windows in merge_windows(reader.iterate_unfilled_forecast_windows()):
         summary.partial_series_count += estimator.fill_histories(windows)
         dates = plan_forecast_dates(dataset, windows.series, windows.origins, features.horizon)
         _record_ended_series(summary, windows, frequency, limits)
         is_current = windows.origins >= limits[1]
         summary.closed_row_count += int((~dates.is_open[is_current]).sum())
         dates.is_open[~is_current] = False
-        _check_future_covariates(features, windows, dates)
+        _check_future_covariates(features, dataset, windows, dates)
+        windows = reader.fill_forecast_windows(windows)
         windows = add_earlier_evidence(
             features,
             dataset,
@@ -258,6 +307,8 @@ def predict_table(
             f"data.horizon = {config.horizon}, but the model forecasts "
             f"{architecture.features.horizon} time steps"
         )
+    _check_covariate_paths(architecture.features, config)
+    config = _inherit_config(config, trained, ["future_defaults", "open_column"], explicit_keys)
     with tempfile.TemporaryDirectory(prefix="gradcode-predict-") as dataset_directory:
         if dataset := find_dataset(table):
             _check_dataset(dataset, model)
@@ -272,6 +323,7 @@ def predict_table(
             dataset, names = prepared.dataset, prepared.column_names[:2]
             _check_dataset(dataset, model)
         dataset = adapt_dataset(dataset, architecture.features.frequency, dataset_directory)
+        dataset = _join_covariates(dataset, model, config, dataset_directory)
         names[0] = names[0] or DataConfig().id_column
         header = io.StringIO()
         csv.writer(header, lineterminator="\n").writerow(

@@ -73,6 +73,9 @@ def _restore_from_table(
 
     error = _create_change_error(stored, f"data.path = {config.path!r} has other rows")
     copy = None if stored.inputs.dataset_location else Dataset(digest, read_blob)
+    if copy is not None:  # Then the covariate tables need not exist any more.
+        columns, unset = copy.manifest.config.future_columns, msgspec.UNSET
+        config = replace(config, future_columns=columns, covariate_paths=unset, open_column=unset)
     # The output of `prepare` has other blocks than the dataset that a job makes of a table.
     if config.path and (copy is None or copy.manifest.group_starts is not None):
         prepared = prepare_dataset(config.path, str(work_directory), config)
@@ -158,4 +161,6 @@ def prepare_resumed_inputs(
     _copy_blobs(list_blobs(inputs, open_input_reader(inputs))[0], read_stored_blob, work_directory)
     if change := _describe_model_change(stored, replace(stored, config=config, inputs=inputs)):
         raise _create_change_error(stored, change)
+    if config.data.covariate_paths:
+        logger.info("The job keeps the values of data.covariate_paths that it started with.")
     return inputs

@@ -1,6 +1,7 @@
 """Reads what a context cannot show about a closure from the time steps before it.
 
 A closure is a time step with a small factor. Only forecasts read this far back; training does not.
+Only a model of job revision 4 infers a reopening. Later ones have data.open_column.
 """
 
 from collections.abc import Callable
@@ -91,8 +92,8 @@ def add_earlier_evidence(
 ) -> Windows:
     """Return the windows to forecast from. translate_windows gives them the model's indices.
 
-    A series that reopens after a closed context gets its last open one. A series whose context has
-    no closure is marked if it stayed open in earlier ones.
+    A series whose context has no small factor is marked if its earlier ones refute those factors.
+    In revision 4, a series that reopens after a closed context gets its last open one.
     """
     windows, effects = translate_windows(dataset_windows), features.covariate_effects
     if effects is None or effects.form != "factor":
@@ -105,7 +106,8 @@ def add_earlier_evidence(
 
     length, factors = features.context_length, effects.compute_values(windows)
     open_limits = MIN_RELATIVE_FACTOR * factors[:, length:].max(axis=1)
-    is_closed = _find_closed_contexts(windows, factors, open_limits)
+    infers_reopenings = features.covariate_join is None
+    is_closed = _find_closed_contexts(windows, factors, open_limits) & infers_reopenings
     is_small = find_small_factors(factors, windows)
     has_closure = (is_small[:, :length] & ~np.isnan(windows.history)).any(axis=1)
     samples = np.flatnonzero(is_closed | (is_small[:, length:].any(axis=1) & ~has_closure))
@@ -114,6 +116,8 @@ def add_earlier_evidence(
     earlier = read_earlier_windows(samples, LOOKBACK_CONTEXT_COUNT * length)
     earlier_factors, stays_open = effects.compute_values(earlier), np.zeros(len(factors), bool)
     stays_open[samples] = (effects.compute_checked_values(earlier) != earlier_factors).any(axis=1)
+    if not infers_reopenings:
+        return replace(windows, stays_open=stays_open)
     history, covariates = windows.history.copy(), windows.covariates.copy()
     is_replaced = np.zeros(len(factors), bool)
 

@@ -5,6 +5,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.calendars.frequency import DAY, HOUR, WEEK, Frequency, IntegerArray
+from gradcode.dataset.covariate_join import CovariateJoin
 from gradcode.dataset.covariates import encode_static_covariate, standardize_covariate
 from gradcode.dataset.reader import Covariate
 from gradcode.dataset.windows import Windows
@@ -49,7 +50,8 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     covariate_effects: CovariateEffects | None = None
     has_robust_baseline: bool = False  # See _limit_outliers.
     min_outlier_ratio: float | None = None  # Of replace_outliers. None: outliers are kept.
-    hides_sparse_covariates: bool = False  # See _hide_sparse_covariates.
+    hides_sparse_covariates: bool = False  # Only in revision 4; see _hide_sparse_covariates.
+    covariate_join: CovariateJoin | None = None  # From revision 5, with future columns.
 
     def replace_outliers(self, values: FloatArray) -> FloatArray:
         if self.min_outlier_ratio is None:
@@ -219,6 +221,15 @@ def _hide_sparse_covariates(windows: Windows, spec: FeatureSpec) -> FloatArray:
 
 
 def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
+    batch = _build_open_batch(spec, windows)
+    if windows.open_index is None:
+        return batch
+    is_closed, zero = windows.is_closed, np.float32(0)
+    centers, scales = (np.where(is_closed, zero, part) for part in (batch.centers, batch.scales))
+    return replace(batch, centers=centers, scales=scales)
+
+
+def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     inputs = (
         _hide_sparse_covariates(windows, spec)
         if spec.hides_sparse_covariates

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gradcode.dataset.covariate_join import list_join_blobs
 from gradcode.dataset.covariates import normalize_label, respell_categories
 from gradcode.dataset.reader import FORMAT_VERSION, Dataset, decode_document, list_uploaded_blobs
 from gradcode.errors import InputError
@@ -17,6 +18,7 @@ from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.stores.blobs import write_blob, write_chunks
 from gradcode.tasks.forecast_model import ForecastModel, load_model
+from gradcode.tasks.forecaster.covariates import join_job_covariates
 from gradcode.tasks.forecaster.effect_fit import fit_covariate_effects
 from gradcode.tasks.forecaster.effects import EffectTerm
 from gradcode.tasks.forecaster.features import (
@@ -62,8 +64,9 @@ def choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
         )
     season_length = config.data.season_length or manifest.frequency.season_length
     context_length = config.model.context_length or choose_context_length(season_length, horizon)
+    has_covariates = manifest.future_covariates or config.data.covariate_columns
     # Seasonal naive needs one season, and the future covariates one earlier horizon.
-    minimum = max(season_length, horizon if manifest.future_covariates else 1)
+    minimum = max(season_length, horizon if has_covariates else 1)
     if context_length < minimum:
         raise InputError(f"model.context_length = {context_length} is below the minimum {minimum}")
     return FeatureSpec(
@@ -140,6 +143,7 @@ def _adapt_model(
         covariate_effects=features.covariate_effects if uses_effects else None,
         min_outlier_ratio=features.min_outlier_ratio,
         hides_sparse_covariates=features.hides_sparse_covariates,
+        covariate_join=features.covariate_join,
     )
     series_ids = dataset.list_series_ids()
     network = Network(replace(architecture, features=features, series_count=len(series_ids)))
@@ -197,6 +201,8 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
         raise InputError(f"model.warm_start: {error}") from error
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
     features = choose_features(config, dataset)
+    if rules.joins_covariates:
+        dataset, features = join_job_covariates(config.data, dataset, features, work_directory)
     size = estimate_table_size(dataset, features.season_length)
     if rules.regularizes_small_tables and size.is_small:
         scale = SMALL_TABLE_MIN_RELATIVE_SCALE
@@ -235,4 +241,5 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
 def list_forecast_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:
     manifest = read_manifest(inputs, read_blob)
     dataset_blobs = list_uploaded_blobs(manifest.dataset, inputs, read_blob)
-    return [inputs.manifest, *manifest.initial_weights], dataset_blobs
+    join_blobs = list_join_blobs(manifest.architecture.features.covariate_join)
+    return [inputs.manifest, *manifest.initial_weights, *join_blobs], dataset_blobs

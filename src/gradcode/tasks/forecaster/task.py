@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.common.hashing import compute_digest
+from gradcode.dataset.covariate_join import join_dataset
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import WindowReader, Windows
-from gradcode.ingest.sources import merge_dataset_config
+from gradcode.ingest.sources import create_export_config
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, GradientPart
 from gradcode.stores.blobs import read_chunks
@@ -47,7 +48,9 @@ class ForecastTask:
         self.features = self._manifest.architecture.features
         architecture, jump_limit = self._manifest.architecture, choose_jump_limit(spec)
         self.network = Network(architecture, jump_limit, spec.rules.has_rounding_floor)
-        self.dataset = Dataset(self._manifest.dataset, read_blob)
+        self.dataset = join_dataset(
+            Dataset(self._manifest.dataset, read_blob), self.features.covariate_join
+        )
         self._previous_model: PreviousModel | None = None  # Set in the copy that scores it.
         self._reader = WindowReader(
             self.dataset, self.features.context_length, self.features.horizon
@@ -149,7 +152,7 @@ class ForecastTask:
             choose_export_version(self.features, seasonal_naive_weight),
             config.model.parameters,
             self.network.architecture,
-            replace(merge_dataset_config(self.dataset, config.data), path=None),
+            create_export_config(self.dataset, config.data),
             self.dataset.manifest.has_negative_target,
             compute_digest(weights.data),
             self.dataset.list_series_ids(),

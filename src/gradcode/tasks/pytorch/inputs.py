@@ -22,6 +22,7 @@ from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import BlobReader, FloatArray, Task
 from gradcode.stores.blobs import write_blob, write_chunks
 from gradcode.tasks.forecast_model import ForecastModel
+from gradcode.tasks.forecaster.covariates import join_job_covariates
 from gradcode.tasks.forecaster.features import FeatureSpec, restore_input_filters
 from gradcode.tasks.forecaster.inputs import choose_features, may_lack_covariates
 from gradcode.tasks.forecaster.outliers import fit_outlier_ratio
@@ -227,7 +228,10 @@ def prepare_torch_inputs(
     dataset = dataset_location = features = history = None
     if has_history:
         dataset, dataset_location = resolve_dataset(config.data, work_directory)
-        features = _inherit_features(choose_features(config, dataset), export, dataset)
+        features = choose_features(config, dataset)
+        if rules.joins_covariates:
+            dataset, features = join_job_covariates(config.data, dataset, features, work_directory)
+        features = _inherit_features(features, export, dataset)
         if rules.filters_outliers:
             ratio = fit_outlier_ratio(dataset, features.context_length)
             features = replace(features, min_outlier_ratio=ratio)

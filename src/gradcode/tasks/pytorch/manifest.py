@@ -5,6 +5,7 @@ from itertools import chain
 import numpy as np
 from msgspec import Struct
 
+from gradcode.dataset.covariate_join import list_join_blobs
 from gradcode.dataset.reader import decode_document, list_uploaded_blobs
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader, FloatArray
@@ -86,5 +87,6 @@ def list_torch_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str
     manifest = read_manifest(inputs, read_blob)
     chunks = [*manifest.initial_weights, *manifest.frozen_parameters, *manifest.buffers]
     chunks += [*manifest.extra_state, *chain(*manifest.modules.values())]
+    chunks += list_join_blobs(manifest.features.covariate_join) if manifest.features else []
     dataset_blobs = list_uploaded_blobs(manifest.dataset, inputs, read_blob)
     return list(dict.fromkeys([inputs.manifest, manifest.source, *chunks])), dataset_blobs

@@ -11,14 +11,14 @@ from typing import Any, TypeVar
 import numpy as np
 import safetensors.torch
 import torch
-from msgspec.structs import replace
 from torch.nn.modules.batchnorm import _BatchNorm
 
 from gradcode.common.hashing import compute_object_digest, derive_seed
+from gradcode.dataset.covariate_join import join_dataset
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import Windows
 from gradcode.errors import GradcodeError, InputError
-from gradcode.ingest.sources import merge_dataset_config
+from gradcode.ingest.sources import create_export_config
 from gradcode.schema.job import JobSpec, has_secret_arguments
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.stores.blobs import read_chunks
@@ -154,7 +154,8 @@ class TorchTask:
         )
         self._dataset = history = None
         if manifest.dataset is not None and manifest.features is not None:
-            self._dataset = Dataset(manifest.dataset, read_blob)
+            dataset = Dataset(manifest.dataset, read_blob)
+            self._dataset = join_dataset(dataset, manifest.features.covariate_join)
             history = History(self._dataset, manifest.features, self._dataset.manifest.series_count)
         self._factory_policy = OperatorPolicy(spec.revision, "digest")
         self._training_policy = OperatorPolicy(spec.revision, "refuse", manifest.uses_c_library)
@@ -346,7 +347,7 @@ class TorchTask:
         history = None
         if self._dataset is not None and self._manifest.features is not None:
             history = HistoryDescription(
-                replace(merge_dataset_config(self._dataset, self._spec.config.data), path=None),
+                create_export_config(self._dataset, self._spec.config.data),
                 self._manifest.features,
                 self._dataset.manifest.has_negative_target,
                 self._dataset.list_series_ids(),
