@@ -120,6 +120,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The leader lease](design/leader-lease.md)
 - [The best-placed coordinator leads](design/leader-handover.md)
 - [Replica recovery](design/replica-recovery.md)
+- [A synced commit count](design/commit-count.md)
 - [A resume reads the job's stored manifest](design/resume-from-manifest.md)
 - [What grows with churn and with versions](design/control-log.md)
 - [Which etcd releases are refused](design/etcd-releases.md)
@@ -199,7 +200,7 @@ Some of these are fixed in part.
 - [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bugs/protocol/protocol-1-dispute-with-pruned-parent.md)
 - [R7: plan said that the 200M job fits into six hours (open in part)](bugs/jobs/r7-plan-promises-six-hours.md)
-- [recheck-core-4: a flipped bit in the WAL shortened an offline history (open in part)](bugs/jobs/recheck-core-4-wal-bit-flip-exports-older-version.md)
+- [recheck-core-4: a flipped bit in the WAL shortened an offline history](bugs/jobs/recheck-core-4-wal-bit-flip-exports-older-version.md)
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [review2-1: a shard's first copies can share a host (open in part)](bugs/protocol/review2-1-team-shares-a-host.md)
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bugs/pytorch/torch2-2-shared-class-weights-misweigh-heads.md)
@@ -208,6 +209,9 @@ Some of these are fixed in part.
 - [torch4-5: hard-example mining with class weights keeps the untrained model's divisor (open)](bugs/pytorch/torch4-5-hard-example-mining-keeps-initial-divisor.md)
 - [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
 - [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
+- [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
+- [V7: a stopped run showed a version that was on one disk](bugs/storage/v7-offline-read-shows-unsaved-version.md)
+- [V8: a saved model could not be exported without its dataset (open in part)](bugs/storage/v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)

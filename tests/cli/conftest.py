@@ -1,5 +1,3 @@
-from contextlib import closing
-
 import pytest
 from cli.cli_fixtures import SMALL_JOB
 from cli.test_replay import write_history
@@ -8,7 +6,6 @@ from gradcode.cli.main import main
 from gradcode.common.parallel import get_thread_count, set_thread_count
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
-from gradcode.storage.database import Database
 from gradcode.tasks.registry import prepare_inputs
 
 
@@ -26,9 +23,7 @@ def stored_run(job_file, tmp_path_factory):
     run = tmp_path_factory.mktemp("run")
     config = load_job_config(job_file, ["training.quality_gate=true"])
     spec = create_job_spec("job", config, prepare_inputs(config, run / "inputs"), 4)
-    for replica in write_history(run, spec)[0]:
-        with closing(Database(replica)) as database:
-            database.update_state(is_complete=True)
+    write_history(run, spec)
     return run
 
 

@@ -19,9 +19,9 @@ def test_damaged_last_transaction_is_an_error_only_if_it_was_counted(stored_run,
     truncate_log(replicas[2], 1)
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
     with pytest.raises(GradcodeError, match=r"log\.sqlite-wal is corrupt"):
-        Client(replicas[1]).get_ledger()
+        Client(replicas[1], single_replica=True).get_ledger()
 
     count = count_path.read_bytes()  # A torn write leaves the count of the previous commit.
     count_path.write_bytes((int.from_bytes(count) - 1).to_bytes(len(count)))
-    assert Client(replicas[1]).get_ledger().saved_version == STEP_COUNT - 1
+    assert Client(replicas[1], single_replica=True).get_ledger().saved_version == STEP_COUNT - 1
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT

@@ -47,18 +47,18 @@ def test_resumed_job_keeps_its_new_versions_and_keep_versions_are_exportable(
             wait_until(lambda: list(directory.glob(f"snapshots/{job_id}/{step_count:012d}-*")))
 
         def get_first_version():
-            return Client(directory).list_jobs()[-1].first_exportable_version
+            return Client(directory, single_replica=True).list_jobs()[-1].first_exportable_version
 
         for step_count in (12, 16):
             resume_job(step_count)
         assert get_first_version() == 3
-        assert Client(directory).read_weights(4).size
+        assert Client(directory, single_replica=True).read_weights(4).size
 
         for step_count in (20, 24):
             resume_job(step_count, "--set=storage.keep_versions=8")
         wait_until(lambda: get_first_version() >= 16)
         assert get_first_version() == 16
-        assert Client(directory).read_weights(17).size
+        assert Client(directory, single_replica=True).read_weights(17).size
 
 
 def test_refused_job_leaves_no_upload_and_evicts_nothing(tmp_path, call_main, monkeypatch):
@@ -109,7 +109,7 @@ def test_job_list_omits_the_versions_that_need_a_lost_payload(job_file, tmp_path
         directories = cluster.run.list_data_directories()
 
         def has_all_versions(directory):
-            return Client(directory).get_ledger().saved_version == 6
+            return Client(directory, single_replica=True).get_ledger().saved_version == 6
 
         def get_first_version():
             return client.list_jobs()[0].first_exportable_version

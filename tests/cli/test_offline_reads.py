@@ -53,22 +53,22 @@ def truncate_log(replica, version):
 
 def test_corrupt_earlier_record_does_not_shorten_the_history(replicas, tmp_path):
     corrupt_record(replicas[0], 1)
-    assert Client(replicas[0]).export(tmp_path / "model").version == STEP_COUNT
+    assert Client(replicas[0], single_replica=True).export(tmp_path / "model").version == STEP_COUNT
     with pytest.raises(GradcodeError, match=r"entry 1 of 'job' is corrupt in .*log\.sqlite"):
-        Client(replicas[0]).list_versions()
+        Client(replicas[0], single_replica=True).list_versions()
     assert len(Client(tmp_path).list_versions()) == STEP_COUNT
 
 
 def test_corrupt_last_record_is_an_error(replicas):
     corrupt_record(replicas[0], STEP_COUNT)
     with pytest.raises(GradcodeError, match=f"entry {STEP_COUNT} of 'job' is corrupt"):
-        Client(replicas[0]).get_latest_version()
+        Client(replicas[0], single_replica=True).get_latest_version()
 
 
 @pytest.mark.parametrize("head", [0, 2**40])
 def test_corrupt_head_index_changes_no_answer(replicas, tmp_path, head):
     execute_sql(replicas[0], "UPDATE streams SET head = ? WHERE stream = 'job'", head)
-    client = Client(tmp_path if head else replicas[0])
+    client = Client(tmp_path if head else replicas[0], single_replica=True)
     assert client.get_ledger().saved_version == STEP_COUNT
 
 
@@ -76,7 +76,7 @@ def test_corrupt_head_index_changes_no_answer(replicas, tmp_path, head):
 def test_unreadable_database_is_an_error_unless_two_are_intact(replicas, tmp_path, content):
     (replicas[0] / "log.sqlite").write_bytes(content)
     with pytest.raises(GradcodeError, match=r"cannot read .*coordinator-0/log\.sqlite"):
-        Client(replicas[0]).list_versions()
+        Client(replicas[0], single_replica=True).list_versions()
     assert [job.saved_version for job in Client(tmp_path).list_jobs()] == [STEP_COUNT]
 
 
@@ -92,7 +92,9 @@ def test_read_only_directory_is_read(replicas, tmp_path, suffixes):
     prefix = ["setpriv", "--bounding-set=-dac_override"] if os.getuid() == 0 else []
     subprocess.run(["chmod", "-R", "a-w", backup], check=True)
     try:
-        output = subprocess.check_output(prefix + create_command("jobs", backup, "--json"))
+        output = subprocess.check_output(
+            prefix + create_command("jobs", backup, "--json", "--single-replica")
+        )
     finally:
         subprocess.run(["chmod", "-R", "u+w", backup], check=True)
     assert [job["saved_version"] for job in json.loads(output)] == [STEP_COUNT]
@@ -183,10 +185,10 @@ def move_records_to_wal(replica):
 @pytest.mark.parametrize("offset", [10, 17, 41, 49, 100, 30_000])
 def test_damaged_wal_is_an_error_unless_two_replicas_are_intact(replicas, tmp_path, offset):
     path = move_records_to_wal(replicas[0])
-    assert Client(replicas[0]).get_ledger().saved_version == STEP_COUNT
+    assert Client(replicas[0], single_replica=True).get_ledger().saved_version == STEP_COUNT
     flip_byte(path, offset)
     with pytest.raises(GradcodeError, match=r"log\.sqlite-wal is corrupt"):
-        Client(replicas[0]).get_ledger()
+        Client(replicas[0], single_replica=True).get_ledger()
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
 
 
@@ -200,7 +202,7 @@ def test_replica_that_has_recovered_from_a_damaged_wal_is_read(replicas):
     flip_byte(path, 5000)  # In the second frame; without a valid one, SQLite starts a new WAL.
     with closing(Database(replicas[0])) as database:
         database.update_state(is_complete=True)
-        assert Client(replicas[0]).get_ledger().saved_version == STEP_COUNT
+        assert Client(replicas[0], single_replica=True).get_ledger().saved_version == STEP_COUNT
 
 
 def test_replica_that_has_rolled_back_hides_no_saved_version(replicas, tmp_path):
@@ -208,19 +210,10 @@ def test_replica_that_has_rolled_back_hides_no_saved_version(replicas, tmp_path)
     path = move_records_to_wal(replicas[1])
     flip_byte(path, path.stat().st_size - 1)  # A power loss can tear the last transaction too.
     (replicas[1] / "log.sqlite-commits").write_bytes(b"")  # Such a commit is never counted.
-    assert Client(replicas[1]).get_ledger().saved_version == STEP_COUNT - 1
+    assert Client(replicas[1], single_replica=True).get_ledger().saved_version == STEP_COUNT - 1
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
     path.unlink()  # Like an older copy of the directory.
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one disk does not know the quorum")
-@pytest.mark.parametrize("stale_indexes", [[0], [1, 2]], ids=["stale", "unsaved"])
-def test_one_data_directory_shows_the_saved_version(replicas, tmp_path, stale_indexes):
-    for index in stale_indexes:
-        truncate_log(replicas[index], STEP_COUNT - 1)
-    expected = Client(tmp_path).get_ledger().saved_version
-    assert Client(replicas[0]).get_ledger().saved_version == expected
 
 
 def test_frames_of_failed_commits_are_not_a_corruption(replicas):
@@ -234,28 +227,17 @@ def test_frames_of_failed_commits_are_not_a_corruption(replicas):
         for item, content in files.items():
             item.write_bytes(content)
     path.write_bytes(data)
-    assert Client(replicas[0]).get_ledger().saved_version == STEP_COUNT
+    assert Client(replicas[0], single_replica=True).get_ledger().saved_version == STEP_COUNT
 
 
-@pytest.mark.parametrize(
-    "has_commit_count",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it looks like a torn write"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_commit_count", [True, False])
 def test_flipped_bit_in_the_last_wal_transaction_is_an_error(replicas, has_commit_count):
     path = move_records_to_wal(replicas[0])
-    if not has_commit_count:  # As after a power loss, or in a directory of release 0.2.0.
+    if not has_commit_count:  # As in a directory of release 0.2.0.
         (replicas[0] / "log.sqlite-commits").unlink()
     flip_byte(path, path.stat().st_size - 1)
     with pytest.raises(GradcodeError, match=r"log\.sqlite-wal is corrupt"):
-        Client(replicas[0]).get_ledger()
+        Client(replicas[0], single_replica=True).get_ledger()
 
 
 @pytest.mark.parametrize("kept_fraction", [0, 0.5, 0.999])
@@ -265,17 +247,17 @@ def test_truncated_wal_is_an_error_unless_two_replicas_are_intact(
     data = (path := move_records_to_wal(replicas[0])).read_bytes()
     path.write_bytes(data[: int(kept_fraction * len(data))])
     with pytest.raises(GradcodeError, match="WAL is truncated"):
-        Client(replicas[0]).get_ledger()
+        Client(replicas[0], single_replica=True).get_ledger()
     assert Client(tmp_path).get_ledger().saved_version == STEP_COUNT
     (replicas[0] / "log.sqlite-commits").unlink()
-    assert Client(replicas[0]).get_ledger().saved_version < STEP_COUNT
+    assert Client(replicas[0], single_replica=True).get_ledger().saved_version < STEP_COUNT
 
 
 def test_wal_that_is_truncated_before_the_first_state_row_is_an_error(replicas):
     truncate_log(replicas[0], 0)
     execute_sql(replicas[0], "DELETE FROM state")  # As after the transaction of the schema.
     with pytest.raises(GradcodeError, match="WAL is truncated"):
-        Client(replicas[0]).get_ledger()
+        Client(replicas[0], single_replica=True).get_ledger()
 
 
 def test_validation_that_blocks_ends_within_a_day_without_a_deadline(
@@ -373,7 +355,7 @@ def test_pass_without_stored_metrics_is_listed_as_unchecked(
 def test_job_whose_last_versions_are_missing_is_not_finished(replicas):
     """The replica was catching up. A recovery with accept_data_loss can make it the history."""
     truncate_log(replicas[0], 1)
-    client = Client(replicas[0])
+    client = Client(replicas[0], single_replica=True)
     assert client.get_ledger().job.state == client.list_jobs()[0].state == "running"
     index = JobIndex(StoredLog(OfflineLog(replicas[:1])))
     (listing,), job = asyncio.run(index.list_jobs({})), asyncio.run(read_ledger(index)).job

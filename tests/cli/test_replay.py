@@ -108,6 +108,7 @@ def write_history(
                 [Entry(CONTROL_STREAM, 1, "", msgspec.msgpack.encode(control), ())]
             )
             database.append_entries(entries)
+            database.update_state(is_complete=True)
     return replicas, entries
 
 

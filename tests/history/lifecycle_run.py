@@ -196,7 +196,7 @@ class LifecycleRun:
         def has_final_models():
             with suppress(GradcodeError):
                 for job in self._jobs:
-                    Client(directory).read_weights(job.step_count, job.job_id)
+                    Client(directory, single_replica=True).read_weights(job.step_count, job.job_id)
                 return True
             return False
 

@@ -1,4 +1,4 @@
-# recheck-core-4: a flipped bit in the WAL shortened an offline history (open in part)
+# recheck-core-4: a flipped bit in the WAL shortened an offline history
 
 - **Found by:** independent test of the fixes.
 - **How it showed:** `export` wrote version 27 of 40 as the latest, with exit 0.
@@ -12,6 +12,5 @@
   `test_frames_of_failed_commits_are_not_a_corruption` in `tests/cli/test_offline_reads.py`.
 - **Cost:** About 4 ms for each WAL of 4 MB in an offline call, and one `pwrite` for each commit. By reading, a
   copy that a running coordinator's writes overtook is refused too: it has the bytes of a WAL with a lost write.
-- **Still open:** a directory of 0.2.0 has no count, and a power loss can leave it behind. A second fsync for
-  each commit would close the latter.
-- **Expected failure:** `cli/test_offline_reads.py::test_flipped_bit_in_the_last_wal_transaction_is_an_error[False]`.
+- **Later:** the count is [synced](../../design/commit-count.md), so a power loss cannot leave it behind. In a
+  directory of 0.2.0, which has no count, an invalid frame in the last transaction is an error.

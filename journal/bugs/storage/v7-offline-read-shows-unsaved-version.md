@@ -1,4 +1,4 @@
-# V7: a stopped run showed a version that was on one disk (open in part)
+# V7: a stopped run showed a version that was on one disk
 
 - **Found by:** independent test of the documented limits.
 - **How it showed:** version 281 was exported, and got another record after that disk was replaced.
@@ -10,7 +10,9 @@
 - **Test:** `test_version_on_one_disk_is_shown_only_if_it_may_have_been_saved` in
   `tests/cli/test_offline_reads.py`.
 - **Cost:** None known.
-- **No fix for one directory:** its bytes are the same whether or not the other two have saved later versions.
+- **One directory cannot tell:** its bytes are the same whether or not the other two have saved later versions.
   They are also the same if its coordinator crashed just after the fsync of an entry, whether or not a peer has
   that entry too. Hiding the entry would hide a confirmed version from the export of a sole survivor.
-- **Expected failure:** `cli/test_offline_reads.py::test_one_data_directory_shows_the_saved_version`.
+- **So the reader declares it:** fewer than two complete replicas are read only with `--single-replica`, and
+  `provenance.json` records it (`tests/cli/test_single_replica.py`). `replay` needs no flag: it says which
+  versions are correct, not which are saved.

@@ -10,6 +10,7 @@ from gradcode.cli.options import (
     add_cluster_option,
     add_command,
     add_job_options,
+    add_source_options,
     create_integer_type,
     load_settings,
     parse_positive_integer,
@@ -87,7 +88,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--job", metavar="ID", help="default: the running job")
 
     parser = add_command(subparsers, "jobs", run_jobs, "list the jobs of a cluster, or delete one")
-    add_cluster_option(parser, positional=True)
+    add_source_options(parser)
     parser.add_argument(
         "--delete",
         metavar="ID",
@@ -160,7 +161,7 @@ def run_jobs(args: argparse.Namespace) -> int:
     from gradcode.cli.tables import format_jobs
     from gradcode.client import Client
 
-    client = Client(args.cluster)
+    client = Client(args.cluster, single_replica=args.single_replica)
     if args.delete is not None:
         client.delete_job(args.delete)
         print(f"Deleted job {args.delete}", file=sys.stderr)

@@ -75,6 +75,17 @@ def add_cluster_option(parser: argparse.ArgumentParser, positional: bool = False
     )
 
 
+def add_source_options(parser: argparse.ArgumentParser) -> None:
+    """Add the options of a command that can also read data directories."""
+    add_cluster_option(parser, positional=True)
+    parser.add_argument(
+        "--single-replica",
+        action="store_true",
+        help="read one coordinator's --data-dir, which may lack saved versions or end with an "
+        "unsaved one",
+    )
+
+
 def add_listen_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--listen-host",

@@ -7,8 +7,8 @@ from pathlib import Path
 from gradcode.cli.options import (
     ExitStatus,
     Subparsers,
-    add_cluster_option,
     add_command,
+    add_source_options,
     parse_positive_integer,
     parse_version_range,
     print_json,
@@ -33,7 +33,7 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     tensorboard.add_argument("--follow", action="store_true", help="continue until the job ends")
     for parser in (status, versions, export, tensorboard):
-        add_cluster_option(parser, positional=True)
+        add_source_options(parser)
     replay.add_argument(
         "directory", metavar="DIR", type=Path, help="a run directory or a coordinator's --data-dir"
     )
@@ -77,7 +77,7 @@ def run_status(args: argparse.Namespace) -> int:
     from gradcode.cli.tables import format_status
     from gradcode.client import Client
 
-    client = Client(args.cluster, timeout=10)
+    client = Client(args.cluster, timeout=10, single_replica=args.single_replica)
     status = client.get_status()
     exclusions = status.exclusions if args.evidence else []
     evidence = {exclusion.name: client.read_evidence(exclusion) for exclusion in exclusions}
@@ -96,7 +96,8 @@ def run_versions(args: argparse.Namespace) -> int:
     from gradcode.client import Client
 
     first, last = args.versions
-    records = Client(args.cluster).list_versions(first, last, args.job)
+    client = Client(args.cluster, single_replica=args.single_replica)
+    records = client.list_versions(first, last, args.job)
     if args.json:
         print_json(records)
     else:
@@ -108,7 +109,8 @@ def run_export(args: argparse.Namespace) -> int:
     from gradcode.client import Client
 
     use_all_cores()
-    client, version, job_id = Client(args.cluster), args.version, args.job
+    client = Client(args.cluster, single_replica=args.single_replica)
+    version, job_id = args.version, args.job
     if args.best:
         ledger = client.wait_for_verdict(job_id)
         version, job_id = ledger.get_best_version(), ledger.get_job().spec.job_id
@@ -125,7 +127,8 @@ def run_tensorboard(args: argparse.Namespace) -> int:
     from gradcode.client import Client
     from gradcode.client.tensorboard import write_event_files
 
-    directory = write_event_files(Client(args.cluster), args.job, args.output_dir, args.follow)
+    client = Client(args.cluster, single_replica=args.single_replica)
+    directory = write_event_files(client, args.job, args.output_dir, args.follow)
     print(f"Wrote the event files to {directory}")
     return ExitStatus.DONE
 

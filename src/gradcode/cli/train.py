@@ -43,7 +43,7 @@ from gradcode.schema.status import HEALTHY_STATES, ClusterStatus, Event
 from gradcode.schema.task import Task
 from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.etcd_process import EXIT_PREFIX
-from gradcode.storage.offline import UnreadableLog
+from gradcode.storage.offline import OfflineLog, UnreadableLog
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
 from gradcode.tasks.registry import prepare_inputs
 
@@ -129,10 +129,16 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
 def _read_stored_ledger(run: RunDirectory) -> Ledger:
     """Include a job whose submission has reached only one disk, since the recovery keeps it."""
     directories = run.list_data_directories()
-    ledger = Client(run.path).get_ledger() if directories else Ledger()
+    ledger = Client(run.path, single_replica=True).get_ledger() if directories else Ledger()
     for directory in directories if ledger.job is None else ():
         with suppress(UnreadableLog):
-            ledger = replace(ledger, job=ledger.job or Client(directory).get_ledger().job)
+            client = Client(directory, single_replica=True)
+            ledger = replace(ledger, job=ledger.job or client.get_ledger().job)
+    if ledger.job is not None and not OfflineLog(directories).has_majority():
+        raise InputError(
+            f"{run.replicas} holds fewer than two complete replicas, so the job cannot resume; "
+            "restore another one, or read the model with `export --single-replica`"
+        )
     return ledger
 
 

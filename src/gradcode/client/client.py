@@ -61,9 +61,14 @@ class Client:
     `gradcode train`, or a coordinator's data. A run that has ended is read from disk.
     A call raises ClusterUnavailable if no coordinator serves it for timeout seconds.
     The job_id parameter of a method defaults to the most recent job.
+    single_replica allows reads from fewer than two complete data directories. They may lack saved
+    versions, and their last version may not be saved.
     """
 
-    def __init__(self, directory: str | Path, timeout: float = 30.0) -> None:
+    def __init__(
+        self, directory: str | Path, timeout: float = 30.0, *, single_replica: bool = False
+    ) -> None:
+        self._allows_single_replica = single_replica
         self.directory = parse_local_path(directory).absolute()
         self.timeout = timeout
         self._run: RunDirectory | None = None
@@ -92,6 +97,11 @@ class Client:
         if job_id is not None:
             _check_job_id(job_id)
         return self._retry(lambda source: source.read_ledger(job_id))
+
+    def is_reading_single_replica(self) -> bool:
+        """Return whether the answers come from fewer than two complete data directories."""
+        source = self._open_source()
+        return not (isinstance(source, RemoteCluster) or source.offline_log.has_majority())
 
     def probe_coordinators(self) -> list[CoordinatorStatus]:
         """Return which coordinators answer. It is for the time in which none of them leads."""
@@ -369,10 +379,17 @@ class Client:
         if run is not None and not run.is_running():
             from gradcode.client.stored import StoredCluster
 
-            if not run.list_data_directories():
-                error_type = ClusterUnavailable if run.is_locked() else InputError
-                raise error_type(f"the cluster of {self.directory} has not started")
-            return StoredCluster(run)
+            message = f"the cluster of {self.directory} has not started"
+            if run.list_data_directories():
+                stored = StoredCluster(run)
+                if self._allows_single_replica or stored.offline_log.has_majority():
+                    return stored
+                message = (
+                    f"{self.directory} holds fewer than two complete replicas, so it may lack "
+                    "saved versions or end with an unsaved one; read the cluster, or pass "
+                    "--single-replica to a reading command (single_replica=True to Client)"
+                )
+            raise (ClusterUnavailable if run.is_locked() else InputError)(message)
         # Each run has new ports and keys, and so has a coordinator that is replaced.
         if self._remote is not None and self._remote.has_outdated_credentials():
             self._remote = RemoteCluster(self._remote.credentials.directory)

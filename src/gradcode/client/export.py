@@ -49,6 +49,7 @@ class Provenance(msgspec.Struct, frozen=True):
     validation: dict[str, float | None] = {}  # None: not finite.
     revision: int = 1  # JobSpec.revision.
     files: tuple[str, ...] = ()  # The other files of the export, which the next one replaces.
+    single_replica: bool = False  # The version may be neither saved nor the latest.
     format: int = PROVENANCE_FORMAT
 
 
@@ -145,6 +146,7 @@ def export_model(
         quality_gate=verdict,
         validation=dict(validation),
         revision=spec.revision,
+        single_replica=client.is_reading_single_replica(),
     )
     with replace_export(output_directory) as new_directory:
         task.export(weights, new_directory)  # Fsyncs each file, as write_json does.

@@ -70,7 +70,7 @@ def decode_row(data: object, digest: object, value_type: type[T]) -> T | None:
         return None
 
 
-def is_corruption(error: sqlite3.Error) -> bool:
+def is_corruption(error: Exception) -> bool:
     code = getattr(error, "sqlite_errorcode", 0) & 0xFF
     return code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
@@ -172,6 +172,9 @@ class Database(DatabaseReader):
         rows = self._query(f"SELECT data, digest FROM {table}")
         return [decode_row(data, digest, value_type) for data, digest in rows]
 
+    def _count_pins(self) -> int:
+        return self._query("SELECT coalesce(max(position), 0) FROM pins")[0][0]
+
     def _load(self) -> None:
         states = self._read_table("state", ReplicaState)
         notes = self._read_table("notes", Note)
@@ -187,7 +190,7 @@ class Database(DatabaseReader):
                     self.heads[stream] = entries[index]
                     break
                 is_intact = False
-        self.pin_count = self._query("SELECT coalesce(max(position), 0) FROM pins")[0][0]
+        self.pin_count = self._count_pins()
         self.state = next(filter(None, states), ReplicaState())
         if not is_intact:
             logger.error("%s has a corrupt note or last entry", self.path)
@@ -203,9 +206,12 @@ class Database(DatabaseReader):
             # Timing each statement would measure the wait for the GIL.
             with self._sync_timer, measure_span("fsync", 0):
                 self._commit()
-        self.state = state
-        if self._commit_count:
+        # If the count cannot be written, the changes stay invisible, but it is not used again.
+        self.state = msgspec.structs.replace(self.state, write_count=state.write_count)
+        assert self._commit_count is not None
+        with self._sync_timer, measure_span("fsync", 0):
             self._commit_count.write_count(state.write_count)
+        self.state = state
 
     def _commit(self) -> None:
         self._connection.commit()
@@ -272,10 +278,9 @@ class Database(DatabaseReader):
 
     def add_pins(self, digests: Sequence[str]) -> None:
         with self._write():
-            added = self.find_unpinned(list(dict.fromkeys(digests)))
-            for digest in added:
+            for digest in self.find_unpinned(list(dict.fromkeys(digests))):
                 self._query("INSERT INTO pins (digest) VALUES (?)", digest)
-        self.pin_count += len(added)
+        self.pin_count = self._count_pins()
 
     def remove_pins(self, digests: Sequence[str]) -> None:
         """The rows stay, because peers copy pins by position."""

@@ -85,9 +85,9 @@ def _read_stream(directory: Path, stream: str, frame: InvalidFrame | None) -> _S
     def read(reader: _StateReader) -> _StreamCopy:
         commit_count = read_commit_count(path)  # First, as a running replica writes it last.
         state = reader.read_state()
-        if frame and state.write_count < commit_count:
+        if frame and frame.may_hide_commits(state.write_count, commit_count):
             raise _create_wal_error(path, frame)
-        if state.write_count < commit_count and not reader.has_corrupt_state():
+        if state.write_count < (commit_count or 0) and not reader.has_corrupt_state():
             raise UnreadableLog(
                 f"{path} has {state.write_count} of {commit_count} commits: its WAL is truncated "
                 "or missing, or was copied while its coordinator ran; to read the older records, "
@@ -149,6 +149,15 @@ class OfflineLog:
             _read_stream(path, stream, self._find_invalid_frame(path / f"{DATABASE_FILE}-wal"))
             for path in self._directories
         ]
+
+    def has_majority(self) -> bool:
+        """Return whether two replicas are complete. read_stream reports the unreadable ones."""
+        replica_count = len(self._directories)
+        for directory in self._directories:
+            with suppress(UnreadableLog):
+                state = _read_database(directory, _StateReader.read_state)
+                replica_count -= not (state and state.is_complete)
+        return replica_count >= MAJORITY
 
     def list_cluster_ids(self) -> set[str]:
         """Return the id of the cluster of each readable replica that has been started."""

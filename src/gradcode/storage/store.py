@@ -17,6 +17,7 @@ from typing import TypeVar
 
 from gradcode.common.hashing import Buffer
 from gradcode.errors import InputError
+from gradcode.storage.commit_count import CommitCountError, read_commit_count
 from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
 from gradcode.storage.decisions import DiskState, assess_disk
 from gradcode.storage.entry import Entry, Expiry, LeadershipLost, Note, Unavailable, get_index
@@ -80,13 +81,26 @@ class LocalStore:
             self._lock_file.close()
             raise
 
-    def _open(self, mark_directory: Path) -> None:
+    def _open_database(self) -> bool:
+        """Return whether the database may have lost acknowledged commits."""
+        from gradcode.storage.wal import find_invalid_frame  # It imports NumPy.
+
+        path = self.directory / DATABASE_FILE
+        # SQLite discards the WAL from an invalid frame on, so that is checked first.
+        frame, commit_count = find_invalid_frame(Path(f"{path}-wal")), read_commit_count(path)
         try:
             self.database = Database(self.directory, self.files.sync_timer)
         except sqlite3.Error as error:
             if not is_corruption(error):
-                raise OSError(f"cannot open {self.directory / DATABASE_FILE}: {error}") from error
+                raise OSError(f"cannot open {path}: {error}") from error
             self._replace_database()
+        if frame:
+            return frame.may_hide_commits(self.state.write_count, commit_count)
+        return self.state.write_count < (commit_count or 0)
+
+    def _open(self, mark_directory: Path) -> None:
+        if has_lost_commits := self._open_database():
+            logger.error("the WAL of %s is corrupt or truncated", self.database.path)
         if self.state.owner not in ("", self._owner):
             self.database.close()
             raise InputError(f"{self.directory} belongs to {self.state.owner}, not {self._owner}")
@@ -94,7 +108,8 @@ class LocalStore:
         self._mark_file = MarkFile(mark_directory, self._owner, self.directory)
         self._etcd_identity = read_etcd_identity(self.directory)
         mark = self._mark_file.read_mark()
-        disk, reason = assess_disk(self._get_mark(), self.state.is_complete, mark)
+        is_complete = self.state.is_complete and not has_lost_commits
+        disk, reason = assess_disk(self._get_mark(), is_complete, mark)
         logger.info("disk is %s: %s", disk.name.lower(), reason)
         if disk is DiskState.INCOMPLETE:
             self._delete_unsupported_snapshots()
@@ -144,7 +159,7 @@ class LocalStore:
         state = self.state
         try:
             return function(self.database)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, CommitCountError) as error:
             self.is_damaged |= is_corruption(error)
             self.failed_write_at = time.monotonic()
             raise OSError(f"{self.database.path}: {error}") from error

@@ -18,6 +18,10 @@ class InvalidFrame(NamedTuple):
     # Only the last transaction can be torn by a crash, because each commit is fsynced.
     is_corruption: bool
 
+    def may_hide_commits(self, write_count: int, commit_count: int | None) -> bool:
+        """write_count is that of the database without this frame; see read_commit_count."""
+        return self.is_corruption or commit_count is None or write_count < commit_count
+
 
 def _compute_checksums(start: NDArray[np.uint32], words: NDArray[np.uint32]) -> NDArray[np.uint32]:
     """Return the checksum of each row of words, continued from the same row of start."""

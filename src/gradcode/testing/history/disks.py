@@ -93,7 +93,7 @@ def replay_job(directory: Path, output_directory: Path, stride: int = 1) -> int:
     """
     if not (data_directories := RunDirectory(directory).list_data_directories()):
         raise InputError(f"{directory} holds neither a run nor a coordinator's data")
-    client, log = Client(directory), OfflineLog(data_directories)
+    client, log = Client(directory, single_replica=True), OfflineLog(data_directories)
     spec = client.get_ledger().get_job().spec
     numerics, task = Numerics(spec), create_task(spec, client.open_input_reader(spec))
     checkpoint = create_checkpoint(numerics, task)
