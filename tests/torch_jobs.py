@@ -49,6 +49,7 @@ def prepare_job(
     """Return the spec of a job with 2 shards of 33 and 32 samples."""
     model = {"factory": f"{file}:{function}", "arguments": arguments or {}, "files": files}
     model["warm_start"] = warm_start and str(warm_start)
+    model["loss_reduction"] = sections.pop("loss_reduction", None)
     document = {"model": model, "training": {"batch_size": 65}, "coding": {"shards_per_group": 2}}
     config = msgspec.convert(document | sections, JobConfig)
     return create_job_spec("job", config, prepare_inputs(config, Path(directory)), 16)
@@ -65,6 +66,19 @@ def load_task(spec):
 def compute_gradient(task, weights, version=1, shard=0):
     gradient = np.full_like(weights, np.nan)
     return task.compute_gradient(weights, task.load_batch(version, shard), gradient), gradient
+
+
+def compute_batch_gradient(spec, task, weights=None, version=1):
+    """Return the unquantized loss and gradient of a step. Only its parameters' part is valid."""
+    weights = task.create_weights() if weights is None else weights
+    loss, total, divisor, min_divisor = 0, np.zeros(len(weights)), 0, -np.inf
+    for shard in range(spec.shard_count):
+        shard_loss, gradient = compute_gradient(task, weights, version, shard)
+        metadata = task.get_gradient_metadata()
+        loss, total, divisor = loss + shard_loss, total + gradient, divisor + metadata.divisor
+        min_divisor = metadata.min_divisor or min_divisor
+    factor = spec.batch_size / max(divisor, min_divisor)
+    return loss * factor, total * factor
 
 
 def write_history(path, series_names, absent_fraction=0.03):

@@ -10,6 +10,7 @@ import torch
 from pytorch.test_user_code import write_files
 from safetensors.torch import load_file
 from torch_jobs import (
+    compute_batch_gradient,
     compute_gradient,
     draw_indices,
     load_task,
@@ -327,7 +328,7 @@ def activate(x, bias):
 """
 SGD = {"optimizer": "sgd", "warmup_steps": 0, "decay_steps": 10**9, "weight_decay": 0}
 SMALL_SHARDS = {"training": {"batch_size": 256}, "coding": {"shards_per_group": 16}}
-PER_SHARD_LOSS = pytest.mark.xfail(strict=True, reason="each shard computes its own loss")
+SEVERAL_DIVISORS = r"several divisors.*model\.loss_reduction"
 
 
 def prepare_model(directory, function, arguments=None, **sections):
@@ -366,8 +367,7 @@ def test_parameters_that_share_storage_get_the_updates_of_both(tmp_path, is_tran
 def compute_first_gradients(spec):
     """Return the sum of the shards' gradients, and plain PyTorch's gradient of the whole batch."""
     task, (model, loss, dataset, *_) = load_task(spec), create_reference(spec)
-    weights = task.create_weights()
-    total = sum(compute_gradient(task, weights, 1, shard)[1] for shard in range(spec.shard_count))
+    total = compute_batch_gradient(spec, task)[1]
     run_reference_pass(spec, 1, model, loss or model.compute_loss, dataset)
     return total, torch.cat([item.grad.flatten() for item in model.parameters()]).numpy()
 
@@ -379,96 +379,94 @@ def test_class_weights_are_not_normalized_for_each_shard(tmp_path, is_spatial, s
     sections = {"training": {"batch_size": 4096}, "coding": {"shards_per_group": 256}}
     spec = prepare_model(tmp_path, "create_classifier", arguments, **sections)
     total, expected = compute_first_gradients(spec)
-    assert total / total[0] == pytest.approx(expected / expected[0], rel=1e-3)
-    assert total[0] == pytest.approx(expected[0], rel=0.15)
+    assert total == pytest.approx(expected, rel=1e-3)
 
 
 @pytest.mark.parametrize("returns_loss", [False, True])
-def test_each_call_of_a_weighted_loss_has_its_own_divisor(tmp_path, returns_loss):
-    arguments, training = {"returns_loss": returns_loss}, {"batch_size": 4096}
-    spec = prepare_model(
-        tmp_path, "create_classifier_with_two_labels", arguments, training=training
-    )
-    total, expected = compute_first_gradients(spec)
-    assert total == pytest.approx(expected, rel=0.15)
+@pytest.mark.parametrize(
+    "function", ["create_classifier_with_two_labels", "create_classifier_with_skipped_call"]
+)
+def test_weighted_calls_with_different_divisors_are_refused(tmp_path, function, returns_loss):
+    with pytest.raises(InputError, match=SEVERAL_DIVISORS):
+        prepare_model(tmp_path, function, {"returns_loss": returns_loss})
 
 
-def test_skipped_call_of_a_weighted_loss_does_not_change_the_next_divisor(tmp_path):
-    arguments = {"returns_loss": False}
-    spec = prepare_model(tmp_path, "create_classifier_with_skipped_call", arguments, **SMALL_SHARDS)
-    total, expected = compute_first_gradients(spec)
-    assert total == pytest.approx(expected, rel=0.15)
+def prepare_rare_labels(directory, style, period):
+    arguments = {"style": style, "period": period}
+    sections = {"training": {"batch_size": 1024}, "coding": {"shards_per_group": 256}}
+    return prepare_model(directory, "create_classifier_with_rare_labels", arguments, **sections)
+
+
+def sum_shard_gradients(spec, version):
+    return compute_batch_gradient(spec, load_task(spec), version=version)[1]
+
+
+def test_weighted_call_that_most_shards_skip_has_the_divisor_of_the_whole_batch(tmp_path):
+    total, expected = compute_first_gradients(prepare_rare_labels(tmp_path, "single", 80))
+    assert total == pytest.approx(expected, rel=1e-4)
 
 
 @pytest.mark.parametrize(
     ("style", "period"),
     [
-        *((style, 5) for style in ["heads", "slices", "columns", "lines", "smoothed"]),
+        *((style, 5) for style in ["heads", "slices", "columns", "lines", "smoothed", "unseen"]),
         ("heads", 80),
-        ("single", 80),
         ("random", 16),
-        pytest.param("unseen", 5, marks=pytest.mark.xfail(strict=True, reason="no estimate")),
     ],
 )
-def test_weighted_call_that_shards_skip_has_its_own_divisor(tmp_path, style, period):
-    arguments = {"style": style, "period": period}
-    training = {"batch_size": 1024 if period == 5 else 16384}
-    sections = {"training": training, "coding": {"shards_per_group": 256}}
-    spec = prepare_model(tmp_path, "create_classifier_with_rare_labels", arguments, **sections)
-    total, expected = compute_first_gradients(spec)
-    assert total == pytest.approx(expected, rel=0.2)
+def test_second_divisor_that_shards_skip_gives_no_step(tmp_path, style, period):
+    with pytest.raises(InputError, match=SEVERAL_DIVISORS):
+        sum_shard_gradients(prepare_rare_labels(tmp_path, style, period), 1)
 
 
-def sum_shard_gradients(spec, version):
-    task = load_task(spec)
-    weights, shards = task.create_weights(), range(spec.shard_count)
-    return sum(compute_gradient(task, weights, version, shard)[1] for shard in shards)
-
-
-@pytest.mark.parametrize(
-    ("style", "shard_count", "tolerance"),
-    [
-        ("samples", 128, 1e-4),
-        ("padded", 128, 0.15),
-        ("selected", 128, 0.15),
-        ("samples and padded", 128, 0.15),
-        ("pairs", 128, 0.15),
-        ("chunks", 4, 0.15),
-    ],
-)
-def test_weighted_loss_of_sequences_has_the_gradient_of_the_whole_batch(
-    tmp_path, style, shard_count, tolerance
-):
+def prepare_tagger(directory, style, shard_count=128):
     sections = {"training": {"batch_size": 1024}, "coding": {"shards_per_group": shard_count}}
-    spec = prepare_model(tmp_path, "create_tagger", {"style": style}, **sections)
+    return prepare_model(directory, "create_tagger", {"style": style}, **sections)
+
+
+@pytest.mark.parametrize("style", ["samples", "padded", "selected"])
+def test_weighted_loss_of_sequences_has_the_gradient_of_the_whole_batch(tmp_path, style):
+    spec = prepare_tagger(tmp_path, style)
     total, reference = sum_shard_gradients(spec, 1), create_reference(spec)
     samples = [reference.dataset[index] for index in draw_indices(spec, 1, 2000)]
     inputs, labels = reference.collate_fn(samples)
     reference.loss(reference.model(inputs), labels).backward()
     expected = torch.cat([item.grad.flatten() for item in reference.model.parameters()])
-    assert total == pytest.approx(expected.numpy(), rel=tolerance)
+    assert total == pytest.approx(expected.numpy(), rel=1e-4)
 
 
-@pytest.mark.parametrize("style", ["deferred", "second call"])
-def test_weighted_call_of_later_steps_has_its_own_divisor(tmp_path, style):
+@pytest.mark.parametrize("style", ["samples and padded", "pairs", "chunks"])
+def test_loss_of_sequences_that_does_not_add_up_gives_no_step(tmp_path, style):
+    with pytest.raises(InputError, match=r"model\.loss_reduction"):
+        sum_shard_gradients(prepare_tagger(tmp_path, style, 4), 1)
+
+
+def test_class_weights_of_later_steps_have_the_divisor_of_the_whole_batch(tmp_path):
     sections = {"training": {"batch_size": 512}, "coding": {"shards_per_group": 128}}
-    spec = prepare_model(tmp_path, "create_reweighting_model", {"style": style}, **sections)
+    spec = prepare_model(tmp_path, "create_reweighting_model", {"style": "deferred"}, **sections)
     for version in (1, 501):
         total, (model, _, dataset) = sum_shard_gradients(spec, version), create_reference(spec)
         model.step += version - 1
         model(*dataset[draw_indices(spec, version, len(dataset))]).backward()
         expected = torch.cat([item.grad.flatten() for item in model.parameters()]).numpy()
-        assert np.linalg.norm(total[:8] - expected) < 0.15 * np.linalg.norm(expected)
+        assert np.linalg.norm(total[:8] - expected) < 1e-4 * np.linalg.norm(expected)
+
+
+def test_second_divisor_of_later_steps_stops_the_job(tmp_path):
+    spec = prepare_model(tmp_path, "create_reweighting_model", {"style": "second call"})
+    assert sum_shard_gradients(spec, 1).any()
+    with pytest.raises(InputError, match=SEVERAL_DIVISORS):
+        sum_shard_gradients(spec, 501)
 
 
 def test_weighted_loss_of_pseudo_labels_does_not_keep_the_divisor_of_the_initial_weights(tmp_path):
     spec = prepare_model(tmp_path, "create_self_training_model", training={"batch_size": 1024})
     task, (model, loss, dataset) = load_task(spec), create_reference(spec)
     weights = np.array([0, 1], np.float32)
-    total = sum(compute_gradient(task, weights, 1, shard)[1] for shard in range(2))
+    total = compute_batch_gradient(spec, task, weights)[1]
     model.weight.data = torch.from_numpy(weights)[:, None]
     run_reference_pass(spec, 1, model, loss, dataset)
-    assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=0.02)
+    assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=1e-4)
 
 
 @pytest.mark.parametrize("style", ["selected", "ignored"])
@@ -479,7 +477,7 @@ def test_weighted_loss_of_a_curriculum_does_not_keep_the_divisor_of_step_1(tmp_p
     model.step += 100
     model(*dataset[draw_indices(spec, 101, len(dataset))]).backward()
     expected = torch.cat([item.grad.flatten() for item in model.parameters()]).numpy()
-    assert np.linalg.norm(total[:4] - expected) < 0.15 * np.linalg.norm(expected)
+    assert np.linalg.norm(total[:4] - expected) < 1e-4 * np.linalg.norm(expected)
 
 
 def test_weighted_loss_times_its_target_count_has_the_gradient_of_the_whole_batch(tmp_path):
@@ -488,18 +486,17 @@ def test_weighted_loss_times_its_target_count_has_the_gradient_of_the_whole_batc
     model, loss, dataset = create_reference(spec)
     run_reference_pass(spec, 1, model, loss, dataset)
     expected = model.weight.grad.flatten().numpy()
-    assert sum_shard_gradients(spec, 1) == pytest.approx(expected, rel=0.02)
+    assert sum_shard_gradients(spec, 1) == pytest.approx(expected, rel=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every target of the trial is hard")
 def test_weighted_loss_of_hard_examples_does_not_keep_the_divisor_of_all_targets(tmp_path):
     spec = prepare_model(tmp_path, "create_mining_model", training={"batch_size": 1024})
     task, (model, loss, dataset) = load_task(spec), create_reference(spec)
     model.weight.data = torch.diag(10.0 * (torch.arange(10) > 0))  # Only class 0 is hard.
     weights = model.weight.detach().flatten().numpy()
-    total = sum(compute_gradient(task, weights, 1, shard)[1] for shard in range(2))
+    total = compute_batch_gradient(spec, task, weights)[1]
     run_reference_pass(spec, 1, model, loss, dataset)
-    assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=0.2)
+    assert total == pytest.approx(model.weight.grad.flatten().numpy(), rel=1e-4)
 
 
 @pytest.mark.parametrize("has_class_weights", [False, True])
@@ -526,35 +523,26 @@ def test_loop_limit_does_not_interrupt_the_read_of_a_sample():
 
 def test_mixup_loss_has_a_zero_gradient_at_its_optimum(tmp_path):
     total, _ = compute_first_gradients(
-        prepare_model(tmp_path, "create_mixup_model", **SMALL_SHARDS)
+        prepare_model(tmp_path, "create_mixup_model", loss_reduction="shard_mean", **SMALL_SHARDS)
     )
     assert total == pytest.approx([0], abs=1e-4)
 
 
-@pytest.mark.parametrize(
-    "function",
-    [pytest.param("create_wape_model", marks=PER_SHARD_LOSS), "create_smoothed_classifier"],
-)
+@pytest.mark.parametrize("function", ["create_wape_model", "create_smoothed_classifier"])
 def test_loss_that_divides_by_its_batch_sum_has_the_gradient_of_the_whole_batch(tmp_path, function):
     total, expected = compute_first_gradients(prepare_model(tmp_path, function, **SMALL_SHARDS))
-    assert total == pytest.approx(expected, rel=0.15)
+    assert total == pytest.approx(expected, rel=1e-4)
 
 
 @pytest.mark.parametrize(
     ("expression", "returns_loss"),
     [
-        pytest.param(
-            "(x - y).abs().sum() / y.sum() + model.weight.square().sum()",
-            False,
-            marks=PER_SHARD_LOSS,
-        ),
-        pytest.param("(x - y).square().mean().sqrt()", False, marks=PER_SHARD_LOSS),
-        pytest.param("1 - 2 * (x * y).sum() / (x.square() + y).sum()", False, marks=PER_SHARD_LOSS),
+        ("(x - y).abs().sum() / y.sum() + model.weight.square().sum()", False),
         ("((x - y).abs().sum() + model.outputs.square().sum()) / len(y)", False),
         ("(x * model.outputs - y).abs().mean()", False),
-        pytest.param("(x - y).abs().sum() / y.sum()", True, marks=PER_SHARD_LOSS),
+        ("(x - y).abs().sum() / y.sum()", True),
     ],
-    ids=["wape", "rmse", "dice", "attribute_sum", "attribute_rows", "loss_in_model"],
+    ids=["wape", "attribute_sum", "attribute_rows", "loss_in_model"],
 )
 def test_shards_add_up_to_the_exact_gradient_of_the_loss(tmp_path, expression, returns_loss):
     arguments = {"expression": expression, "returns_loss": returns_loss}
@@ -604,12 +592,7 @@ def test_torchscript_function_has_the_same_bits_in_every_call(tmp_path):
         ("step >= 25", "Adam", None),
         ("step < 20 or head.requires_grad_()", "AdamW", None),
         ("not 15 <= step < 100", "AdamW", None),
-        pytest.param(
-            "not 33 <= step < 38",
-            "AdamW",
-            None,
-            marks=pytest.mark.xfail(strict=True, reason="every trial pass uses the module"),
-        ),
+        ("not 33 <= step < 38", "AdamW", None),
     ],
 )
 def test_optimizer_skips_a_parameter_without_a_gradient(tmp_path, condition, algorithm, max_norm):
@@ -640,7 +623,7 @@ def test_optimizer_skips_a_module_that_every_large_trial_batch_uses(tmp_path):
     assert is_changed[:16].any() and not is_changed[16:].any()
 
 
-def test_small_trial_batches_add_no_padding_that_needs_a_larger_bit_budget(tmp_path):
+def test_conditional_modules_add_no_padding_that_needs_a_larger_bit_budget(tmp_path):
     spec = prepare_model(tmp_path, "create_experts", {"width": 4100, "count": 30})
     assert spec.inputs.padding_ratio == 1
 

@@ -78,7 +78,6 @@ def test_gradient_matches_unmodified_pytorch(tmp_path):
     assert np.linalg.norm(gradient[: len(expected)] - expected) < 1e-5 * np.linalg.norm(expected)
     assert [(region.name, region.row_length) for region in spec.inputs.regions] == [
         ("dense", 0),
-        ("dense.1", 0),  # The unused module.
         ("embedding.weight", 36),
         ("state", 0),
         ("step count", 0),

@@ -283,7 +283,7 @@ def test_moving_average_of_a_statistic_is_carried(tmp_path, statistic):
         ("self.cache = {}", "x = x + self.cache.setdefault(len(x), torch.ones(len(x), 1))"),
         ("self.register_buffer('ramp', torch.ones(0), persistent=False)",
          "if len(self.ramp) < len(x): self.ramp = torch.arange(len(x))\n"
-         "x = x + self.ramp[:len(x), None]"),
+         "x = x[self.ramp[:len(x)]]"),
         ("nn.utils.weight_norm(self)", ""),
     ],
 )  # fmt: skip

@@ -30,6 +30,7 @@ from gradcode.nodes.probe import describe_difference
 from gradcode.nodes.runtime import configure_allocator, trim_heap
 from gradcode.redaction import redact_log_records
 from gradcode.release import VERSION
+from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec
 from gradcode.tasks.machine import DATASET_PROPERTY, PACKAGES_PROPERTY, describe_imported_packages
 from gradcode.tasks.task_channel import Channel
@@ -111,9 +112,10 @@ class TaskServer:
     def encode_batch(self, version: int, shard: int) -> bytes:
         return pickle.dumps(self._task.load_batch(version, shard))
 
-    def compute_gradient(self, version: int, shard: int) -> float:
+    def compute_gradient(self, version: int, shard: int) -> tuple[float, GradientMetadata]:
         batch = self._batches.pop((version, shard), None) or self._task.load_batch(version, shard)
-        return self._task.compute_gradient(self._weights, batch, self._gradient)
+        loss = self._task.compute_gradient(self._weights, batch, self._gradient)
+        return loss, self._task.get_gradient_metadata()
 
     def evaluate_weights(self) -> dict[str, float]:
         return self._task.evaluate(self._evaluated_weights)

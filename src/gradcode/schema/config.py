@@ -33,6 +33,8 @@ class ModelConfig(Section, frozen=True):
     precision: Precision | None = None
     # Shipped with the factory's code: files, directories or glob patterns, relative to its file.
     files: tuple[str, ...] = ()
+    # None selects the whole batch's loss, and "shard_mean" the mean of the shards' own losses.
+    loss_reduction: Literal["shard_mean"] | None = None
 
 
 class TrainingConfig(Section, frozen=True):

@@ -28,6 +28,7 @@ from gradcode.common.model_process import map_memory, start_model_process
 from gradcode.common.parallel import get_cancellation, get_thread_count, raise_if_cancelled
 from gradcode.errors import GradcodeError
 from gradcode.release import VERSION
+from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
@@ -122,6 +123,7 @@ class ProcessTask:
         self._process_lock = threading.Lock()
         self._process: TaskProcess | None = None
         self._is_closed = False
+        self._last_gradient = threading.local()
         self._checks: dict[str, str] = {}  # A restarted process must match these.
 
     def close(self) -> None:
@@ -188,11 +190,14 @@ class ProcessTask:
     ) -> float:
         with self._gradient_lock:
             np.copyto(self._weights, weights)
-            loss = self._call_process("compute_gradient", *batch)
+            loss, self._last_gradient.metadata = self._call_process("compute_gradient", *batch)
             np.copyto(gradient, self._gradient)
         if batch == (1, 0) and FIRST_GRADIENT_CHECK not in self._checks:
             self._checks[FIRST_GRADIENT_CHECK] = compute_parallel_digest(gradient.data)
         return loss
+
+    def get_gradient_metadata(self) -> GradientMetadata:
+        return self._last_gradient.metadata
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         with self._evaluation_lock:

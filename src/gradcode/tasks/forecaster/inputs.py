@@ -191,8 +191,9 @@ def _describe_previous_model(
 def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
     if config.model.arguments:
         raise InputError("model.arguments is set, but model.factory is not")
-    if config.model.files:
-        raise InputError("model.files is set, but model.factory is not")
+    for key in ("files", "loss_reduction"):
+        if getattr(config.model, key):
+            raise InputError(f"model.{key} is set, but model.factory is not")
     _check_quantiles(config.model.quantiles)
     location, rules = str(work_directory.resolve()), get_job_rules(revision)
     try:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch.utils import data
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map_only
 from torch.utils.data._utils.collate import collate, default_collate_fn_map
 
 from gradcode.errors import InputError
@@ -107,16 +107,25 @@ class BatchSource:
         with compute_reproducibly(seed, policy) if is_controlled else seed_generators(seed):
             if type(dataset) is data.TensorDataset and self.collate_fn is None:
                 return dataset[torch.tensor(indices)]
-            if getattr(dataset, "__getitems__", None):
-                return collate_fn(dataset.__getitems__(indices))
-            return collate_fn([dataset[index] for index in indices])
+            return collate_fn(self._read_samples(indices))
+
+    def _read_samples(self, indices: list[int]) -> Any:
+        if getattr(self.dataset, "__getitems__", None):
+            return self.dataset.__getitems__(indices)
+        return [self.dataset[index] for index in indices]
+
+    def _draw_indices(self, sample_count: int, seed: int) -> list[int]:
+        bits = np.random.PCG64(seed).random_raw(sample_count)
+        if (weights := self.cumulative_weights) is None:
+            return (bits % np.uint64(len(self.dataset))).tolist()
+        return weights.searchsorted((bits >> 12) * 2.0**-52 * weights[-1], side="right").tolist()
 
     def draw_batch(
         self,
         sample_count: int,
         seed: int,
         policy: OperatorPolicy,
-        part: slice | list[int] = WHOLE_BATCH,
+        part: slice = WHOLE_BATCH,
         augmentation_seed: int | None = None,
     ) -> Any:
         """Return part of a batch drawn with replacement from all samples, a function of seed."""
@@ -125,12 +134,31 @@ class BatchSource:
             windows = dataset.reader.sample_windows(series, sample_count, seed)
             tensors = dataset.build_tensors(build_batch(dataset.features, windows))
             return [tensor[part] for tensor in tensors]
-        bits = np.random.PCG64(seed).random_raw(sample_count)[part]
-        if (weights := self.cumulative_weights) is None:
-            indices = bits % np.uint64(len(dataset))
-        else:
-            indices = weights.searchsorted((bits >> 12) * 2.0**-52 * weights[-1], side="right")
-        return self.read_batch(indices.tolist(), augmentation_seed or seed, policy)
+        indices = self._draw_indices(sample_count, seed)[part]
+        return self.read_batch(indices, augmentation_seed or seed, policy)
+
+    def draw_samples(
+        self, sample_count: int, seed: int, policy: OperatorPolicy
+    ) -> Callable[[slice, int], Any]:
+        """Return a function that collates part of one draw, given the seed of the collate function.
+
+        A sample has the same augmentation in every part.
+        """
+        samples = None
+        if not isinstance(self.dataset, WindowDataset):
+            with compute_reproducibly(seed, policy):
+                samples = self._read_samples(self._draw_indices(sample_count, seed))
+
+        def collate_part(part: slice, collate_seed: int) -> Any:
+            # __getitems__ may return a whole batch.
+            if not isinstance(samples, list) or len(samples) != sample_count:
+                return self.draw_batch(sample_count, seed, policy, part, 1 + collate_seed)
+            with compute_reproducibly(collate_seed, policy):
+                return (self.collate_fn or _collate_by_default)(
+                    tree_map_only(torch.Tensor, torch.clone, samples[part])
+                )
+
+        return collate_part
 
     def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
         """Yield every sample once, as batches with their sample counts."""

@@ -34,9 +34,6 @@ except ModuleNotFoundError as error:
     raise InputError("a PyTorch model needs: pip install 'gradcode[torch]'") from error
 
 from gradcode.tasks.pytorch.batches import open_batch_sources
-from gradcode.tasks.pytorch.class_weights import (
-    ClassWeightEstimator,
-)
 from gradcode.tasks.pytorch.dataset_digest import (
     SampleDigests,
     compute_constant_digest,
@@ -45,8 +42,10 @@ from gradcode.tasks.pytorch.dataset_digest import (
     has_preallocated_cache,
     list_memory_digests,
 )
+from gradcode.tasks.pytorch.divisor_trial import derive_loss_counts
 from gradcode.tasks.pytorch.export import Export, check_file_names, load_export, read_export
 from gradcode.tasks.pytorch.files import FileSelection
+from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import ModelLayout, TorchManifest
 from gradcode.tasks.pytorch.model import (
     FlatModel,
@@ -64,7 +63,6 @@ from gradcode.tasks.pytorch.purity import (
     PURITY_ADVICE,
     check_purity,
     compute_trial_digest,
-    estimate_class_weights,
 )
 from gradcode.tasks.pytorch.source import (
     Factory,
@@ -158,10 +156,8 @@ def _run_first_trial(
     """Return the layout, the regions, the flat weights, and a digest."""
     source = open_batch_sources(model.training)[0]
     has_optimizer = get_optimizer(model.training) is not None
-    layout, conditions, initialized_values = plan_layout(
-        model, source, tensors, has_optimizer, policy
-    )
-    regions = model.plan_regions(groups, conditions)
+    layout, initialized_values = plan_layout(model, source, tensors, has_optimizer, policy)
+    regions = model.plan_regions(groups)
     layout, parameter_weights = (
         replace(layout, parameters=model.list_shapes()),
         model.read_weights(),
@@ -269,13 +265,13 @@ def prepare_torch_inputs(
         extra_state = read_extra_state(model.module)
         encoded_extra_state = encode_extra_state(extra_state)  # Fails now, not at the export.
         policy, tensors = OperatorPolicy(revision, "refuse"), frozen_parameters | buffers
-        layout, has_changing_buffers, dataset_digest, class_weights = None, False, None, None
+        layout, has_changing_buffers, dataset_digest, loss_counts = None, False, None, None
         if not rules.has_model_layout:
             runner = PassRunner(model, tensors.copy)
             has_changing_buffers = _detect_changing_buffers(runner, weights, policy)
         else:
             dataset_digest = compute_dataset_digest(batch_source.dataset)
-            policy.run_loss = (estimator := ClassWeightEstimator()).record_loss
+            policy.overrides = COUNT_OVERRIDES
             layout, regions, weights, trial_digest = _run_first_trial(
                 model, groups, tensors, policy
             )
@@ -294,9 +290,8 @@ def prepare_torch_inputs(
             memory_digests = list_memory_digests(batch_source.dataset)
             is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
-            class_weights = estimate_class_weights(
-                estimator, runner, layout, batch_source, weights, policy
-            )
+            if config.model.loss_reduction is None:
+                loss_counts = derive_loss_counts(runner, layout, batch_source, weights, policy)
             first_samples = samples
             samples = digest_samples(batch_source, scan_timeout=scan_timeout)
             is_scanned = sample_count is None or bool(samples.scan and first_samples.scan)
@@ -332,7 +327,7 @@ def prepare_torch_inputs(
         modules={path: write_chunks(location, data) for path, data in factory.modules.items()},
         layout=layout,
         dataset_digest=dataset_digest,
-        mean_class_weights=class_weights,
+        loss_counts=loss_counts,
         sample_digest=samples.spaced,
         constant_digest=constant_digest,
         scan_digest=samples.scan,
@@ -341,7 +336,9 @@ def prepare_torch_inputs(
         previous_features = restore_input_filters(features, export.history.features)
         manifest = replace(manifest, previous_features=previous_features)
     digest = write_blob(location, msgspec.json.encode(manifest))
-    inputs = JobInputs(digest, regions, location, dataset_location)
+    inputs = JobInputs(
+        digest, regions, location, dataset_location, has_gradient_metadata=layout is not None
+    )
     return replace(inputs, ignores_warm_start=bool(config.model.warm_start) and export is None)
 
 

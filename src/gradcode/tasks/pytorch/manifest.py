@@ -41,12 +41,19 @@ class ModelLayout(Struct, frozen=True):
 
 
 class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):
-    """The expected divisors of the calls of a weighted loss. See tasks.pytorch_class_weights."""
+    """Revision 4: the estimated divisors of the calls of a weighted loss."""
 
     per_target: dict[str, float] = {}  # By the key of a call.
     per_sample: dict[str, float] = {}
     ragged_sites: tuple[str, ...] = ()  # Their target count varies, so they use per_sample.
     unchanged_sites: tuple[str, ...] = ()  # Their calls keep PyTorch's divisor.
+
+
+class LossCounts(Struct, frozen=True):
+    """The counts that divide the terms of the loss in the trial. See tasks.pytorch.divisor."""
+
+    per_sample: tuple[float, ...]  # Over the sample count. Empty if a count varies with the data.
+    constants: tuple[float, ...]  # Equal in all batches, like that of a mean over parameters.
 
 
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
@@ -68,11 +75,12 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     modules: dict[str, list[str]] = {}  # The chunks of Factory.modules.
     layout: ModelLayout | None = None  # This and the following fields exist from revision 4.
     dataset_digest: str | None = None  # Of the samples in memory. It stops a resume on others.
-    mean_class_weights: ClassWeightMeans | None = None
+    mean_class_weights: ClassWeightMeans | None = None  # Only in revision 4.
     sample_digest: str | None = None  # Of some collated samples. None if a read raised.
     previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
     constant_digest: str | None = None  # Of other arrays. None if two calls of the factory differ.
     scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
+    loss_counts: LossCounts | None = None  # None: shards are weighted by their samples.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:

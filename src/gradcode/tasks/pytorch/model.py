@@ -2,7 +2,7 @@
 
 import inspect
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import combinations
 from typing import Any
@@ -197,15 +197,8 @@ class FlatModel:
                 )
         return {names[id(tensor)]: settings for settings, tensors in groups for tensor in tensors}
 
-    def plan_regions(
-        self,
-        groups: ParameterGroups | None = None,
-        conditions: Mapping[str, Hashable] = {},
-    ) -> tuple[Region, ...]:
-        """Order the trained parameters: the dense ones of each group, then embedding tables.
-
-        conditions has the parameters that some passes do not use. Equal values share a region.
-        """
+    def plan_regions(self, groups: ParameterGroups | None = None) -> tuple[Region, ...]:
+        """Order the trained parameters: the dense ones of each group, then embedding tables."""
         table_ids = {
             id(item.weight)
             for item in self.list_modules().values()
@@ -213,7 +206,7 @@ class FlatModel:
             and item.weight.numel() >= MIN_EMBEDDING_REGION_SIZE
         }
         settings = self._select_settings(groups)
-        dense: defaultdict[tuple[OptimizerSettings, Hashable], Tensors] = defaultdict(dict)
+        dense: defaultdict[OptimizerSettings, Tensors] = defaultdict(dict)
         tables: Tensors = {}
         for name, parameter in self.list_parameters().items():
             if not parameter.requires_grad or name not in settings:
@@ -223,28 +216,18 @@ class FlatModel:
                     f"parameter {name} is {parameter.dtype} on {parameter.device}, "
                     "not torch.float32 on cpu"
                 )
-            key = settings[name], conditions.get(name)
-            (tables if id(parameter) in table_ids else dense[key])[name] = parameter
+            (tables if id(parameter) in table_ids else dense[settings[name]])[name] = parameter
         regions = [
             Region(
                 f"dense.{index}" if index else "dense",
                 sum(tensor.numel() for tensor in tensors.values()),
                 shapes=list_matrix_shapes(tensors) if self._rules.has_axis_factors else (),
                 optimizer=group_settings,
-                is_conditional=condition is not None,
             )
-            for index, ((group_settings, condition), tensors) in enumerate(dense.items())
+            for index, (group_settings, tensors) in enumerate(dense.items())
         ]
         for name, table in tables.items():
-            regions.append(
-                Region(
-                    name,
-                    table.numel(),
-                    table.shape[1],
-                    optimizer=settings[name],
-                    is_conditional=name in conditions,
-                )
-            )
+            regions.append(Region(name, table.numel(), table.shape[1], optimizer=settings[name]))
         if not any(region.size for region in regions):
             raise InputError("the model has no trainable parameter")
         self.select_parameters([name for tensors in [*dense.values(), tables] for name in tensors])
@@ -321,6 +304,11 @@ class FlatModel:
             if not np.array_equal(array.view(np.uint32), expected.view(np.uint32)):
                 return name
         return None
+
+    def read_usage_flags(self) -> int:
+        """Return GradientMetadata.used_tensors. Call this before move_gradient."""
+        tensors = [tensor for tensor in self.parameters.values() if tensor.numel()]
+        return sum(1 << index for index, tensor in enumerate(tensors) if tensor.grad is not None)
 
     def move_gradient(self, gradient: FloatArray) -> None:
         """Overwrite the start of gradient with the parameters' gradients, and free those."""

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import cache, partial
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 import torch
@@ -160,11 +160,17 @@ def select_implementation(
     return operator, "c_library" if name in operators.C_LIBRARY_OPERATORS else "unknown"
 
 
+class ClampedScalar(NamedTuple):
+    result: torch.Tensor
+    unclamped_value: float
+
+
 @dataclass
 class PassContext:
     tensors: list[torch.Tensor] = field(default_factory=list)  # The parameters and the batch.
     sample_count: int = 0
     loss_call_counts: Counter[str] = field(default_factory=Counter)
+    clamped_scalars: list[ClampedScalar] = field(default_factory=list)
 
 
 @dataclass
@@ -177,8 +183,8 @@ class OperatorPolicy:
     allows_c_library: bool = True
     has_used_c_library: bool = False
     result_digests: list[str] = field(default_factory=list)
-    # Takes pass_context, one of LOSS_OPERATORS and its arguments.
-    run_loss: Callable[..., Any] | None = None
+    # By operator. Each takes pass_context, the operator's implementation and its arguments.
+    overrides: dict[Any, Callable[..., Any]] = field(default_factory=dict)
     pass_context: PassContext = field(default_factory=PassContext)
 
     def __post_init__(self) -> None:
@@ -194,8 +200,8 @@ class OperatorPolicy:
         implementation, portability = select_implementation(
             operator, arguments, options, self.revision
         )
-        if self.run_loss and operator in LOSS_OPERATORS:
-            implementation = partial(self.run_loss, self.pass_context, implementation)
+        if override := self.overrides.get(operator):
+            implementation = partial(override, self.pass_context, implementation)
         if portability == "portable" or self.action == "allow":
             return implementation(*arguments, **options)
         if any(getattr(item, "is_meta", False) for item in arguments):  # Computes only a shape.

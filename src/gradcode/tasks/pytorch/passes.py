@@ -16,10 +16,12 @@ from torch.nn.modules.batchnorm import _NormBase
 
 from gradcode.common.hashing import compute_parallel_digest
 from gradcode.errors import InputError
+from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import Region
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batches import compute_loss, list_tensors
-from gradcode.tasks.pytorch.manifest import Counter, ModelLayout
+from gradcode.tasks.pytorch.divisor import prepare_divisor
+from gradcode.tasks.pytorch.manifest import Counter, LossCounts, ModelLayout
 from gradcode.tasks.pytorch.model import FlatModel, Tensors, list_matrix_shapes, split_vector
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
 
@@ -98,8 +100,7 @@ class PassRunner:
 
     def compute_training_loss(self, values: Any, policy: OperatorPolicy) -> torch.Tensor:
         """Call this inside load_state and compute_reproducibly."""
-        if policy.run_loss:
-            policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
+        policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
         return compute_loss(self.model.training, values)[1]
 
     def compute_gradient(
@@ -110,18 +111,23 @@ class PassRunner:
         shard_count: int,
         gradient: FloatArray,
         policy: OperatorPolicy,
-    ) -> float:
-        """Overwrite gradient and return the loss, weighted by the batch's share of batch_size."""
+        loss_counts: LossCounts | None = None,
+    ) -> tuple[float, GradientMetadata]:
+        """Overwrite gradient and return the loss, both times the batch's divisor / batch_size."""
         with self.load_state(weights, batch.step_count):
             values = deepcopy(batch.values)  # A model may modify its inputs in place.
             with compute_reproducibly(batch.seed, policy), torch.enable_grad():
                 policy.pass_context.sample_count = batch.sample_count
                 loss = self.compute_training_loss(values, policy)
-                loss = loss * (batch.sample_count / batch_size)
-                loss.backward()
+                divisor = prepare_divisor(loss, policy.pass_context, loss_counts)
+                if loss.requires_grad:  # A shard without targets may return a constant.
+                    (loss * (divisor.gradient_weight / batch_size)).backward()
+                weight = divisor.loss_weight / batch_size
+                weighted_loss = (loss.detach() * weight).item() if weight else 0.0
+            used_tensors = self.model.read_usage_flags()
             self.model.move_gradient(gradient)
             self._write_state_change(weights, batch.step_count, shard_count, gradient)
-        return loss.item()
+        return weighted_loss, GradientMetadata(divisor.divisor, divisor.min_divisor, used_tensors)
 
     @contextmanager
     def load_for_evaluation(self, weights: FloatArray, policy: OperatorPolicy) -> Iterator[None]:

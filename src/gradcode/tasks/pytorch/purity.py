@@ -2,11 +2,9 @@
 
 from contextlib import suppress
 from copy import deepcopy
-from functools import cache
 from typing import Any
 
 import numpy as np
-import torch
 
 from gradcode.common.hashing import compute_parallel_digest
 from gradcode.errors import InputError
@@ -16,19 +14,16 @@ from gradcode.tasks.pytorch.batches import (
     list_tensors,
     run_model,
 )
-from gradcode.tasks.pytorch.class_weights import ClassWeightEstimator, estimate_all_steps
 from gradcode.tasks.pytorch.inspection import list_changed_paths, list_clock_calls, read_values
-from gradcode.tasks.pytorch.manifest import ClassWeightMeans, ModelLayout
-from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch.numerics import OperatorPolicy
 from gradcode.tasks.pytorch.passes import (
     Batch,
     PassRunner,
     compute_state_digest,
 )
-from gradcode.tasks.pytorch.trial import OTHER_BATCH_SIZE, PROBED_STEP_COUNTS, TRIAL_BATCH_SIZE
+from gradcode.tasks.pytorch.trial import OTHER_BATCH_SIZE, TRIAL_BATCH_SIZE
 
 DATASET_TRIAL_SIZE = 256
-NOISE_PERIOD, NOISE_AMPLITUDE = 4099, 0.1  # Of the perturbed weights.
 PURITY_ADVICE = (
     "take random numbers only from the global generators of torch, numpy and random, read no "
     "clock, and keep state only in persistent buffers (register_buffer)"
@@ -46,51 +41,13 @@ def compute_trial_digest(
     """Draw a batch, and return a digest of its loss and its gradient."""
     gradient = np.empty_like(weights)
     batch = Batch(source.draw_batch(sample_count, seed, policy), 1, seed)
-    loss = runner.compute_gradient(weights, batch, 1, 1, gradient, policy)
+    loss = runner.compute_gradient(weights, batch, 1, 1, gradient, policy)[0]
     if not (np.isfinite(loss) and np.isfinite(gradient).all()):
         raise InputError(
             f"the first loss ({loss}) or its gradient is not finite; if targets can be NaN, "
             "wrap the loss in gradcode.torch.mask_loss"
         )
     return f"{loss.hex()} {compute_parallel_digest(gradient.data)}"
-
-
-def estimate_class_weights(
-    estimator: ClassWeightEstimator,
-    runner: PassRunner,
-    layout: ModelLayout,
-    source: BatchSource,
-    weights: FloatArray,
-    policy: OperatorPolicy,
-) -> ClassWeightMeans | None:
-    """policy must have passed the losses of the earlier trial batches to estimator."""
-
-    @cache
-    def compute_perturbed_weights() -> FloatArray:
-        noise = np.random.PCG64(0).random_raw(NOISE_PERIOD).view(np.int64) / 2**63
-        return 2 * weights + np.resize((NOISE_AMPLITUDE * noise).astype(np.float32), len(weights))
-
-    def run_pass(
-        recorder: ClassWeightEstimator,
-        step_count: int,
-        positions: list[int],
-        sample_seed: int,
-        seed: int,
-        is_perturbed: bool = False,
-    ) -> float:
-        policy.run_loss = recorder.record_loss
-        values = deepcopy(
-            source.draw_batch(max(positions) + 1, sample_seed, policy, positions, seed)
-        )
-        with (
-            runner.load_state(compute_perturbed_weights() if is_perturbed else weights, step_count),
-            compute_reproducibly(seed, policy),
-            torch.enable_grad(),
-        ):
-            return float(runner.compute_training_loss(values, policy).detach())
-
-    counts_steps = any(not name.endswith("num_batches_tracked") for name in layout.counters)
-    return estimate_all_steps(estimator, run_pass, PROBED_STEP_COUNTS if counts_steps else [])
 
 
 def _compute_tree_digests(tree: Any) -> list[Any]:

@@ -1,6 +1,7 @@
 """The task that trains a user's PyTorch model."""
 
 import operator
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from copy import copy, deepcopy
@@ -19,6 +20,7 @@ from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import Windows
 from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest.sources import create_export_config
+from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec, has_secret_arguments
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.stores.blobs import read_chunks
@@ -35,9 +37,11 @@ from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
 from gradcode.tasks.pytorch.export import HistoryDescription, write_export
+from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, call_factory, copy_tensors
 from gradcode.tasks.pytorch.numerics import (
+    LOSS_OPERATORS,
     OperatorPolicy,
     check_numerics,
     compute_reproducibly,
@@ -159,8 +163,12 @@ class TorchTask:
             history = History(self._dataset, manifest.features, self._dataset.manifest.series_count)
         self._factory_policy = OperatorPolicy(spec.revision, "digest")
         self._training_policy = OperatorPolicy(spec.revision, "refuse", manifest.uses_c_library)
-        if manifest.mean_class_weights:
-            self._training_policy.run_loss = partial(run_weighted_loss, manifest.mean_class_weights)
+        if spec.inputs.has_gradient_metadata:
+            self._training_policy.overrides = COUNT_OVERRIDES
+        elif manifest.mean_class_weights:
+            run_loss = partial(run_weighted_loss, manifest.mean_class_weights)
+            self._training_policy.overrides = dict.fromkeys(LOSS_OPERATORS, run_loss)
+        self._last_gradient = threading.local()
         self._validation_policy = OperatorPolicy(spec.revision)  # No worker signs its results.
         function = self._factory.load_function(self._factory_policy)
         self._training = call_factory(
@@ -245,7 +253,13 @@ class TorchTask:
         check_numerics(self._manifest.torch_version)
         batch_size, shard_count = self._spec.batch_size, self._spec.shard_count
         arguments = (weights, batch, batch_size, shard_count, gradient, self._training_policy)
-        return self._call_job_code(self._runner.compute_gradient, *arguments)
+        loss, self._last_gradient.metadata = self._call_job_code(
+            self._runner.compute_gradient, *arguments, self._manifest.loss_counts
+        )
+        return loss
+
+    def get_gradient_metadata(self) -> GradientMetadata:
+        return self._last_gradient.metadata
 
     def _calibrate_buffers(self, weights: FloatArray) -> PassRunner:
         """Until revision 3, return a runner with the buffers after fixed training batches."""

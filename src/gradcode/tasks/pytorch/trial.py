@@ -1,10 +1,7 @@
-"""Trial passes before a job: which state to carry, and which parameters a pass may not use."""
+"""Trial passes before a job: which state to carry between steps."""
 
-from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from copy import deepcopy
-from functools import partial
 from math import ceil
 from typing import Any
 
@@ -12,12 +9,9 @@ import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
-from gradcode._native.kernels import MIN_SEGMENT_LENGTH
 from gradcode.errors import InputError
-from gradcode.schema.job import MIN_BUDGETED_PARAMETERS
 from gradcode.tasks.pytorch.batches import WHOLE_BATCH, BatchSource, compute_loss
 from gradcode.tasks.pytorch.inspection import read_values
-from gradcode.tasks.pytorch.loop_limit import limit_loops
 from gradcode.tasks.pytorch.manifest import Counter, ModelLayout
 from gradcode.tasks.pytorch.model import FlatModel, Tensors
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
@@ -34,14 +28,9 @@ OTHER_BATCH_SIZE = 24
 INITIALIZATION_BATCH_SIZE = 256
 # A multiple of the usual periods. Counters jump here to reveal what only later steps change.
 LATE_STEP_COUNT = 2**7 * 3 * 5**4
-# A module that is unused from step n to step 1.2 * n is unused after one of these numbers of steps.
-PROBED_STEP_COUNTS = sorted({round(2 ** (exponent / 4)) for exponent in range(8, 72)})
 MAX_COUNTED_FLOAT = 2**16  # A larger float32 is too often an integer by rounding.
 AVERAGE_TRIAL_COUNT = 6
 FLAG_TRIAL_COUNT = 4  # One more than the consecutive passes that detect a change of requires_grad.
-SMALL_PASS_COUNT, SMALL_BATCH_SIZE = 16, 2  # They reveal the modules that only some samples use.
-MAX_PADDING_FRACTION = 0.01  # Of the parameters, for the regions that only those passes reveal.
-MAX_SMALL_REGION_COUNT = 32  # Of conditional modules. Each is padded to MIN_SEGMENT_LENGTH values.
 DISTANT_VALUE = 2.0**60  # Beyond any value of a batch. Its square is still a finite float32.
 MAX_AVERAGE_ERROR = (
     0.22  # Of a pass's change: 0.1 for a variance, up to 0.5 for a sum or a maximum.
@@ -158,26 +147,6 @@ class _StateTrial:
                 parameters[name].requires_grad_(flags[name])
         return changes
 
-    def record_used_parameters(
-        self, passes: Iterable[tuple[Tensors, Callable[[], Any]]], limits_loops: bool = False
-    ) -> None:
-        """Add a forward pass for each state and batch to graph_leaves, and record nothing else."""
-        parameters = self._model.list_parameters()
-        values = {name: tensor.detach().clone() for name, tensor in self._model.parameters.items()}
-        for seed, (state, get_batch) in enumerate(passes):
-            self.load_state(state)
-            # The job may never run a pass in which the model raises.
-            with suppress(Exception, SystemExit), limit_loops() if limits_loops else nullcontext():
-                inputs = deepcopy(get_batch())
-                with compute_reproducibly(seed, self._policy):
-                    loss = compute_loss(self._model.training, inputs)[1]
-                self.graph_leaves.append(_list_graph_leaves(loss))
-                del loss
-            for name, flag in self._requires_grad.items():
-                parameters[name].requires_grad_(flag)
-        for name, value in values.items():
-            parameters[name].detach().copy_(value)
-
     def copy_changed_state(self) -> Tensors:
         tensors = self._list_tensors()
         return {name: tensors[name].detach().clone() for name in self.changed_names}
@@ -226,45 +195,16 @@ def _check_graph_leaves(model: FlatModel, graph_leaves: list[dict[int, torch.Ten
         )
 
 
-def _find_conditions(
-    model: FlatModel, graph_leaves: list[dict[int, torch.Tensor]]
-) -> dict[str, Hashable]:
-    """Return a key for each parameter that a pass did not use. Equal keys are skipped together."""
-    uses: defaultdict[tuple[str, tuple[bool, ...]], list[str]] = defaultdict(list)
-    parameters = {name: p for name, p in model.list_parameters().items() if p.requires_grad}
-    for name, parameter in parameters.items():
-        if not all(pattern := tuple(id(parameter) in leaves for leaves in graph_leaves)):
-            uses[name.rpartition(".")[0], pattern].append(name)
-    conditions: dict[str, Hashable] = {}
-    for (module_name, pattern), names in uses.items():
-        size = sum(parameters[name].numel() for name in names)
-        is_separate = len(uses) <= MAX_SMALL_REGION_COUNT or size >= MIN_SEGMENT_LENGTH
-        conditions |= dict.fromkeys(names, (is_separate and module_name, pattern))
-    return conditions
-
-
-def _choose_conditions(
-    model: FlatModel, graph_leaves: list[dict[int, torch.Tensor]], required_count: int
-) -> dict[str, Hashable]:
-    """Use the passes after the first required_count only if their regions fit the bit budget."""
-    required = _find_conditions(model, graph_leaves[:required_count])
-    conditions = _find_conditions(model, graph_leaves)
-    size = sum(parameter.numel() for parameter in model.parameters.values())
-    padding = MIN_SEGMENT_LENGTH * (1 + len(set(conditions.values())))
-    fits_budget = padding <= max(MIN_BUDGETED_PARAMETERS - size, MAX_PADDING_FRACTION * size)
-    return conditions if fits_budget else required
-
-
 def plan_layout(
     model: FlatModel,
     source: BatchSource,
     initial_state: Tensors,
     has_optimizer: bool,
     policy: OperatorPolicy,
-) -> tuple[ModelLayout, dict[str, Hashable], Tensors]:
+) -> tuple[ModelLayout, Tensors]:
     """Classify the state that forward passes change, or raise InputError. Modifies model.
 
-    Also return the conditions for FlatModel.plan_regions, and the values of layout.initialized.
+    Also return the values of layout.initialized.
     """
     trial = _StateTrial(model, source, policy)
     with seed_generators(0), torch.enable_grad():
@@ -325,23 +265,6 @@ def plan_layout(
         initialized = _compute_initialized_values(
             trial, initial_state, results, set(averages), own_names
         )
-        if own_counters:
-            batch = source.draw_batch(TRIAL_BATCH_SIZE, 1, policy)
-            states = (
-                {
-                    name: compute_counter_value(counter, initial_state[name], step_count)
-                    for name, counter in own_counters.items()
-                }
-                for step_count in PROBED_STEP_COUNTS
-            )
-            trial.record_used_parameters((item, lambda: batch) for item in states)
-        pass_count = len(trial.graph_leaves)
-        first_state = {name: initial_state[name] for name in trial.changed_names}
-        small_passes = (
-            (first_state, partial(source.draw_batch, SMALL_BATCH_SIZE, seed, policy))
-            for seed in range(1, 1 + SMALL_PASS_COUNT)
-        )
-        trial.record_used_parameters(small_passes, limits_loops=True)
     for name in trial.initial_requires_grad:
         model.list_parameters()[name].requires_grad_(True)  # So that plan_regions includes it.
     layout = ModelLayout(
@@ -359,7 +282,7 @@ def plan_layout(
         # With state of its own, a model can change a mode in any step.
         carries_modes=bool(trial.changed_names & own_names) or trial.has_changed_mode,
     )
-    return layout, _choose_conditions(model, trial.graph_leaves, pass_count), initialized
+    return layout, initialized
 
 
 def _compute_initialized_values(
