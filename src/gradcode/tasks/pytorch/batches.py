@@ -14,8 +14,8 @@ from torch.utils.data._utils.collate import collate, default_collate_fn_map
 
 from gradcode.errors import InputError
 from gradcode.tasks.forecaster.features import build_batch
+from gradcode.tasks.pytorch.interface import Training, WindowDataset
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
-from gradcode.torch import Training, WindowDataset
 
 VALIDATION_BATCH_SIZE = 256
 WHOLE_BATCH = slice(None)

@@ -19,6 +19,7 @@ from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import find_file, read_file, write_file
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.pytorch.interface import SeriesEmbedding
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, copy_tensors
 from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import (
@@ -27,7 +28,6 @@ from gradcode.tasks.pytorch.state import (
     read_extra_state,
     select_loadable_state,
 )
-from gradcode.torch import SeriesEmbedding
 
 logger = logging.getLogger("gradcode.data")
 

@@ -16,8 +16,8 @@ from gradcode.errors import InputError
 from gradcode.schema.job import OptimizerSettings, Region
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
+from gradcode.tasks.pytorch.interface import History, Training
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
-from gradcode.torch import History, Training
 
 HISTORY_PARAMETER = "history"
 LOSS_PREFIX = "loss:"  # Of the names of a loss module's tensors.

@@ -15,7 +15,7 @@ from torch import optim
 from gradcode.errors import InputError
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.job import OptimizerSettings
-from gradcode.torch import Training
+from gradcode.tasks.pytorch.interface import Training
 
 # A schedule is recorded past training.steps, up to both limits, so that a resume can raise that.
 MIN_SCHEDULE_LENGTH = 20_000

@@ -15,11 +15,11 @@ from gradcode.tasks.forecast_predict import predict_table
 from gradcode.tasks.forecaster.features import ForecastBatch
 from gradcode.tasks.forecaster.network import Architecture, Network
 from gradcode.tasks.pytorch.export import ExportDescription, load_export, read_export
+from gradcode.tasks.pytorch.interface import History, Training, WindowDataset
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, call_factory
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch.source import Factory, report_model_errors, use_working_directory
 from gradcode.tasks.pytorch.task import compute_probe_forecast, get_quantiles, predict_batch
-from gradcode.torch import History, Training, WindowDataset
 
 
 class _TorchNetwork(Network):

@@ -23,6 +23,7 @@ from gradcode.tasks.pytorch.dataset_digest import (
 )
 from gradcode.tasks.pytorch.export import read_export
 from gradcode.tasks.pytorch.files import FileSelection
+from gradcode.tasks.pytorch.interface import History
 from gradcode.tasks.pytorch.manifest import TorchManifest, read_manifest
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
@@ -32,7 +33,6 @@ from gradcode.tasks.pytorch.source import (
     report_model_errors,
     use_working_directory,
 )
-from gradcode.torch import History
 
 
 def _has_stored_code(factory: Factory, manifest: TorchManifest, read_blob: BlobReader) -> bool:

@@ -37,6 +37,7 @@ from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
 from gradcode.tasks.pytorch.export import HistoryDescription, write_export
+from gradcode.tasks.pytorch.interface import History, Training, WindowDataset
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, call_factory, copy_tensors
@@ -57,7 +58,6 @@ from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import decode_extra_state, select_loadable_state
 from gradcode.tasks.pytorch.trial import TRIAL_BATCH_SIZE
 from gradcode.tasks.validation import ForecastValidation
-from gradcode.torch import History, Training, WindowDataset
 
 # Jobs until revision 3 carry no buffers, so validation and export estimate them from these batches.
 CALIBRATION_BATCH_COUNT = 64
