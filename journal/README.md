@@ -112,6 +112,8 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [State that a PyTorch forward pass changes](design/pytorch-state.md)
 - [A user's optimizer and schedule](design/pytorch-optimizer.md)
 - [Running a user's PyTorch code as it is](design/pytorch-user-code.md)
+- [The divisor of a PyTorch loss](design/loss-divisor.md)
+- [Exact values beside a quantized gradient](design/gradient-metadata.md)
 
 ### Storage and leadership
 
@@ -205,8 +207,8 @@ Some of these are fixed in part.
 - [review2-1: a shard's first copies can share a host (open in part)](bugs/protocol/review2-1-team-shares-a-host.md)
 - [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bugs/pytorch/torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one (open)](bugs/pytorch/torch2-3-trial-misses-pooled-loss.md)
+- [security2-1: a restored authority did not reach a leader that had moved (open in part)](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
-- [torch4-5: hard-example mining with class weights keeps the untrained model's divisor (open)](bugs/pytorch/torch4-5-hard-example-mining-keeps-initial-divisor.md)
 - [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
 - [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
 - [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
@@ -217,8 +219,6 @@ Some of these are fixed in part.
 - [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)
 - [W1: saved gradients exceeded their bound](bugs/protocol/w1-gradient-exceeds-bound.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
-- [X6a: a parameter whose grad is None got a zero gradient (open in part)](bugs/pytorch/x6a-unused-parameter-gets-zero-gradient.md)
-- [Y11: class weights were normalized for each shard (open in part)](bugs/pytorch/y11-class-weights-per-shard.md)
 - [Y12: a resume accepted a changed data file (open in part)](bugs/pytorch/y12-resume-accepts-changed-data.md)
 - [Z1: a 403 for provenance.json drops a warm start's exclusions](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
 - [E2: a truncated PUT empties the pointer or a committed blob](bugs/data/e2-truncated-put-empties-object.md)
@@ -568,6 +568,8 @@ Some of these are fixed in part.
 - [A submission's readmissions had no version and no limit](bugs/protocol/submission-readmissions.md)
 - [T: tests that were weaker than they looked](bugs/tests/t-weak-tests.md)
 - [torch2-1: a pooled mixup loss got the targets of other shards](bugs/pytorch/torch2-1-pooled-loss-mispairs-mixup-targets.md)
+- [torch2-2: two calls of one weighted loss shared a divisor](bugs/pytorch/torch2-2-shared-class-weights-misweigh-heads.md)
+- [torch2-3: the trial gave no pool to two losses that need one](bugs/pytorch/torch2-3-trial-misses-pooled-loss.md)
 - [torch2-4: one kill of the leader's model process failed the job](bugs/pytorch/torch2-4-replaced-model-process-fails-job.md)
 - [torch2-5: a dataset read that blocked on the leader stalled the job](bugs/pytorch/torch2-5-blocked-read-on-leader-stalls-job.md)
 - [torch2-6: mixup that starts after a warm-up was still pooled](bugs/pytorch/torch2-6-late-mixup-is-still-pooled.md)
@@ -577,6 +579,8 @@ Some of these are fixed in part.
 - [torch4-2: a weighted loss of a curriculum kept the divisor of step 1](bugs/pytorch/torch4-2-curriculum-keeps-first-steps-divisor.md)
 - [torch4-3: a trial pass of two samples hung the submission](bugs/pytorch/torch4-3-two-sample-trial-hangs-submission.md)
 - [torch4-4: a resume was refused because of a CPU count in a module's settings](bugs/pytorch/torch4-4-resume-refused-for-unused-setting.md)
+- [torch4-5: hard-example mining with class weights keeps the untrained model's divisor](bugs/pytorch/torch4-5-hard-example-mining-keeps-initial-divisor.md)
+- [X6a: a parameter whose grad is None got a zero gradient](bugs/pytorch/x6a-unused-parameter-gets-zero-gradient.md)
 - [torch-1: a paused task process on the leader stalled the job](bugs/pytorch/torch-1-paused-task-process-stalls-job.md)
 - [U1: an upgrade kept the old code](bugs/jobs/u1-pip-keeps-old-code.md)
 - [U2: a running job cost the night](bugs/operations/u2-night-lost-to-running-job.md)
@@ -626,6 +630,7 @@ Some of these are fixed in part.
 - [Y8: one validation sample that raised blocked every export](bugs/pytorch/y8-validation-error-blocks-export.md)
 - [Y9: parameters that share storage lost updates](bugs/pytorch/y9-shared-storage-loses-updates.md)
 - [Y10: batch normalization that the trial skipped kept its initial statistics](bugs/pytorch/y10-trial-misses-batch-normalization.md)
+- [Y11: class weights were normalized for each shard](bugs/pytorch/y11-class-weights-per-shard.md)
 - [Y13: a warm start from a copied safetensors file gave series the rows of others](bugs/pytorch/y13-copied-file-misaligns-series.md)
 - [Y14: predict checked no digest of a PyTorch export](bugs/pytorch/y14-predict-accepts-corrupt-export.md)
 - [Y15: batch normalization on windows depended on how the ids sort](bugs/pytorch/y15-batch-normalization-sees-one-range.md)
