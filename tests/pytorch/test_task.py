@@ -185,6 +185,7 @@ def test_predict_runs_the_code_of_an_export_only_on_request(tmp_path, capsys):
 
 def test_window_inputs_are_scaled_and_masked(tmp_path):
     data = write_history(tmp_path / "history.csv", ["a", "b"], absent_fraction=0.3)
+    data["missing"] = "mask"
     file = EXAMPLES_DIRECTORY / "torch_lstm" / "model.py"
     spec = prepare_job(tmp_path, "create_model", {"width": 8}, file=file, data=data)
     task = load_task(spec)
