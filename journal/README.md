@@ -102,6 +102,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Dataset format 1 and prepare](design/dataset-format.md)
 - [Dataset format 2, and a parallel prepare](design/dataset-format-2.md)
 - [Writes to a dataset's store](design/store-writes.md)
+- [The check of each series](design/series-check.md)
 - [Batches that reuse their blocks](design/batch-reads.md)
 
 ### PyTorch
@@ -226,6 +227,7 @@ Some of these are fixed in part.
 - [E5: a prune expands wildcards](bugs/data/e5-prune-expands-wildcards.md)
 - [Y12: a resume accepted a changed data file](bugs/pytorch/y12-resume-accepts-changed-data.md)
 - [Z1: a 403 for provenance.json drops a warm start's exclusions (open in part)](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
+- [F9: the gate passes grossly wrong series](bugs/forecaster/f9-gate-averages-over-series.md)
 - [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
 
 ### Fixed or refuted

@@ -89,7 +89,7 @@ def test_quantiles_and_context_length_reach_the_forecast_and_the_warm_start(tmp_
     spec = create_spec(tmp_path / "run", table, model={"context_length": 10, **options})
     export_model(spec, model)
     rows = predict_rows(model, build_rows())
-    assert list(rows[0])[2:] == ["forecast", "q2.5", "q50", "q75", "q99"]
+    assert list(rows[0])[2:] == ["forecast", "q2.5", "q50", "q75", "q99", "flag"]
     assert rows == predict_rows(model, build_rows(days=range(50, 60)))
     assert rows != predict_rows(model, build_rows(days=range(51, 60)))
     spec = create_spec(tmp_path / "next", table, model={"warm_start": str(model), **options})

@@ -29,7 +29,7 @@ def draw_targets(length=300):
     return np.random.default_rng(0).poisson(100, (8, length))
 
 
-def train_and_forecast(directory, targets, interval=DAY, **options):
+def train_and_forecast(directory, targets, interval=DAY, arguments=(), **options):
     """Return the verdict of the gate, and the forecasts as [series, horizon]."""
     directory.mkdir(exist_ok=True)
     start = datetime(2024, 1, 1)
@@ -39,7 +39,7 @@ def train_and_forecast(directory, targets, interval=DAY, **options):
     weights = export_model(spec, directory / "model", 40)
     job = create_job_record(spec, 16, None, None)
     metrics = compute_validation_metrics(job, open_task(spec), weights)
-    run_command("predict", directory / "model", "--data", table, "--output", output)
+    run_command("predict", directory / "model", "--data", table, "--output", output, *arguments)
     forecasts = np.array([row["forecast"] for row in read_csv(output)], float)
     return judge_quality(TrainingConfig(), 200, metrics), forecasts.reshape(len(targets), -1)
 
@@ -139,7 +139,7 @@ def test_gate_fails_a_forecast_that_an_earlier_run_of_extreme_values_distorts(
 ):
     targets = draw_targets()
     targets[:, stop - 10 : stop] *= factor
-    verdict, forecasts = train_and_forecast(tmp_path, targets)
+    verdict, forecasts = train_and_forecast(tmp_path, targets, arguments=["--no-fallback"])
     assert np.abs(forecasts - 100).mean() > 15
     assert verdict.result == "failed"
 

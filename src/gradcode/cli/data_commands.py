@@ -133,6 +133,11 @@ def add_commands(subparsers: Subparsers) -> None:
         help="do not put an apostrophe before ids that a spreadsheet would evaluate as formulas",
     )
     parser.add_argument(
+        "--no-fallback",
+        action="store_true",
+        help="keep the model's forecast of a flagged series even if the baseline wins its holdout",
+    )
+    parser.add_argument(
         "--include-ended",
         action="store_true",
         help="also forecast the series that ended over a year before most others",
@@ -256,6 +261,7 @@ def run_predict(arguments: argparse.Namespace) -> int:
         raise InputError(f"--output {output} would overwrite --data")
     set_thread_count(min(get_core_count(), 8))
     if not is_torch_export(arguments.model):
+        _skip_pandas_import()
         model = load_model(arguments.model)
     elif arguments.run_model_code:
         from gradcode.tasks.pytorch.inputs import load_torch_model
@@ -275,6 +281,7 @@ def run_predict(arguments: argparse.Namespace) -> int:
             not arguments.raw_ids,
             arguments.include_ended,
             settings.explicit_keys,
+            not arguments.no_fallback,
         )
     if count := summary.unknown_series_count:
         print(f"{count:,} series are new to the model and have no embedding", file=sys.stderr)
@@ -287,6 +294,13 @@ def run_predict(arguments: argparse.Namespace) -> int:
         print(f"{count:,} series ended before the others, such as {examples}", file=sys.stderr)
     if count := summary.omitted_series_count:
         print(f"{count:,} of them get no forecast; see --include-ended", file=sys.stderr)
+    if count := summary.flagged_series_count:
+        print(
+            f"{count:,} series have a forecast far from their recent targets, such as "
+            f"{', '.join(map(repr, summary.flagged_examples))}; a baseline replaces "
+            f"{summary.replaced_series_count:,} of them",
+            file=sys.stderr,
+        )
     if count := summary.closed_row_count:
         print(
             f"{count:,} rows are left out: their series skip that time of the week", file=sys.stderr

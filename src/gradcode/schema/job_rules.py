@@ -36,6 +36,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     draws_from_one_group: bool = True  # The batch of a large shard comes from one stored group.
 
     # Forecasts.
+    checks_series: bool = True  # In the gate, and in the output of the export's forecasts.
     regularizes_small_tables: bool = True
     blends_seasonal_naive: bool = False  # In the export, although the gate scores the network.
     filters_outliers: bool = True
@@ -68,6 +69,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
 _RULES = {JOB_REVISION: JobRules()}
 _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
+    checks_series=False,
     has_current_table_reader=False,
     joins_covariates=False,
     hides_sparse_covariates=True,

@@ -19,6 +19,8 @@ BASELINES = {
 TRIMMED_PREFIX = "trimmed_"  # Of the WAPEs without outliers, if the windows have any.
 # Of forecast_level_ratio. The validation says nothing about a forecast this far above its level.
 MAX_LEVEL_RATIO = 4
+# failed_series may reach the larger of this count and this fraction of checked_series.
+MAX_FAILED_SERIES_COUNT, MAX_FAILED_SERIES_FRACTION = 2, 0.1
 
 
 class QualityVerdict(Struct, frozen=True):
@@ -72,6 +74,18 @@ def judge_quality(
     if not (ratio := metrics.get("forecast_level_ratio", 1)) <= MAX_LEVEL_RATIO:
         reason += f"; the forecast from the newest rows is {ratio:.3g} times the earlier peaks"
         is_deficient = True
+    if flagged_count := metrics.get("flagged_series"):
+        checked_count, failed_count = metrics["checked_series"], metrics["failed_series"]
+        reason += (
+            f"; {flagged_count:,.0f} of {checked_count:,.0f} series are flagged for a forecast far "
+            "from their recent targets"
+        )
+        if failed_count > max(MAX_FAILED_SERIES_COUNT, MAX_FAILED_SERIES_FRACTION * checked_count):
+            reason += (
+                f", and {failed_count:,.0f}, more than {MAX_FAILED_SERIES_FRACTION:.0%}, do not "
+                "beat the baseline on their holdout"
+            )
+            is_deficient = True
     if config.quality_gate is False:
         return QualityVerdict("off", f"training.quality_gate is false; {reason}", is_deficient)
     if not _is_gate_on(config, version):

@@ -1,5 +1,7 @@
 """The exported forecaster: model.json and model.safetensors in one directory."""
 
+from typing import Literal
+
 import msgspec
 import numpy as np
 from msgspec import Struct
@@ -35,6 +37,8 @@ class ModelDescription(Struct, frozen=True, omit_defaults=True):
     weights_digest: str
     series_ids: list[str]  # One per embedding row.
     seasonal_naive_weight: float | None = None  # See forecast_windows. None: 0.
+    # What predict does with a series that fails its check. None: the output has no trace of it.
+    series_check: Literal["flag", "replace"] | None = None
 
 
 class ForecastModel(Struct, frozen=True):

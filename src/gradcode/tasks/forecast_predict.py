@@ -5,6 +5,7 @@ import io
 import tempfile
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -28,6 +29,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
 from gradcode.ingest.sources import is_key_set, merge_dataset_config
 from gradcode.schema.config import DataConfig
+from gradcode.schema.task import FloatArray
 from gradcode.stores.blobs import open_blob_reader
 from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
 from gradcode.tasks.forecaster.closures import add_earlier_evidence
@@ -38,10 +40,13 @@ from gradcode.tasks.forecaster.covariates import (
 )
 from gradcode.tasks.forecaster.features import FeatureSpec
 from gradcode.tasks.forecaster.network import Architecture
+from gradcode.tasks.forecaster.series_check import SeriesChecker, replace_forecasts
 
 # A spreadsheet evaluates a cell that starts with one of these, unless it is a plain number.
 _FORMULA_PATTERN = r"^[=@]|^[+-].*[^0-9.]"
 MAX_EXAMPLE_COUNT = 5
+FLAG_COLUMN = "flag"
+FLAG_VALUES = ("ok", "too_high", "too_low", "replaced")
 READING_KEYS = ("time_format", "decimal_mark", "encoding", "max_gap_days")
 
 
@@ -54,6 +59,9 @@ class PredictionSummary(Struct):
     omitted_series_count: int = 0  # Of the ended series.
     closed_row_count: int = 0  # Rows at a time of the week that their series skips.
     partial_series_count: int = 0  # Series that have only the incomplete last period.
+    flagged_series_count: int = 0
+    flagged_examples: list[str] = field(default_factory=list)
+    replaced_series_count: int = 0  # Of the flagged series.
 
 
 def _inherit_config(
@@ -226,12 +234,30 @@ def _record_ended_series(
     summary.ended_examples += zip([windows.ids[row] for row in rows], times, strict=True)
 
 
+def _forecast_quantiles(model: ForecastModel, windows: Windows) -> FloatArray:
+    is_signed, naive_weight = (
+        model.description.has_negative_target,
+        model.description.seasonal_naive_weight,
+    )
+    return forecast_windows(model.network, model.weights, windows, is_signed, naive_weight or 0.0)
+
+
+def _record_flags(summary: PredictionSummary, ids: list[str], flags: np.ndarray) -> None:
+    """flags has an index of FLAG_VALUES for each of ids."""
+    rows = np.flatnonzero(flags)
+    summary.flagged_series_count += len(rows)
+    summary.replaced_series_count += int((flags == FLAG_VALUES.index("replaced")).sum())
+    rows = rows[: MAX_EXAMPLE_COUNT - len(summary.flagged_examples)]
+    summary.flagged_examples += [ids[row] for row in rows]
+
+
 def _write_forecasts(
     model: ForecastModel,
     dataset: Dataset,
     file: io.BufferedWriter,
     escapes_formulas: bool,
     includes_ended: bool,
+    replaces_flagged: bool,
 ) -> PredictionSummary:
     description, summary = model.description, PredictionSummary()
     architecture, frequency = description.architecture, dataset.manifest.frequency
@@ -241,6 +267,15 @@ def _write_forecasts(
     estimator = PartialPeriodEstimator(dataset)
     report_limit, omit_limit = _find_ended_limits(dataset, features.horizon)
     limits = report_limit, NO_END if includes_ended else omit_limit
+
+    def translate_windows(windows: Windows) -> Windows:
+        translate = partial(_translate_windows, dataset=dataset, features=features, rows=rows)
+        return add_earlier_evidence(features, dataset, windows, translate)
+
+    def forecast_medians(windows: Windows) -> FloatArray:
+        return _forecast_quantiles(model, windows)[:, :, architecture.quantiles.index(0.5)]
+
+    checker = SeriesChecker(features, reader, forecast_medians, translate_windows)
     for windows in merge_windows(reader.iterate_unfilled_forecast_windows()):
         summary.partial_series_count += estimator.fill_histories(windows)
         dates = plan_forecast_dates(dataset, windows.series, windows.origins, features.horizon)
@@ -250,21 +285,17 @@ def _write_forecasts(
         dates.is_open[~is_current] = False
         _check_future_covariates(features, dataset, windows, dates)
         windows = reader.fill_forecast_windows(windows)
-        windows = add_earlier_evidence(
-            features,
-            dataset,
-            windows,
-            lambda part: _translate_windows(part, dataset, features, rows),
-        )
-        forecasts = forecast_windows(
-            model.network,
-            model.weights,
-            windows,
-            description.has_negative_target,
-            description.seasonal_naive_weight or 0.0,
-        )
+        dataset_windows, windows = windows, translate_windows(windows)
+        forecasts = _forecast_quantiles(model, windows)
         if len(invalid := np.argwhere(~np.isfinite(forecasts))):
             raise GradcodeError(f"the forecast of {windows.ids[invalid[0, 0]]!r} is not finite")
+        medians = forecasts[:, :, architecture.quantiles.index(0.5)]
+        medians = np.where(dates.is_open, medians, np.float32(np.nan))
+        check = checker.check_forecasts(dataset_windows, windows, medians)
+        is_replaced = check.is_baseline_better & replaces_flagged
+        replace_forecasts(features, windows, forecasts, architecture.quantiles, is_replaced)
+        flags = np.select([is_replaced, check.is_too_low, check.is_too_high], [3, 2, 1])
+        _record_flags(summary, windows.ids, flags)
         ids = pa.array(windows.ids)
         if escapes_formulas:
             ids, is_formula = _escape_formulas(ids)
@@ -275,6 +306,8 @@ def _write_forecasts(
         }
         for name, index in _list_quantile_columns(architecture).items():
             columns[name] = forecasts[:, :, index][dates.is_open]
+        if description.series_check:
+            columns[FLAG_COLUMN] = pa.array(FLAG_VALUES).take(flags[np.nonzero(dates.is_open)[0]])
         pyarrow.csv.write_csv(
             pa.table(columns), file, pyarrow.csv.WriteOptions(include_header=False)
         )
@@ -291,11 +324,14 @@ def predict_table(
     escapes_formulas: bool = True,
     includes_ended: bool = False,
     explicit_keys: frozenset[str] = frozenset(),
+    replaces_flagged: bool = True,
 ) -> PredictionSummary:
     """Write the forecast of every series in table, which may also be a prepared dataset.
 
-    explicit_keys has the dotted keys that the user set, possibly to their defaults.
+    explicit_keys has the dotted keys that the user set, possibly to their defaults. Without
+    replaces_flagged, every series keeps the model's forecast.
     """
+    replaces_flagged &= model.description.series_check == "replace"
     trained, config = model.description.data, config or DataConfig()
     keys = [*SCHEMA_KEYS, *(["time_format"] if trained.time_format == "integer" else [])]
     # A date describes only the training table.
@@ -330,8 +366,11 @@ def predict_table(
             [
                 *_escape_formulas(pa.array(names))[0].to_pylist(),
                 *_list_quantile_columns(architecture),
+                *([FLAG_COLUMN] if model.description.series_check else []),
             ]
         )
         with open_atomically(output_path) as file:
             file.write(header.getvalue().encode())
-            return _write_forecasts(model, dataset, file, escapes_formulas, includes_ended)
+            return _write_forecasts(
+                model, dataset, file, escapes_formulas, includes_ended, replaces_flagged
+            )

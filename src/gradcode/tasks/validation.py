@@ -13,6 +13,7 @@ from gradcode.schema.task import FloatArray, Task, WarmStartTask
 from gradcode.tasks.forecaster.effects import CovariateEffects, forecast_covariate_baseline
 from gradcode.tasks.forecaster.features import FeatureSpec, forecast_seasonal_naive
 from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, find_extreme_runs
+from gradcode.tasks.forecaster.series_check import SeriesChecker
 
 WINDOW_PREFIX = "window_"
 # The suffix of the terms of the model's WAPE. There is a term for each series in each window.
@@ -87,6 +88,21 @@ class LevelRatio:
         return self._level_sum / self._peak_sum if self._peak_sum else 0.0
 
 
+def _count_flagged_series(
+    features: FeatureSpec,
+    reader: WindowReader,
+    forecast_medians: Callable[[Windows], FloatArray],
+    stride: int,
+) -> dict[str, float]:
+    checker, counts = SeriesChecker(features, reader, forecast_medians), np.zeros(3)
+    for windows in merge_windows(reader.iterate_forecast_windows(stride)):
+        check = checker.check_forecasts(windows, windows, forecast_medians(windows))
+        is_failed = check.is_flagged & ~check.is_model_better
+        counts += len(windows.ids), check.is_flagged.sum(), is_failed.sum()
+    names = "checked_series", "flagged_series", "failed_series"
+    return dict(zip(names, counts.tolist(), strict=True))
+
+
 class ForecastValidation:
     """Collects the metrics of the quality gate from a model's median forecasts."""
 
@@ -116,7 +132,10 @@ class ForecastValidation:
         self._validated_level.add_values(history, np.nan_to_num(targets))
 
     def compute_metrics(
-        self, reader: WindowReader, forecast_medians: Callable[[Windows], FloatArray]
+        self,
+        reader: WindowReader,
+        forecast_medians: Callable[[Windows], FloatArray],
+        checks_series: bool,
     ) -> dict[str, float]:
         metrics = self._errors.compute_metrics()
         if "validation_wape" not in metrics:
@@ -132,6 +151,8 @@ class ForecastValidation:
             covariates[:, :, -horizon:] = covariates[:, :, :horizon]
             medians = forecast_medians(replace(windows, covariates=covariates))
             level.add_values(self._features.replace_outliers(windows.history), medians)
+        if checks_series:
+            metrics |= _count_flagged_series(self._features, reader, forecast_medians, stride)
         return metrics | {"forecast_level_ratio": level.value / max(self._validated_level.value, 1)}
 
 

@@ -17,6 +17,7 @@ from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, GradientPart
 from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.forecast_model import (
+    NEWEST_VERSION,
     ForecastModel,
     ModelDescription,
     choose_export_version,
@@ -117,6 +118,7 @@ class ForecastTask:
         metrics = validation.compute_metrics(
             self._reader,
             lambda windows: self._forecast_windows(weights, windows)[..., median_index],
+            self._spec.rules.checks_series and self._previous_model is None,
         )
         return metrics | {"validation_coverage": covered_count / target_count}
 
@@ -158,4 +160,8 @@ class ForecastTask:
             self.dataset.list_series_ids(),
             seasonal_naive_weight or None,
         )
+        if self._spec.rules.checks_series:
+            description = replace(
+                description, format_version=NEWEST_VERSION, series_check="replace"
+            )
         save_model(ForecastModel(description, self.network, weights), str(output_directory))

@@ -8,6 +8,7 @@ import numpy as np
 from gradcode.dataset.reader import FORMAT_VERSION
 from gradcode.errors import InputError
 from gradcode.redaction import MASK
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
 from gradcode.stores.blobs import read_file
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, ForecastModel, ModelDescription
@@ -108,6 +109,7 @@ def load_torch_forecaster(location: str) -> ForecastModel:
         has_negative_target=history.has_negative_target,
         weights_digest="",
         series_ids=history.series_ids,
+        series_check="flag" if get_job_rules(description.revision).checks_series else None,
     )
     return ForecastModel(model_description, network, weights=np.empty(0, np.float32))
 

@@ -353,7 +353,9 @@ class TorchTask:
                 median = np.where(has_negative_value, median, np.maximum(median, 0))
                 validation.add_forecasts(index, windows, median)
         metrics = validation.compute_metrics(
-            dataset.reader, lambda windows: self._call_job_code(forecast_medians, windows)
+            dataset.reader,
+            lambda windows: self._call_job_code(forecast_medians, windows),
+            self._spec.rules.checks_series,
         )
         return {"validation_loss": total_loss / max(sample_count, 1), **metrics}
 
