@@ -27,6 +27,9 @@ and consecutive exports are cut at any minute.
   shared sums drops north, and reading both doubles two sliding windows. That is refused too.
 - **Identity is the digest of the bytes,** with the first id and the range of times, which a partition
   directory may supply. Two identical files in one table may be a copy or two depots, and need an option.
+- **Files without targets.** Skipping them loses a plan that is cancelled and then restored. Always applying
+  them, the first attempt, let an old plan in a growing directory overwrite a later file that was skipped.
+  They are skipped only beside other skipped files, and each path keeps its latest record.
 - **Records of 0.2.0 and 0.3.0** have a sum of row hashes and no digest. Ignoring them would refuse a growing
   directory, and `add` would then double its history. That sum is still computed, for a file that has the
   row count of such a record.

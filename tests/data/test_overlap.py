@@ -248,3 +248,18 @@ def test_append_to_sums_of_format_1_is_refused(tmp_path, options):
     )
     states = (f"{location}@{old.digest}", str(location))
     assert [len(read_series(find_dataset(state))["a"]) for state in states] == [10, 11]
+
+
+def test_unchanged_plan_in_a_growing_directory_replaces_no_later_value(tmp_path):
+    def append_row(name, day, target, promotion, *options):
+        row = ("a", get_date(day), target, promotion)
+        write_table(tmp_path / "tables" / name, [row], (*HEADER, "promotion"))
+        run_command("prepare", tmp_path / "tables", tmp_path / "out", *options or ["--append"])
+        dataset = find_dataset(str(tmp_path / "out"))
+        index = dataset.manifest.start + 1
+        return dataset.read_values(dataset.read_panel(0), slice(None), index, index + 1)[1].item()
+
+    settings = "--set=data.duplicates=sum", "--set=data.future_columns=['promotion']"
+    append_row("0.csv", 0, 5, 0, *settings)
+    assert [append_row("plan.csv", 1, None, value) for value in (1, 2, 1)] == [1, 2, 1]
+    assert [append_row(f"{day}.csv", day, 5, 0) for day in (1, 2)] == [0, 0]

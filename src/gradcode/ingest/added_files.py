@@ -11,7 +11,6 @@ from msgspec import Struct, msgpack
 
 from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.errors import UnsupportedTableError
-from gradcode.ingest.overlap import merge_target_ranges
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.table_scan import SplitSummary, TableSummary
 from gradcode.stores.blobs import open_blob_reader, write_blob
@@ -26,6 +25,7 @@ LIST_FILE_COUNT = 1024
 class AddedFile(Struct, frozen=True, omit_defaults=True):
     path: str  # Absolute, or a URL without its secrets and its query. Release 0.2.0 stored none.
     digest: str = ""
+    has_targets: bool = True
     # In place of digest, releases 0.2.0 and 0.3.0 stored the row count and _sum_row_hashes.
     row_checksum: tuple[int, int] | None = None
 
@@ -36,14 +36,15 @@ def _group_splits(splits: Sequence[SplitSummary]) -> dict[int, list[SplitSummary
 
 
 def list_added_files(summary: TableSummary, files: Sequence[TableFile]) -> dict[int, AddedFile]:
-    """Return, by file index, a record of each file that has a target."""
+    """Return, by file index, a record of each file that has rows."""
     records = {}
     for index, splits in _group_splits(summary.splits).items():
-        if target_range := merge_target_ranges(split.target_range for split in splits):
-            # Equal bytes are other rows if a NAME=VALUE directory supplies the id or the time.
-            first_id = min(split.id_range[0] for split in splits)
-            digest = compute_object_digest((summary.file_digests[index], first_id, target_range))
-            records[index] = AddedFile(files[index].absolute_name, digest)
+        # Equal bytes are other rows if a NAME=VALUE directory supplies the id or the time.
+        first_id = min(split.id_range[0] for split in splits)
+        first_timestamp = min(split.timestamp_range[0] for split in splits)
+        digest = compute_object_digest((summary.file_digests[index], first_id, first_timestamp))
+        has_targets = any(split.target_range for split in splits)
+        records[index] = AddedFile(files[index].absolute_name, digest, has_targets)
     return records
 
 
@@ -83,7 +84,7 @@ def upgrade_records(
         if not (candidates := matches[record.row_checksum]):
             return record
         candidates.remove(file := max(candidates, key=lambda file: file.path == record.path))
-        return AddedFile(record.path or file.path, file.digest)
+        return AddedFile(record.path or file.path, file.digest, file.has_targets)
 
     return list(map(upgrade_record, records))
 

@@ -6,7 +6,6 @@ result depends on the set of rows, not on their format, their order or their spl
 
 import logging
 import re
-from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -32,9 +31,7 @@ from gradcode.calendars.timestamps import (
     encode_time_summary,
     fill_utc_offsets,
     get_clock_times,
-    get_resolution,
     merge_time_summaries,
-    pack_timestamps,
 )
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
@@ -50,24 +47,20 @@ from gradcode.ingest.covariate_tables import select_history_columns
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
 from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.ingest.overlap import (
-    REPLACING_RULES,
     OverlapPlan,
     TargetRange,
-    check_replaced_periods,
-    find_target_range,
     merge_target_ranges,
 )
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
+from gradcode.ingest.summed_table import SummedTable, find_stored_times
 from gradcode.ingest.table_scan import (
     Part,
-    SplitSummary,
     TableScanner,
     TableSummary,
     describe_timestamp_error,
 )
-from gradcode.redaction import MASK
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import (
     is_http_url,
@@ -212,6 +205,7 @@ class Preparation:
         self.source = TableSource(self.files, config)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
+        self._target_range: TargetRange | None = None
 
     def _open_pointer_file(self) -> PointerFile:
         """The first call takes the lock. It precedes every read and write of a blob."""
@@ -237,9 +231,7 @@ class Preparation:
             self._base_times = decode_time_summary(data)
         return self._base_times
 
-    def _find_last_converted_time(self) -> int | None:
-        if self.base and self.base.manifest.format_version == 1:
-            return int(get_clock_times(self._read_base_times(self.base).target_timestamps)[-1])
+    def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
 
     def _list_earlier_columns(self) -> list[EarlierColumn]:
@@ -335,94 +327,34 @@ class Preparation:
             if config.missing == "mask" and not expected:
                 check_absent_dates(times, frequency)
         first, last = find_incomplete_periods(
-            times, frequency, config, self._find_last_converted_time()
+            times, frequency, config, self._get_last_converted_time()
         )
         options = self.options
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
         is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
         overlap = OverlapPlan()
         if config.duplicates == "sum":
-            splits, skipped_splits = self._separate_repeated_files(summary)
-            summary = replace(summary, splits=splits)
-            overlap = self._plan_overlap(splits, skipped_splits, frequency)
+            summary, overlap = self._plan_sums(summary, frequency)
         settings = overlap, starts, is_exclusive
         return summary, WritePlan(self.location, config, frequency, first, last, *settings), times
 
-    def _separate_repeated_files(
-        self, summary: TableSummary
-    ) -> tuple[list[SplitSummary], list[SplitSummary]]:
-        """Return the splits to write and those that the dataset already sums; record the files."""
-        files, rule = (
-            added_files.list_added_files(summary, self.files),
-            self.options.identical_files,
-        )
-        records = []
+    def _plan_sums(
+        self, summary: TableSummary, frequency: Frequency
+    ) -> tuple[TableSummary, OverlapPlan]:
+        options, records, stored = self.options, [], None
         if self.base:
             records = added_files.read_added_files(self.location, self.old_pointer.file_lists)
-            records = added_files.upgrade_records(records, files, self.source, summary)
-        if self.options.replaces_values:
-            skipped, new_records = added_files.find_repeated_files(files, [], rule)
-            new_records = list((Counter(new_records) - Counter(records)).elements())
-        else:
-            skipped, new_records = added_files.find_repeated_files(files, records, rule)
-        if rule == "add" and skipped and len(self.files) == 1 and f"?{MASK}" in self.files[0].name:
-            raise InputError(
-                f"{self.files[0].name} has the path and the bytes of a file that the dataset "
-                "already sums, and no query is stored; download it under another name to add it"
-            )
-        self._file_records = records + new_records
-        return (
-            [split for split in summary.splits if split.key[0] not in skipped],
-            [split for split in summary.splits if split.key[0] in skipped],
+            timestamps = self._read_base_times(self.base).target_timestamps
+            stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps)
+        table = SummedTable(
+            self.source, self.files, self.config, options.replaces_values, options.identical_files
         )
-
-    def _find_stored_range(self) -> TargetRange | None:
-        """Return a range that contains the time of each row that the dataset has summed."""
-        if self.base is None or self.config.duplicates != "sum":
-            return None
-        pointer, frequency = self.old_pointer, self.base.manifest.frequency
-        timestamps = self._read_base_times(self.base).target_timestamps
-        if pointer.last_target_timestamp is not None:
-            return find_target_range(np.append(timestamps, pointer.last_target_timestamp))
-        # Releases up to 0.3.0 stored only rounded times, and format 1 only those of its periods.
-        bounds = timestamps + pack_timestamps(get_resolution(self.config.frequency) - 1)
-        if pointer.last_converted_time is not None and self.config.frequency:
-            index = frequency.compute_indices(np.array([pointer.last_converted_time]))
-            bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
-        return find_target_range(np.append(timestamps, bounds))
-
-    def _plan_overlap(
-        self, splits: list[SplitSummary], skipped_splits: list[SplitSummary], frequency: Frequency
-    ) -> OverlapPlan:
-        def describe_files(splits: list[SplitSummary], other: TargetRange) -> str:
-            """Name the files whose targets intersect other."""
-            ranges = ((split.key[0], split.target_range) for split in splits)
-            indices = {index for index, item in ranges if item and item.intersects_range(other)}
-            suffix = f" or {len(indices) - 1:,} more files" * (len(indices) > 1)
-            return self.source.file_names[min(indices)] + suffix if indices else ""
-
-        rule, stored = self.config.overlap or "error", self._find_stored_range()
-        table = merge_target_ranges(split.target_range for split in splits)
-        if not (self.base and stored and table):
-            return OverlapPlan()
-        bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
-        if self.options.replaces_values:
-            return OverlapPlan("replace", bounds)
-        if self.options.identical_files == "add" or not table.intersects_range(stored):
-            return OverlapPlan("add")
-        name = describe_files(splits, stored) or self._table
-        if rule in REPLACING_RULES:
-            if skipped_name := describe_files(skipped_splits, table):
-                raise InputError(
-                    f'{name}: data.overlap = "{rule}" would drop rows of {skipped_name}, which is '
-                    "unchanged and has the same times. Pass --replace to store the sums of all "
-                    "files of the table, or append only the new files"
-                )
-            # Without data.frequency, a cell has the rows of one time.
-            if self.config.frequency or bounds:
-                timestamps = self._read_base_times(self.base).target_timestamps
-                check_replaced_periods(table, timestamps, frequency, self.config, name)
-        return OverlapPlan(rule, bounds, name)
+        skipped, self._file_records = table.find_skipped_files(summary, records)
+        splits = [split for split in summary.splits if split.key[0] not in skipped]
+        ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
+        self._target_range = merge_target_ranges(ranges)
+        overlap = table.plan_overlap(summary, skipped, stored, frequency)
+        return replace(summary, splits=splits), overlap
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
         """Return the writer of the new files. A base of another calendar or format is rewritten."""
@@ -457,8 +389,6 @@ class Preparation:
             for index, column in enumerate(self._list_earlier_columns())
         ]
         encoding = self.config.encoding if is_key_set(self.config, "encoding", ()) else None
-        ranges = [self._find_stored_range(), *(split.target_range for split in summary.splits)]
-        target_range = merge_target_ranges(ranges) if self.config.duplicates == "sum" else None
         pointer = Pointer(
             DATASET_FORMAT_VERSION,
             dataset.digest,
@@ -473,9 +403,9 @@ class Preparation:
             self.config.first_complete or None,
             self.config.last_complete or None,
             self._declares_missing or bool(self.base and self.old_pointer.declares_missing),
-            target_range.last if target_range else None,
+            self._target_range.last if self._target_range else None,
             (self.old_pointer.encoding if self.base else None) or encoding,
-            self._find_last_converted_time(),
+            self._get_last_converted_time(),
             self.old_pointer.prune_id,
             # In a directory, the lock shows that no prune is running.
             pending_deletions=self.old_pointer.pending_deletions

@@ -1,0 +1,128 @@
+"""Decides which files of a table are summed, and how their sums meet the stored ones."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.timestamps import (
+    get_resolution,
+    pack_timestamps,
+)
+from gradcode.dataset.manifest import Manifest, Pointer
+from gradcode.errors import InputError
+from gradcode.ingest import added_files
+from gradcode.ingest.added_files import AddedFile, IdenticalFiles
+from gradcode.ingest.overlap import (
+    REPLACING_RULES,
+    OverlapPlan,
+    TargetRange,
+    check_replaced_periods,
+    find_target_range,
+    merge_target_ranges,
+)
+from gradcode.ingest.row_sources import TableSource
+from gradcode.ingest.table_scan import (
+    SplitSummary,
+    TableSummary,
+)
+from gradcode.redaction import MASK
+from gradcode.schema.config import DataConfig
+from gradcode.tables.table_files import TableFile
+
+
+class StoredTimes(Struct, frozen=True):
+    timestamps: IntegerArray  # Of the dataset's targets, rounded down.
+    target_range: TargetRange  # Contains the exact time of each of them.
+
+
+def find_stored_times(
+    pointer: Pointer, manifest: Manifest, timestamps: IntegerArray
+) -> StoredTimes:
+    frequency, frequency_name = manifest.frequency, manifest.config.frequency
+    if pointer.last_target_timestamp is not None:
+        bounds = np.array([pointer.last_target_timestamp])
+    else:  # Releases up to 0.3.0 stored only rounded times, and format 1 only those of its periods.
+        bounds = timestamps + pack_timestamps(get_resolution(frequency_name) - 1)
+        if pointer.last_converted_time is not None and frequency_name:
+            index = frequency.compute_indices(np.array([pointer.last_converted_time]))
+            bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
+    target_range = find_target_range(np.append(timestamps, bounds))
+    assert target_range is not None
+    return StoredTimes(timestamps, target_range)
+
+
+class SummedTable(Struct, frozen=True):
+    source: TableSource
+    files: Sequence[TableFile]
+    config: DataConfig
+    replaces_values: bool  # As in PrepareOptions, like identical_files.
+    identical_files: IdenticalFiles | None
+
+    def find_skipped_files(
+        self, summary: TableSummary, records: list[AddedFile]
+    ) -> tuple[set[int], list[AddedFile]]:
+        """Return the indices of the files that records already has, and the updated records."""
+        files, rule = added_files.list_added_files(summary, self.files), self.identical_files
+        records = added_files.upgrade_records(records, files, self.source, summary)
+        skipped, new_records = added_files.find_repeated_files(
+            {index: file for index, file in files.items() if file.has_targets},
+            [] if self.replaces_values else records,
+            rule,
+        )
+        if self.replaces_values:
+            new_records = list((Counter(new_records) - Counter(records)).elements())
+        if rule == "add" and skipped and len(self.files) == 1 and f"?{MASK}" in self.files[0].name:
+            raise InputError(
+                f"{self.files[0].name} has the path and the bytes of a file that the dataset "
+                "already sums, and no query is stored; download it under another name to add it"
+            )
+        # A file without targets can be applied again, unless it would overwrite a skipped file.
+        covariate_files = {index: file for index, file in files.items() if not file.has_targets}
+        if skipped and not self.replaces_values:
+            digests = {record.digest for record in records}
+            skipped |= {index for index, file in covariate_files.items() if file.digest in digests}
+        paths = {file.path for file in covariate_files.values()}
+        records = [record for record in records if record.has_targets or record.path not in paths]
+        return skipped, [*records, *new_records, *covariate_files.values()]
+
+    def _describe_files(self, splits: list[SplitSummary], other: TargetRange) -> str:
+        """Name the files whose targets intersect other."""
+        ranges = ((split.key[0], split.target_range) for split in splits)
+        indices = {index for index, item in ranges if item and item.intersects_range(other)}
+        suffix = f" or {len(indices) - 1:,} more files" * (len(indices) > 1)
+        return self.source.file_names[min(indices)] + suffix if indices else ""
+
+    def plan_overlap(
+        self,
+        summary: TableSummary,
+        skipped_indices: set[int],
+        stored: StoredTimes | None,
+        frequency: Frequency,
+    ) -> OverlapPlan:
+        splits = [split for split in summary.splits if split.key[0] not in skipped_indices]
+        table = merge_target_ranges(split.target_range for split in splits)
+        if not (stored and table):
+            return OverlapPlan()
+        rule = self.config.overlap or "error"
+        bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
+        if self.replaces_values:
+            return OverlapPlan("replace", bounds)
+        if self.identical_files == "add" or not table.intersects_range(stored.target_range):
+            return OverlapPlan("add")
+        name = self._describe_files(splits, stored.target_range)
+        name = name or self._describe_files(splits, table)
+        if rule in REPLACING_RULES:
+            skipped_splits = [split for split in summary.splits if split.key[0] in skipped_indices]
+            if skipped_name := self._describe_files(skipped_splits, table):
+                raise InputError(
+                    f'{name}: data.overlap = "{rule}" would drop rows of {skipped_name}, which is '
+                    "unchanged and has the same times. Pass --replace to store the sums of all "
+                    "files of the table, or append only the new files"
+                )
+            # Without data.frequency, a cell has the rows of one time.
+            if self.config.frequency or bounds:
+                check_replaced_periods(table, stored.timestamps, frequency, self.config, name)
+        return OverlapPlan(rule, bounds, name)
