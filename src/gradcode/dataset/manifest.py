@@ -92,6 +92,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     encoding: str | None = None  # The first data.encoding other than UTF-8.
     last_converted_time: int | None = None  # Of the last target that format 1 stored.
     prune_id: str = ""  # Changes whenever blobs are deleted.
+    has_checked_gaps: bool = False  # Whether this state has passed check_omitted_zeros.
     is_pruning: bool = False
     # The chunks of the list of digests that only --prune-all deletes. None: release 0.3.0 or
     # earlier wrote to the location, and no prune has made the list yet.

@@ -377,7 +377,7 @@ class Preparation:
     ) -> PreparedTable:
         """summary is the result of plan_dataset."""
         pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
-        if not (self.base or self._declares_missing):
+        if checks_gaps := not (self.base or self._declares_missing):
             check_omitted_zeros(dataset, self._table)
         if self.options.frequency:  # predict prints no description of the dataset.
             for text in describe_incomplete_periods(dataset):
@@ -407,6 +407,7 @@ class Preparation:
             (self.old_pointer.encoding if self.base else None) or encoding,
             self._get_last_converted_time(),
             self.old_pointer.prune_id,
+            has_checked_gaps=checks_gaps,
             # In a directory, the lock shows that no prune is running.
             pending_deletions=self.old_pointer.pending_deletions
             if is_remote_location(self.location)

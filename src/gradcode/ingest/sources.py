@@ -118,7 +118,8 @@ def resolve_dataset(config: DataConfig, work_directory: Path) -> tuple[Dataset, 
         location = split_state(config.path)[0]
         if config.missing is None and dataset.manifest.config.missing == "mask":
             pointer = read_pointer(location)
-            if not (pointer and pointer.declares_missing):
+            is_checked = pointer and pointer.has_checked_gaps and pointer.manifest == dataset.digest
+            if not (is_checked or (pointer and pointer.declares_missing)):
                 check_omitted_zeros(dataset, location, is_prepared=True)
         return dataset, location if "://" in location else str(Path(location).resolve())
 
