@@ -311,7 +311,7 @@ def test_requests_outlast_a_slow_load_and_an_export_needs_no_store(client, tmp_p
             is_answering.set()
             return data
 
-        monkeypatch.setattr("gradcode.client.client.TRANSFER_TIMEOUT_SECONDS", 20)
+        monkeypatch.setattr("gradcode.client.base.TRANSFER_TIMEOUT_SECONDS", 20)
         try:
             client.submit(cancelled, queue=True)
             assert is_loading.wait(120)

@@ -15,7 +15,7 @@ from data.data_fixtures import (
     write_csv,
 )
 
-from gradcode.client.export import Provenance
+from gradcode.client.provenance import Provenance
 from gradcode.client.submission import create_job_record
 from gradcode.common.hashing import compute_digest
 from gradcode.dataset.windows import WindowReader

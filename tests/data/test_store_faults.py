@@ -18,7 +18,7 @@ from fsspec.implementations.memory import MemoryFile
 from mock_store import PASSWORD, USER, serve_directory
 
 from gradcode.cli.main import main
-from gradcode.client.export import Provenance
+from gradcode.client.provenance import Provenance
 from gradcode.client.submission import create_job_record, read_warm_start_provenance
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import StoreUnavailable

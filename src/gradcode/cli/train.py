@@ -24,9 +24,10 @@ from gradcode.cli.page_readers import wait_for_page_readers
 from gradcode.cli.progress import ProgressPrinter, wait_for_job
 from gradcode.cli.verdict import conclude_job, preload_export_task, print_results
 from gradcode.client import submission
-from gradcode.client.client import RETRY_SECONDS, Client, ClusterUnavailable, create_request_id
-from gradcode.client.export import Provenance
+from gradcode.client.base import RETRY_SECONDS, create_request_id
+from gradcode.client.client import Client, ClusterUnavailable
 from gradcode.client.export_directory import check_export_directory
+from gradcode.client.provenance import Provenance
 from gradcode.client.verification import check_resumed_run
 from gradcode.common.formatting import format_names
 from gradcode.errors import GradcodeError, InputError

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from gradcode.client.client import Client
+from gradcode.client.base import BaseClient
 from gradcode.errors import GradcodeError
 from gradcode.pki.authority import Authority
 from gradcode.schema.revocations import ClusterRevocations, RevocationRecord, RevocationSet
@@ -13,7 +13,7 @@ RECORDS_PATH = "/v1/revocation-records"
 RECORDS_PER_REQUEST = 10_000  # At most about 8 MiB.
 
 
-class AuthorityClient(Client):
+class AuthorityClient(BaseClient):
     """A client with the authority's own credentials, which cannot be revoked."""
 
     def __init__(self, authority: Authority, timeout: float = 30.0) -> None:
@@ -22,6 +22,10 @@ class AuthorityClient(Client):
 
     def _find_authority(self) -> Authority:
         return self._authority
+
+    def _supply_revocations(self) -> bool:
+        self.merge_revocations()
+        return True
 
     def fetch_revocations(self) -> ClusterRevocations:
         """Add what the cluster knows to the authority, and return it.

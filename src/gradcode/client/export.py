@@ -6,64 +6,30 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import msgspec
 
+from gradcode.client.base import BaseClient
 from gradcode.client.export_directory import PROVENANCE_FILE, list_files, replace_export
 from gradcode.client.outage import retry_during_outage
+from gradcode.client.provenance import Provenance
 from gradcode.client.remote import ClusterUnavailable
 from gradcode.common.parallel import ComputationCancelled, cancel_on
-from gradcode.errors import InputError
 from gradcode.jobs.export_archive import open_export_reader
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import QualityVerdict, judge_missing_validation, judge_quality
-from gradcode.schema.records import Exclusion, JobRecord, VersionRecord
+from gradcode.schema.records import JobRecord, VersionRecord
 from gradcode.schema.task import FloatArray, Task
 from gradcode.storage.run_directory import write_json
-from gradcode.stores.blobs import read_file
 from gradcode.tasks.registry import create_task
 from gradcode.tasks.validation import compute_validation_metrics
 
-if TYPE_CHECKING:
-    from gradcode.client.client import Client
-
 logger = logging.getLogger(__name__)
-PROVENANCE_FORMAT = 1
 MAX_CAUSE_LENGTH = 2000
 MIN_VALIDATION_SECONDS = 120.0
 VALIDATION_TIMEOUT_SECONDS = 6 * 3600.0
-
-
-class Provenance(msgspec.Struct, frozen=True):
-    """Which version a model is, and the exclusions that a job warm-started from it inherits."""
-
-    job_id: str
-    version: int
-    model_digest: str
-    exclusions: tuple[Exclusion, ...]
-    evidence: dict[str, str]  # The text of each evidence blob, by digest.
-    quality_gate: QualityVerdict | None = None  # None in an export that predates this field.
-    validation: dict[str, float | None] = {}  # None: not finite.
-    revision: int = 1  # JobSpec.revision.
-    files: tuple[str, ...] = ()  # The other files of the export, which the next one replaces.
-    single_replica: bool = False  # The version may be neither saved nor the latest.
-    format: int = PROVENANCE_FORMAT
-
-
-def read_provenance(location: str) -> Provenance | None:
-    """Return the provenance of the model at location, if it has one."""
-    if (data := read_file(location, PROVENANCE_FILE)) is None:
-        return None
-    try:
-        document = msgspec.json.decode(data, type=dict)
-        if document.get("format") != PROVENANCE_FORMAT:
-            raise ValueError(f"format = {document.get('format')} is not {PROVENANCE_FORMAT}")
-        return msgspec.convert(document, Provenance)
-    except ValueError as error:
-        raise InputError(f"cannot read {location}/{PROVENANCE_FILE}: {error}") from error
 
 
 def compute_store_deadline(job: JobRecord) -> float | None:
@@ -71,7 +37,9 @@ def compute_store_deadline(job: JobRecord) -> float | None:
     return job.deadline and job.export_deadline and (job.deadline + job.export_deadline) / 2
 
 
-def load_export_task(client: "Client", spec: JobSpec, store_deadline: float | None = None) -> Task:
+def load_export_task(
+    client: BaseClient, spec: JobSpec, store_deadline: float | None = None
+) -> Task:
     read_blob = client.open_input_reader(spec, store_deadline)
     return create_task(spec, open_export_reader(spec.inputs, read_blob))
 
@@ -95,7 +63,7 @@ def cancel_validation_at(deadline: float | None) -> Iterator[None]:
 
 
 def judge_version(
-    client: "Client",
+    client: BaseClient,
     ledger: Ledger,
     version: int,
     task: Task,
@@ -125,7 +93,7 @@ def judge_version(
 
 
 def export_model(
-    client: "Client",
+    client: BaseClient,
     task: Task,
     weights: FloatArray,
     ledger: Ledger,

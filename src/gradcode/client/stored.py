@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from gradcode.client.export import read_provenance
+from gradcode.client.provenance import read_provenance
 from gradcode.common.hashing import Buffer
 from gradcode.jobs import reader
 from gradcode.jobs.blobs import read_job_blob

@@ -6,11 +6,11 @@ import time
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from gradcode.client.export import Provenance, read_provenance
+from gradcode.client.base import BaseClient
+from gradcode.client.provenance import Provenance, read_provenance
 from gradcode.common.deadline import compute_stop_time, parse_future_time
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
 from gradcode.errors import InputError
@@ -39,9 +39,6 @@ from gradcode.stores.blobs import (
 from gradcode.tasks.forecast_model import DESCRIPTION_FILE, TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.registry import list_blobs, prepare_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs
-
-if TYPE_CHECKING:
-    from gradcode.client.client import Client
 
 # Keys that do not influence the model. A resume may change them.
 MUTABLE_KEYS = (
@@ -128,7 +125,7 @@ def merge_stored_config(job: JobRecord, settings: JobSettings) -> JobConfig:
 
 
 def prepare_resumed_spec(
-    client: "Client", stored: JobSpec, config: JobConfig, work_directory: Path
+    client: BaseClient, stored: JobSpec, config: JobConfig, work_directory: Path
 ) -> JobSpec:
     """Raise InputError if the inputs of config differ from those of stored. Nothing is uploaded."""
     job_inputs = replace(stored.inputs, dataset_location=None)  # The dataset may have moved.
@@ -170,13 +167,13 @@ def create_job_record(
     )
 
 
-def upload_evidence(client: "Client", provenance: Provenance | None) -> None:
+def upload_evidence(client: BaseClient, provenance: Provenance | None) -> None:
     for text in provenance.evidence.values() if provenance else ():
         client.store_blob(text.encode())
 
 
 def prepare_remote_job(
-    client: "Client",
+    client: BaseClient,
     config: JobConfig,
     worker_count: int | None,
     resume: bool = False,
@@ -214,7 +211,7 @@ def prepare_remote_job(
     return replace(record, previous_job_id=latest.spec.job_id if latest else None)
 
 
-def _upload_inputs(client: "Client", job: JobRecord) -> None:
+def _upload_inputs(client: BaseClient, job: JobRecord) -> None:
     """Upload the job's own blobs, and the dataset's unless it is at a URL."""
     read_blob = open_input_reader(inputs := job.spec.inputs)
     digests, dataset_digests = list_blobs(inputs, read_blob)
