@@ -92,6 +92,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 ### The forecaster and its data
 
 - [The forecaster](design/forecaster.md)
+- [Covariate tables, defaults and declared closures](design/covariate-tables.md)
 - [Future covariates on small tables](design/covariate-effects.md)
 - [The default schedule and batch of a long job and a large fleet](design/schedule-and-batch.md)
 - [Small tables](design/small-tables.md)
@@ -182,10 +183,10 @@ Some of these are fixed in part.
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
 - [clients4-8: one slow validation batch makes the leader resign (open)](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
-- [clients-17: a lane that reopened was forecast as zero (open in part)](bugs/forecaster/clients-17-reopened-lane-is-forecast-as-zero.md)
-- [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level (open)](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
+- [clients-17: a lane that reopened was forecast as zero](bugs/forecaster/clients-17-reopened-lane-is-forecast-as-zero.md)
+- [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
-- [data2-3: lanes with absent rows lost their covariates, also in the previous model (open in part)](bugs/forecaster/data2-3-closed-weekday-hides-covariates.md)
+- [data2-3: lanes with absent rows lost their covariates, also in the previous model](bugs/forecaster/data2-3-closed-weekday-hides-covariates.md)
 - [effect-1: zeros before a lane's launch lower its factor for a peak season (open)](bugs/forecaster/effect-1-zeros-before-launch-lower-seasonal-factor.md)
 - [forecast4-4: a large table applied a sparse column's factor to unaffected lanes (open in part)](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
@@ -227,6 +228,7 @@ Some of these are fixed in part.
 - [E5: a prune expands wildcards](bugs/data/e5-prune-expands-wildcards.md)
 - [Y12: a resume accepted a changed data file](bugs/pytorch/y12-resume-accepts-changed-data.md)
 - [Z1: a 403 for provenance.json drops a warm start's exclusions (open in part)](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
+- [F1, F2, F3, F6: gaps in a future column gave wrong forecasts](bugs/forecaster/f1-gaps-in-future-columns.md)
 - [F9: the gate passes grossly wrong series](bugs/forecaster/f9-gate-averages-over-series.md)
 - [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
 
@@ -390,6 +392,7 @@ Some of these are fixed in part.
 - [data4-15: a listing that redirects to a URL with a query can fail or be read twice](bugs/data/data4-15-redirect-with-a-query.md)
 - [data4-16: a job of 0.2.0 on an escaped partition over HTTP could not resume](bugs/data/data4-16-resume-on-an-escaped-partition.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
+- [F4: a promotion and its cancellation were averaged](bugs/data/f4-revised-covariate-is-averaged.md)
 - [F8: a table that omitted its zero days was forecast at 17 a day for a mean of 1](bugs/data/f8-omitted-zeros-inflate-forecasts.md)
 - [final-1: a `ds=` directory replaced the `timestamp` column of its files](bugs/data/final-1-date-partition-hides-timestamp-column.md)
 - [final-2: the next day's append to a sum dataset of 0.1.0 was refused east of UTC](bugs/data/final-2-format-1-append-ignores-utc-offset.md)

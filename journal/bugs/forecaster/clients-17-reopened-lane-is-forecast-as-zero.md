@@ -1,4 +1,4 @@
-# clients-17: a lane that reopened was forecast as zero (open in part)
+# clients-17: a lane that reopened was forecast as zero
 
 **Found by:** independent test of the clients.
 
@@ -15,8 +15,8 @@ reopenings.
 also forecast 1,060 for a lane that had been discontinued at the end of a season whose offset was 60. An offset has
 no scale that separates a closure from a low season, so this was not kept.
 
-**Test:** `data/test_covariate_effects.py::test_first_series_that_reopens_is_forecast_at_its_former_level` and
-`test_series_that_reopens_after_eight_contexts_is_forecast_at_its_former_level`. The remainder is the expected failure
-`test_series_that_reopens_in_a_table_of_offsets_is_forecast_at_its_former_level`.
+**From revision 5:** [`data.open_column`](../../design/covariate-tables.md) replaces the inference, and works with offsets too.
+
+**Test:** `tests/data/test_closures.py`.
 
 **Cost:** `predict` and the validation read 8 contexts of such a series, or its whole closure. Training is unchanged.

@@ -1,4 +1,4 @@
-# closure-2: a lane that has shipped only on days flagged as closed gets a wrong level (open)
+# closure-2: a lane that has shipped only on days flagged as closed gets a wrong level
 
 - **Found by:** independent test of the forecasts.
 - **How it showed:** Two lanes of level 1,000 were forecast at 0 for open days. One was flagged as closed
@@ -10,9 +10,6 @@
   [closure-1](closure-1-open-lane-is-divided-by-closure-factor.md) needs an earlier open context with
   nonzero targets, and these lanes have none. In training, the launched lane also gets its own factor of 0
   for open days, as in [effect-1](effect-1-zeros-before-launch-lower-seasonal-factor.md).
-- **Fix:** None was attempted. A rule would have to tell such a lane from one with a few small shipments in a
-  closure, and earlier changes of these rules caused regressions. With the flag set to open on the days
-  on which the lanes shipped, both were forecast at 1,000, with and without training on them.
-- **Test:** `tests/data/test_covariate_effects.py`: the expected failure
-  `test_series_that_is_nonzero_only_in_closures_keeps_its_level`.
-- **Cost:** None.
+- **Fix:** With [`data.open_column`](../../design/covariate-tables.md), a closure has no factor, and a lane without
+  a nonzero open target gets its level from the closed ones. Without the key, such a lane is refused.
+- **Test:** `tests/data/test_closures.py`: `test_series_that_is_nonzero_only_in_closures_keeps_its_level`.

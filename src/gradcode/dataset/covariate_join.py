@@ -185,7 +185,7 @@ class JoinedDataset(Dataset):
         if column.default is None or not (is_absent := np.isnan(values)).any():
             return
         if column.default != "previous":
-            values[is_absent] = column.default
+            np.putmask(values, is_absent, column.default)
             return
         if channel := self._stored_channels.get(column.name):
             earlier_indices[~is_absent[:, 0]] = start  # These rows need no earlier value.
