@@ -234,7 +234,10 @@ def test_upgrade_with_pip_continues_a_running_job_of_the_previous_release(deploy
     deployment.create_cluster()
     records = deployment.wait_for_versions(6)
     deployment.stop_nodes()
-    last_version = Client(tmp_path / "coordinator-0").get_ledger().saved_version + 10
+    saved_version = (
+        Client(tmp_path / "coordinator-0", single_replica=True).get_ledger().saved_version
+    )
+    last_version = saved_version + 10
     reference = [f"--output-dir={tmp_path / 'reference'}", f"--steps={last_version}"]
     reference += [f"--workers={WORKER_COUNT}", "--set=training.quality_gate=false"]
     deployment.run_command("train", deployment.job, *reference)
@@ -246,8 +249,14 @@ def test_upgrade_with_pip_continues_a_running_job_of_the_previous_release(deploy
     deployment.submit_job("--resume")
     deployment.wait_for_versions(10)
     records = deployment.check_job_continues(records)
-    expected = Client(tmp_path / "reference").get_latest_version()
-    assert records[last_version - 1].model_digest == expected.model_digest
+    # The job has 0.2.0's mixed precision, so it continues in float32. The replay checks both parts.
+    switch_version = (
+        Client(deployment.cluster, timeout=120).get_ledger().job.spec.first_float32_version
+    )
+    assert saved_version <= switch_version <= last_version
+    for expected in Client(tmp_path / "reference").list_versions():
+        is_equal = records[expected.version - 1].model_digest == expected.model_digest
+        assert is_equal == (expected.version < switch_version)
     deployment.run_command("stop")
     deployment.run_command("replay", tmp_path / "coordinator-0")
     deployment.submit_job("--steps=3", "--queue", "--wait")
