@@ -24,3 +24,11 @@ keeps them for as long as the job exists.
 
 **Revisions.** `schema/job_rules.py` names each difference between job revisions, in place of comparisons of the
 number across the source.
+
+**Time** of `prepare_resumed_inputs` for a job of 0.3.0, in three alternating runs on three cores of a busy machine:
+
+| Job | 0.3.0 | Now |
+| --- | --- | --- |
+| 200 series of 730 days, one future covariate | 5.3 to 7.5 s | 0.8 to 0.9 s |
+| 20,000 such series | 5.3 to 6.1 s | 3.8 to 4.3 s |
+| A small PyTorch classifier, without the recomputed step | 1.9 to 3.1 s | 1.4 to 2.8 s |
