@@ -17,6 +17,7 @@ from data.data_fixtures import (
 from gradcode.client.submission import create_job_record
 from gradcode.dataset.windows import WindowReader
 from gradcode.schema.config import TrainingConfig
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.schema.quality import judge_quality
 from gradcode.tasks.forecaster.features import build_batch
 from gradcode.tasks.forecaster.outliers import replace_outliers
@@ -127,19 +128,23 @@ def test_series_with_one_row_continues_as_all_others_did_after_the_same_row(tmp_
     assert forecasts == pytest.approx(range(101, 115), rel=0.05)
 
 
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="a promotion gives the same rows")
-
-
-@pytest.mark.parametrize(
-    ("stop", "factor"),
-    [(-14, 1000), (-30, 1000), (-44, 1000), pytest.param(-14, 10, marks=OPEN_BUG)],
-)
-def test_gate_fails_a_forecast_that_an_earlier_run_of_extreme_values_distorts(
-    tmp_path, stop, factor
-):
+@pytest.mark.parametrize(("stop", "factor"), [(-14, 1000), (-44, 1000), (-14, 10)])
+def test_forecast_ignores_an_earlier_run_of_extreme_values(tmp_path, stop, factor):
     targets = draw_targets()
     targets[:, stop - 10 : stop] *= factor
-    verdict, forecasts = train_and_forecast(tmp_path, targets, arguments=["--no-fallback"])
+    _, forecasts = train_and_forecast(tmp_path, targets, arguments=["--no-fallback"])
+    assert np.abs(forecasts - 100).mean() < 15
+
+
+@pytest.mark.parametrize(("stop", "revision"), [(-14, 4), (-30, JOB_REVISION), (-44, 4)])
+def test_gate_fails_a_forecast_that_an_earlier_run_of_extreme_values_distorts(
+    tmp_path, stop, revision
+):
+    targets = draw_targets()
+    targets[:, stop - 10 : stop] *= 1000
+    verdict, forecasts = train_and_forecast(
+        tmp_path, targets, arguments=["--no-fallback"], revision=revision
+    )
     assert np.abs(forecasts - 100).mean() > 15
     assert verdict.result == "failed"
 

@@ -221,6 +221,17 @@ def revert_segments(
 def sum_row_squares(a: NDArray, sums: NDArray, /) -> None:
     """Write the sum of squares of each row of a to the float64 sums."""
 
+def find_level_starts(
+    a: NDArray,
+    period: int,
+    min_step_count: float,
+    min_ratio: float,
+    min_f_statistic: float,
+    starts: NDArray,
+    /,
+) -> None:
+    """Write the index of the last change of level in each row of a, or 0, to the int64 starts."""
+
 def rectify_rows(a: NDArray, tolerance: float, has_tie: NDArray, is_tie: NDArray, /) -> None:
     """Apply ReLU to a. Write a flag for each row, and for each value of the rows with a tie."""
 

@@ -3,6 +3,7 @@
 #include "binding.h"
 #include "branch_bindings.h"
 #include "layer_bindings.h"
+#include "level_bindings.h"
 #include "matrix_bindings.h"
 
 static const char* instruction_set;
@@ -399,6 +400,7 @@ static PyMethodDef methods[] = {
     METHOD(sum_row_squares),
     METHOD(rectify_rows),
     METHOD(multiply_float64),
+    METHOD(find_level_starts),
     METHOD(encode_blocks),
     METHOD(decode_blocks),
     METHOD(lift_residues),

@@ -39,6 +39,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     checks_series: bool = True  # In the gate, and in the output of the export's forecasts.
     regularizes_small_tables: bool = True
     blends_seasonal_naive: bool = False  # In the export, although the gate scores the network.
+    masks_earlier_levels: bool = True  # A context starts at its last change of level.
     filters_outliers: bool = True
     fits_covariate_effects: bool = True
     joins_covariates: bool = True  # Otherwise a gap has the mean, and closures are inferred.
@@ -73,6 +74,7 @@ _RULES[4] = replace(  # Release 0.3.0.
     has_current_table_reader=False,
     joins_covariates=False,
     hides_sparse_covariates=True,
+    masks_earlier_levels=False,
 )
 _RULES[3] = _RULES[2] = replace(  # Release 0.2.0. No release created revision 2.
     _RULES[4],

@@ -49,7 +49,7 @@ class ForecastModel(Struct, frozen=True):
 
 def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -> int:
     """Return the lowest format_version whose readers forecast correctly."""
-    if features.covariate_join is not None:
+    if features.covariate_join is not None or features.masks_earlier_levels:
         return NEWEST_VERSION
     is_robust = features.has_robust_baseline or features.min_outlier_ratio is not None
     if features.covariate_effects is not None or is_robust:

@@ -16,6 +16,7 @@ from gradcode.tasks.forecaster.effects import (
     forecast_covariate_baseline,
     remove_effects,
 )
+from gradcode.tasks.forecaster.levels import mask_earlier_levels
 from gradcode.tasks.forecaster.outliers import choose_burst_length, replace_outliers
 
 MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
@@ -49,6 +50,7 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     min_relative_scale: float = MIN_RELATIVE_SCALE  # A window's least scale, over its mean.
     covariate_effects: CovariateEffects | None = None
     has_robust_baseline: bool = False  # See _limit_outliers.
+    masks_earlier_levels: bool = False  # See mask_earlier_levels.
     min_outlier_ratio: float | None = None  # Of replace_outliers. None: outliers are kept.
     hides_sparse_covariates: bool = False  # Only in revision 4; see _hide_sparse_covariates.
     covariate_join: CovariateJoin | None = None  # From revision 5, with future columns.
@@ -88,9 +90,13 @@ class ForecastBatch(Struct, frozen=True):
 
 
 def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpec:
-    """Return spec with the handling of outliers and sparse covariates of an earlier model."""
-    ratio, is_hidden = trained.min_outlier_ratio, trained.hides_sparse_covariates
-    return replace(spec, min_outlier_ratio=ratio, hides_sparse_covariates=is_hidden)
+    """Return spec with an earlier model's handling of outliers, levels and sparse covariates."""
+    return replace(
+        spec,
+        masks_earlier_levels=trained.masks_earlier_levels,
+        min_outlier_ratio=trained.min_outlier_ratio,
+        hides_sparse_covariates=trained.hides_sparse_covariates,
+    )
 
 
 def choose_context_length(season_length: int, horizon: int) -> int:
@@ -238,6 +244,11 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     if spec.covariate_effects is None:
         return _scale_windows(spec, replace(windows, covariates=inputs))
     adjusted_windows, effects = remove_effects(spec.covariate_effects, windows)
+    if spec.masks_earlier_levels and spec.covariate_effects.form == "offset":
+        # Levels are compared as ratios, which subtracting an offset would distort.
+        history = mask_earlier_levels(windows.history, spec.frequency, spec.season_length)
+        adjusted_windows.history[np.isnan(history)] = np.nan
+        spec = replace(spec, masks_earlier_levels=False)
     batch = _scale_windows(spec, replace(adjusted_windows, covariates=inputs))
     if spec.covariate_effects.form == "offset":
         batch = replace(batch, centers=batch.centers + effects)
@@ -253,6 +264,8 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
 def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     """Scale each window by the mean and the mean absolute deviation of its own history."""
     history = spec.replace_outliers(windows.history)
+    if spec.masks_earlier_levels:
+        history = mask_earlier_levels(history, spec.frequency, spec.season_length)
     is_absent = np.isnan(history)
     absent = is_absent.astype(np.float32)
     counts = np.maximum(spec.context_length - absent.sum(axis=1, keepdims=True), 1)

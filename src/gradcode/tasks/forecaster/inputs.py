@@ -141,6 +141,7 @@ def _adapt_model(
         season_length=features.season_length,
         static_covariates=static_covariates,
         covariate_effects=features.covariate_effects if uses_effects else None,
+        masks_earlier_levels=features.masks_earlier_levels,
         min_outlier_ratio=features.min_outlier_ratio,
         hides_sparse_covariates=features.hides_sparse_covariates,
         covariate_join=features.covariate_join,
@@ -211,6 +212,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
         features = replace(features, has_robust_baseline=rules.filters_outliers)
     effects = fit_covariate_effects(dataset, features, size.target_count, revision)
     features = replace(features, covariate_effects=effects)
+    features = replace(features, masks_earlier_levels=rules.masks_earlier_levels)
     if rules.filters_outliers:
         ratio = 1.0 if size.is_small else fit_outlier_ratio(dataset, features.context_length)
         features = replace(features, min_outlier_ratio=ratio)

@@ -1,0 +1,113 @@
+"""A forecast follows a launch, a discontinuation and a level shift, but no seasonal pattern."""
+
+import numpy as np
+import pytest
+from data.data_fixtures import (
+    create_spec,
+    export_model,
+    get_date,
+    open_task,
+    read_csv,
+    run_command,
+    write_csv,
+)
+
+from gradcode.calendars.frequency import NAMED_FREQUENCIES
+from gradcode.tasks.forecast_model import load_model
+from gradcode.tasks.forecaster.levels import mask_earlier_levels
+
+WORKING_WEEK = [100, 100, 100, 100, 100, 0, 0]
+WORKING_HOURS = np.outer(WORKING_WEEK, [0] * 8 + [1] * 10 + [0] * 6).ravel().tolist()
+# The interval, the values before the last change of level, and those after it.
+CONTEXTS = {
+    "launch": ("day", [0] * 49, WORKING_WEEK),
+    "discontinuation": ("day", [100] * 49, [0] * 7),
+    "level_shift": ("day", [100] * 40, [20] * 16),
+    "reopening": ("day", [100] * 16 + [0] * 30, [100] * 10),
+    "absent_values": ("day", [100, 100, np.nan] * 14, [10, 10, np.nan] * 4),
+    "single_weekday": ("day", [0, 0, 0, 0, 0, 0, 100] * 3 + [0] * 6, [0] * 29),
+    "weekly_launch": ("week", [0] * 74, [200] * 30),
+    "launch_then_discontinuation": ("week", [0] * 60 + [200] * 30, [0] * 14),
+    "first_month_only": ("month", [100] + [0] * 11, [0] * 12),
+    "weekends": ("day", [], WORKING_WEEK * 8),
+    "long_weekend": ("day", [], [100] * 52 + [0] * 4),
+    "month_ends": ("day", [], [3000 * (day % 30 == 23) for day in range(56)]),
+    "month_end_peaks": ("day", [], [100 + 3000 * (day % 30 == 16) for day in range(56)]),
+    "small_shift": ("day", [], [100] * 28 + [150] * 28),
+    "summers_only": ("week", [], ([0] * 10 + [200] * 20 + [0] * 22) * 2),
+    "hourly_weekend": ("hour", [], WORKING_HOURS),
+    "hourly_weekends": ("hour", [], WORKING_HOURS * 2),
+    "signed": ("day", [], [-1] + [1] * 27 + [100] * 28),
+    "zeros": ("day", [], [0] * 56),
+    "no_values": ("day", [], [np.nan] * 56),
+}
+
+
+@pytest.mark.parametrize("name", CONTEXTS)
+@pytest.mark.parametrize("noise", [0, 0.1])
+def test_context_starts_at_its_last_change_of_level(name, noise):
+    interval, earlier, later = CONTEXTS[name]
+    factors = np.random.default_rng(0).lognormal(0, noise, (20, len(earlier + later)))
+    history, frequency = np.float32(factors * (earlier + later)), NAMED_FREQUENCIES[interval]
+    masked = mask_earlier_levels(history, frequency, frequency.season_length)
+    assert np.isnan(masked[:, : len(earlier)]).all()
+    np.testing.assert_array_equal(masked[:, len(earlier) :], history[:, len(earlier) :])
+
+
+@pytest.mark.parametrize(("activity", "max_rate"), [(0.1, 0.05), (0.5, 0.005), (1, 0.002)])
+def test_stationary_context_rarely_has_a_change_of_level(activity, max_rate):
+    generator, shape = np.random.default_rng(0), (10_000, 56)
+    history = np.float32(generator.gamma(5, 20, shape) * (generator.random(shape) < activity))
+    assert (
+        np.isnan(mask_earlier_levels(history, NAMED_FREQUENCIES["day"], 7)[:, 0]).mean() < max_rate
+    )
+
+
+def create_changing_spec(directory, day_count, **options):
+    """Return a job whose rows are day_count apart, and each series' mean in its last 30 rows."""
+    means = np.full((12, 156), 200)
+    means[0, :-30], means[1, -30:], means[2, -30:], means[3, -30:] = 0, 0, 20, 2000
+    targets = np.random.default_rng(0).poisson(means)
+    rows = [(f"{row:02}", get_date(day_count * t), y) for (row, t), y in np.ndenumerate(targets)]
+    directory.mkdir(exist_ok=True)
+    table = write_csv(directory / "table.csv", rows)
+    return create_spec(directory, table, shard_count=2, **options), means[:, -1]
+
+
+def compute_mean_forecasts(spec, directory):
+    model, table, output = (directory / name for name in ("model", "table.csv", "forecast.csv"))
+    export_model(spec, model, 20)
+    run_command("predict", model, "--data", table, "--output", output)
+    forecasts = np.array([row["forecast"] for row in read_csv(output)], float)
+    return forecasts.reshape(-1, spec.config.data.horizon).mean(axis=1)
+
+
+@pytest.mark.parametrize("day_count", [1, 7], ids=["daily", "weekly"])
+def test_forecast_follows_the_last_change_of_level(tmp_path, day_count):
+    spec, expected = create_changing_spec(tmp_path, day_count)
+    np.testing.assert_allclose(compute_mean_forecasts(spec, tmp_path), expected, rtol=0.2)
+    assert load_model(str(tmp_path / "model")).description.format_version == 5
+
+
+def test_warm_start_masks_earlier_levels_and_scores_the_previous_model_without_that(tmp_path):
+    old_spec, _ = create_changing_spec(tmp_path / "old", 7, revision=4, horizon=4)
+    old_metrics = open_task(old_spec).evaluate(export_model(old_spec, tmp_path / "model", 20))
+    model = {"warm_start": str(tmp_path / "model")}
+    spec, _ = create_changing_spec(tmp_path, 7, model=model, horizon=4)
+    task = open_task(spec)
+    assert task.evaluate(task.create_weights())["validation_wape"] < old_metrics["validation_wape"]
+    assert task.evaluate_previous_model()["validation_wape"] == old_metrics["validation_wape"]
+
+
+def test_discontinued_series_is_forecast_as_zero_in_a_table_of_offsets(tmp_path):
+    flags = 1 * (np.random.default_rng(0).random((8, 86)) < 0.3)
+    targets = 100 * np.arange(1, 9)[:, None] + 80 * flags
+    targets[7, 66:] = 0
+    rows = [
+        (series, np.datetime64("2018-01") + t, y if t < 80 else "", flags[series, t])
+        for (series, t), y in np.ndenumerate(targets)
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    spec = create_spec(tmp_path, table, shard_count=2, future_columns=("x",), horizon=6)
+    assert open_task(spec).features.covariate_effects.form == "offset"
+    assert compute_mean_forecasts(spec, tmp_path)[7] < 0.05 * 800
