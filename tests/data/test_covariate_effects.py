@@ -218,7 +218,6 @@ def test_series_that_has_grown_keeps_its_level_in_a_peak_season(tmp_path):
     assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="effect-1: leading zeros are fitted")
 @pytest.mark.parametrize("first_day", [174, 200], ids=["end_of_season", "after_season"])
 def test_zeros_before_a_launch_do_not_lower_the_factor_of_a_peak_season(tmp_path, first_day):
     """The earlier season covers days 135 to 179."""
@@ -238,3 +237,27 @@ def test_large_factor_in_the_horizon_does_not_reopen_a_discontinued_series(tmp_p
     spec = create_table_spec(tmp_path, flags, targets)
     assert open_task(spec).features.covariate_effects.form == "factor"
     assert not compute_forecasts(spec, tmp_path)[0][0].any()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_series_without_a_promotion_in_its_history_keeps_the_shared_factor(tmp_path, seed):
+    """Series 8 to 39 start 20 to 51 days before the end."""
+    generator = np.random.default_rng(seed)
+    flags = 1 * (generator.random((40, 200)) < 0.1) * (np.arange(40) < 8)[:, None]
+    targets = generator.poisson((1 + 3 * flags) * generator.gamma(5, 20, flags.shape))
+    rows = [
+        (f"{series:02}", get_date(day), y * (day % 7 < 5), flags[series, day])
+        for (series, day), y in np.ndenumerate(targets)
+        if series < 8 or day >= 188 - series
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    spec = create_spec(tmp_path, table, future_columns=("x",))
+    terms = open_task(spec).features.covariate_effects.terms
+    assert terms[0].values[1] / terms[0].values[0] == pytest.approx(4, rel=0.2)
+    assert {series for term in terms for series in term.series_values} <= set(range(8))
+
+
+def test_factor_of_days_without_demand_is_bounded_away_from_zero(tmp_path):
+    spec = create_table_spec(tmp_path, FLAGS, DEMAND * (1 - FLAGS))
+    [term] = open_task(spec).features.covariate_effects.terms
+    assert term.values[1] / term.values[0] == pytest.approx(0.001, rel=0.01)

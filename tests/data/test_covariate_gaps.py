@@ -193,7 +193,6 @@ def compute_sparse_promotion_ratios(directory, noise, is_affected, absent_fracti
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="forecast4-4: the factor is shared")
 def test_large_table_applies_no_sparse_factor_to_unaffected_series(tmp_path):
     is_affected = np.arange(416) % 4 > 0
     ratios = compute_sparse_promotion_ratios(tmp_path, 0.3, is_affected, 0.25 * ~is_affected)

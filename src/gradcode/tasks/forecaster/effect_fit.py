@@ -1,11 +1,13 @@
 """Fits the effects of future covariates on a sample of the training windows.
 
-A resumed job fits them again and must get the same bits, so nothing here calls BLAS or libm.
+The fit is hierarchical: a series or a category pays a penalty for its distance from the shared
+values, so it keeps each value that its own targets do not identify. A job must get the same bits on
+every machine, so nothing here calls BLAS or libm.
 """
 
 from itertools import islice
 from math import fsum
-from typing import get_args
+from typing import Any, get_args
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,28 +27,27 @@ from gradcode.tasks.forecaster.effects import (
     combine_effects,
     find_idle_windows,
     interpolate_values,
-    remove_effects,
 )
-from gradcode.tasks.forecaster.features import (
-    MAX_ABSENT_FRACTION,
-    MAX_TARGET,
-    FeatureSpec,
-    ForecastBatch,
-    build_batch,
-)
+from gradcode.tasks.forecaster.features import MAX_TARGET, FeatureSpec, ForecastBatch, build_batch
 from gradcode.tasks.forecaster.interactions import iterate_interactions
+from gradcode.tasks.forecaster.series_effects import add_series_effects
 
 DRAW_COUNT = 32
 SAMPLED_TARGETS_PER_TARGET = 4  # At most; windows overlap, so more add few distinct targets.
 MAX_COVARIATE_VALUE_COUNT = 1 << 20  # In the sample; it bounds the time of the fit.
 MAX_KNOT_COUNT = 8
 LAGS = (0, 1, -1)
-ROUND_COUNT, ITERATION_COUNT = 3, 5
+ROUND_COUNT, ITERATION_COUNT = 3, 10
 DERIVATIVE_STEP = 1e-4
 DAMPING = 1e-3
-# A term, or a series' own values of it, must lower the error by this fraction, plus
+# A term, or a group's own values of it, must lower the error by this fraction, plus
 # PARAMETER_COST / (distinct targets) for each parameter.
-MIN_SHARED_GAIN, MIN_SERIES_GAIN, PARAMETER_COST = 0.003, 0.05, 4
+MIN_GAIN, PARAMETER_COST = 0.003, 4
+# Of a relative distance of 1 from one shared value, in the mean errors of a group's targets.
+DISTANCE_PENALTY = 8
+# In scales. The errors after a change of level are larger, and must not decide a group's values.
+MAX_GROUP_ERROR = 20
+MIN_FACTOR = 1e-3  # Relative to the largest factor of its term.
 MIN_INTERACTION_GAIN = 0.02
 MAX_INTERACTION_COUNT, TRIAL_COUNT = 4, 2  # TRIAL_COUNT candidates are fitted for each.
 NEGLIGIBLE_ERROR = 1e-3  # Of one target, in scales.
@@ -69,20 +70,27 @@ def _sample_windows(
     return concatenate_windows([reader.sample_windows(series, count, s, revision) for s in seeds])
 
 
-def _find_sparse_columns(windows: Windows) -> np.ndarray:
-    """Return [column]: whether many targets are zeros that lack the covariate."""
-    is_absent = np.isnan(windows.covariates[:, :, windows.history.shape[1] :])
-    fractions = (is_absent & (windows.targets[:, None] == 0)).mean(axis=(0, 2))
-    return np.asarray(fractions > MAX_ABSENT_FRACTION)
+def _mask_inactive_targets(windows: Windows) -> Windows:
+    """Return windows without the zeros before each series' first nonzero target and after its last.
+
+    A launch or a discontinuation would otherwise count as the effect of a covariate.
+    """
+    values, length = np.hstack([windows.history, windows.targets]), windows.history.shape[1]
+    times = windows.origins[:, None] + np.arange(values.shape[1], dtype=np.float64)
+    active_times = np.where(np.abs(values) > 0, times, np.nan)
+    series, groups = np.unique(windows.series, return_inverse=True)
+    first_times, last_times = np.full((2, len(series)), np.nan)
+    np.fmin.at(first_times, groups, np.fmin.reduce(active_times, axis=1))
+    np.fmax.at(last_times, groups, np.fmax.reduce(active_times, axis=1))
+    values[(times < first_times[groups, None]) | (times > last_times[groups, None])] = np.nan
+    return replace(windows, history=values[:, :length], targets=values[:, length:])
 
 
-def _list_terms(
-    features: FeatureSpec, windows: Windows, form: Form, is_selected: np.ndarray
-) -> list[EffectTerm]:
-    """Return a term without any effect for each lag of each selected covariate that varies."""
+def _list_terms(features: FeatureSpec, windows: Windows, form: Form) -> list[EffectTerm]:
+    """Return a term without any effect for each lag of each covariate that varies."""
     terms = []
-    for column in np.flatnonzero(is_selected).tolist():
-        covariate, inputs = features.future_covariates[column], windows.covariates[:, column]
+    for column, covariate in enumerate(features.future_covariates):
+        inputs = windows.covariates[:, column]
         levels = np.unique(inputs[np.isfinite(inputs)])
         if (count := min(len(levels), MAX_KNOT_COUNT)) > 1:
             knots = tuple(levels[np.arange(count) * (len(levels) - 1) // (count - 1)].tolist())
@@ -96,15 +104,22 @@ def _sum_groups(groups: IntegerArray, values: Float64Array) -> Float64Array:
 
 
 def _solve_least_squares(
-    columns: list[Float64Array], weights: Float64Array, groups: IntegerArray
+    columns: list[Float64Array],
+    weights: Float64Array,
+    groups: IntegerArray,
+    prior_means: Float64Array,
+    prior_weights: Float64Array,
 ) -> Float64Array:
-    """Return [group, column]: the damped, weighted fit of the last column by the others."""
+    """Return [group, column]: the damped, weighted fit of the last column by the others, shrunk
+    toward prior_means."""
     system = np.array(
         [[_sum_groups(groups, row * c) for c in columns] for row in weights * columns[:-1]]
     )
     indices = np.arange(len(system))
     diagonal = system[indices, indices]
     system[indices, indices] += DAMPING * diagonal + 1e-6 * diagonal.max(axis=0) + 1e-3
+    system[indices, indices] += prior_weights.T
+    system[:, -1] += (prior_weights * prior_means).T
     for index in indices:
         pivot_row = system[index] / system[index, index]
         system -= system[:, index, None] * pivot_row
@@ -124,10 +139,12 @@ class _Regression:
         self._has_target = batch.has_target > 0
         self._targets = np.nan_to_num(windows.targets)
         self._unit = 1.0 if form == "factor" else float(np.median(batch.scales)) or 1.0
-        self._series, self._series_groups = np.unique(windows.series, return_inverse=True)
         rows, steps = np.nonzero(batch.has_target)
-        cells = np.unique([self._series_groups[rows], windows.origins[rows] + steps], axis=1)
-        self._distinct_counts = np.bincount(cells[0], minlength=len(self._series)).clip(min=1)
+        cells = [windows.series[rows], windows.origins[rows] + steps]
+        _, inverse, counts = np.unique(cells, axis=1, return_inverse=True, return_counts=True)
+        # [sample]: its targets, each divided by the number of windows that share it.
+        self._distinct_counts = np.bincount(rows, 1 / counts[inverse.ravel()], len(windows.series))
+        self._target_count = max(len(counts), 1)
 
     def _compute_residuals(self, effects: Float64Array) -> Float64Array:
         errors = self._targets - self._baseline.compute_forecasts(self._form, effects)
@@ -136,48 +153,78 @@ class _Regression:
     def _compute_effects(self, terms: Terms) -> Float64Array:
         return CovariateEffects(self._form, tuple(terms.values())).compute_values(self._windows)
 
+    def _bound_values(self, values: Float64Array) -> Float64Array:
+        if self._form == "offset":
+            return values
+        return np.maximum(
+            values, MIN_FACTOR * values.max(axis=1, keepdims=True, initial=MIN_FACTOR)
+        )
+
     def _fit_values(
-        self, other_effects: Float64Array, term: EffectTerm, groups: IntegerArray
+        self, other_effects: Float64Array, term: EffectTerm, groups: IntegerArray | None = None
     ) -> tuple[Float64Array, Float64Array]:
         """Take reweighted Gauss-Newton steps from term.values, for each group of windows.
 
-        Return [group, knot], and the fraction by which each group's error fell.
+        Return [group, knot], and the fraction by which each group's penalized error fell beyond the
+        required gain. Without groups, the one row has the shared values, which have no penalty.
         """
+        penalty, max_error = (0, np.inf) if groups is None else (DISTANCE_PENALTY, MAX_GROUP_ERROR)
+        if groups is None:
+            groups = np.zeros_like(self._windows.series)
         indices, fractions = term.locate_inputs(self._windows)
         indices += len(term.values) * groups[:, None]
-        minimum = 0.0 if self._form == "factor" else -np.inf
+        values = prior_values = np.tile(term.values, (groups.max() + 1, 1))
 
         def compute_residuals(values: Float64Array) -> Float64Array:
             effects = interpolate_values(values, indices, fractions)
             return self._compute_residuals(combine_effects(self._form, other_effects, effects))
 
-        values = np.tile(term.values, (groups.max() + 1, 1))
-        first_errors = errors = _sum_groups(groups, np.abs(compute_residuals(values)))
-        # No step leads away from a factor near zero, so a group may start without any effect.
-        neutral_values = np.full_like(values, self._form == "factor")
-        neutral_errors = _sum_groups(groups, np.abs(compute_residuals(neutral_values)))
-        values = np.where((neutral_errors < errors)[:, None], neutral_values, values)
-        errors = np.minimum(errors, neutral_errors)
+        def sum_errors(values: Float64Array) -> Float64Array:
+            magnitudes = np.abs(compute_residuals(values))
+            return _sum_groups(groups, magnitudes / (1 + magnitudes / max_error))
+
+        def compute_units(values: Float64Array) -> Float64Array | float:
+            return (values + prior_values) / 2 if self._form == "factor" else self._unit
+
+        def compute_distances(values: Float64Array) -> Float64Array:
+            return np.abs(values - prior_values) / compute_units(values)
+
+        def accept_improvements(candidate: Float64Array) -> None:
+            nonlocal values, errors
+            new_errors = sum_errors(candidate) + penalties * compute_distances(candidate).sum(
+                axis=1
+            )
+            values = np.where((new_errors < errors)[:, None], candidate, values)
+            errors = np.minimum(errors, new_errors)
+
+        first_errors = errors = sum_errors(values)
+        totals = first_errors + NEGLIGIBLE_ERROR * np.bincount(groups) * self._features.horizon
+        target_counts = np.bincount(groups, self._distinct_counts).clip(min=1)
+        penalties = penalty * totals / target_counts
+        # A step changes a small factor little, so a group may start without any effect.
+        accept_improvements(np.full_like(values, self._form == "factor"))
         for _ in range(ITERATION_COUNT):
             residuals, last_error = compute_residuals(values), errors.sum()
             shifts = self._unit * DERIVATIVE_STEP * np.eye(len(term.values))
             slopes = [(residuals - compute_residuals(values + s)) / DERIVATIVE_STEP for s in shifts]
-            weights = 1 / (np.abs(residuals) + 0.3 * np.abs(residuals).mean() + 1e-9)
-            step = self._unit * _solve_least_squares([*slopes, residuals], weights, groups)
-            for candidate in [np.maximum(values + f * step, minimum) for f in (0.5, 1, 2)]:
-                new_errors = _sum_groups(groups, np.abs(compute_residuals(candidate)))
-                values = np.where((new_errors < errors)[:, None], candidate, values)
-                errors = np.minimum(errors, new_errors)
-            if errors.sum() >= (1 - MIN_SHARED_GAIN / 10) * last_error:
+            magnitudes = np.abs(residuals)
+            weights = 1 / (magnitudes + 0.3 * magnitudes.mean() + 1e-9)
+            weights /= np.square(1 + magnitudes / max_error)
+            prior_weights = penalties[:, None] * np.square(self._unit / compute_units(values))
+            prior_weights = prior_weights / (compute_distances(values) + 0.3)
+            prior = (prior_values - values) / self._unit, prior_weights
+            step = self._unit * _solve_least_squares([*slopes, residuals], weights, groups, *prior)
+            for candidate in [values + length * step for length in (0.5, 1, 2)]:
+                accept_improvements(self._bound_values(candidate))
+            if errors.sum() >= (1 - MIN_GAIN / 10) * last_error:
                 break
         if term.moderator is not None and term.moderator.column is None:
             values = self._remove_seasonal_profile(term, values)
-        elif (
-            self._form == "factor"
-        ):  # Only ratios matter; a product of many terms must stay near 1.
-            values /= np.maximum(values.mean(axis=1, keepdims=True), 1e-30)
-        floors = NEGLIGIBLE_ERROR * np.bincount(groups) * self._features.horizon
-        return values, (first_errors - errors) / (first_errors + floors)
+        elif self._form == "factor":
+            # Only ratios matter, and a product of many terms must stay near 1.
+            values = values / values.mean(axis=1, keepdims=True)
+        min_gains = MIN_GAIN + PARAMETER_COST * (len(term.values) - 1) / target_counts
+        return values, (first_errors - errors) / totals - min_gains
 
     def _remove_seasonal_profile(self, term: EffectTerm, values: Float64Array) -> Float64Array:
         """Make each phase neutral near the covariate's mean. The baseline has the profile."""
@@ -188,40 +235,36 @@ class _Regression:
         rows = rows / np.maximum(means, 1e-3) if self._form == "factor" else rows - means
         return rows.reshape(values.shape)
 
-    def _fit_term(self, other_effects: Float64Array, candidate: EffectTerm) -> EffectTerm:
-        """Return candidate with the values that lower the error by enough."""
-        cost, term = PARAMETER_COST * (len(candidate.values) - 1), candidate
-        values, gains = self._fit_values(other_effects, term, np.zeros_like(self._series_groups))
-        if gains[0] > MIN_SHARED_GAIN + cost / self._distinct_counts.sum():
+    def _fit_term(self, other_effects: Float64Array, term: EffectTerm) -> EffectTerm:
+        """Return term with the values that lower the error by enough."""
+        values, gains = self._fit_values(other_effects, term)
+        if gains[0] > 0:
             term = replace(term, values=tuple(values[0].tolist()))
         if term.moderator is not None:
             return term
-        if not self._features.has_seasonal_baseline:  # The sample has few targets of each series.
-            return self._fit_categories(other_effects, term, cost)
-        values, gains = self._fit_values(other_effects, term, self._series_groups)
-        rows = np.flatnonzero(gains > MIN_SERIES_GAIN + cost / self._distinct_counts)
-        series_values = {int(self._series[row]): tuple(values[row].tolist()) for row in rows}
-        return replace(term, series_values=series_values)
-
-    def _fit_categories(
-        self, other_effects: Float64Array, term: EffectTerm, cost: int
-    ) -> EffectTerm:
-        """Return term with values for the categories of the static column that gains the most."""
+        if self._features.has_seasonal_baseline:
+            _, by_series = self._fit_groups(other_effects, term, self._windows.series)
+            return replace(term, series_values=by_series)
+        # The sample of a large table has few targets of each series.
         best_gain, best_term = 0.0, term
         for column, covariate in enumerate(self._features.static_covariates):
             if covariate.categories:
-                texts = [values[column] for values in self._windows.static_values]
-                categories, groups = np.unique(texts, return_inverse=True)
-                values, gains = self._fit_values(other_effects, term, groups)
-                counts = np.bincount(groups)
-                rows = np.flatnonzero(gains > MIN_SERIES_GAIN + cost / counts)
-                if (gain := fsum((gains * counts)[rows])) > best_gain:
-                    by_category = {
-                        str(categories[row]): tuple(values[row].tolist()) for row in rows
-                    }
+                texts = np.array([values[column] for values in self._windows.static_values])
+                gain, by_category = self._fit_groups(other_effects, term, texts)
+                if gain > best_gain:
                     best_term = replace(term, static_column=column, category_values=by_category)
                     best_gain = gain
         return best_term
+
+    def _fit_groups(
+        self, other_effects: Float64Array, term: EffectTerm, labels: np.ndarray
+    ) -> tuple[float, dict[Any, tuple[float, ...]]]:
+        """Return the total gain, and the values of each of labels, [sample], that has its own."""
+        keys, groups = np.unique(labels, return_inverse=True)
+        values, gains = self._fit_values(other_effects, term, groups)
+        rows = np.flatnonzero(gains > 0)
+        by_label = {keys[row].item(): tuple(values[row].tolist()) for row in rows}
+        return fsum((gains * np.bincount(groups))[rows]), by_label
 
     def _compute_error(self, terms: Terms) -> float:
         return float(np.abs(self._compute_residuals(self._compute_effects(terms))).sum())
@@ -253,18 +296,15 @@ class _Regression:
             others = {k: t for k, t in terms.items() if k not in [main.key for main in mains]}
             new_terms = self._refit_terms(others, [candidate, *mains])
             gain = error - self._compute_error(new_terms)
-            cost = PARAMETER_COST * len(candidate.values) / self._distinct_counts.sum()
+            cost = PARAMETER_COST * len(candidate.values) / self._target_count
             min_gain = (MIN_INTERACTION_GAIN + cost) * (error + NEGLIGIBLE_ERROR * target_count)
             if candidate.key in new_terms and gain > min_gain:
                 return new_terms
         return None
 
-    def fit_effects(
-        self, is_selected: np.ndarray, max_lag: int = 1
-    ) -> tuple[float, CovariateEffects]:
-        """Return the error, and the effects of the columns that is_selected marks."""
-        candidates = _list_terms(self._features, self._windows, self._form, is_selected)
-        candidates = [term for term in candidates if abs(term.lag) <= max_lag]
+    def fit_effects(self) -> tuple[float, CovariateEffects]:
+        """Return the error and the effects."""
+        candidates = _list_terms(self._features, self._windows, self._form)
         terms: Terms = {}
         for _ in range(ROUND_COUNT):
             terms = self._refit_terms(terms, candidates)
@@ -293,31 +333,7 @@ def _fit_idle_terms(
     scales = np.full_like(batch.scales, np.median(np.abs(targets)))
     batch = replace(batch, scales=scales, has_target=has_target.astype(np.float32))
     regression = _Regression(features, windows, batch, "offset")
-    return regression.fit_effects(~_find_sparse_columns(windows))[1].terms
-
-
-def _add_sparse_terms(
-    features: FeatureSpec, windows: Windows, effects: CovariateEffects
-) -> CovariateEffects:
-    """Return effects with factors of the sparse columns, fitted without the zeros that lack them.
-
-    An offset would change those zeros, and another lag would read whether a neighbor is one.
-    A large table gets none: its series share a term, and a network without the column as an input
-    cannot correct it for the series that differ.
-    """
-    if not features.has_seasonal_baseline:
-        return effects
-    is_sparse = _find_sparse_columns(windows)
-    if not is_sparse.any() or (effects.terms and effects.form == "offset"):
-        return effects
-    windows = remove_effects(effects, windows)[0]
-    values = np.hstack([windows.history, windows.targets])
-    values[np.isnan(windows.covariates[:, is_sparse]).any(axis=1) & (values == 0)] = np.nan
-    history, targets = np.hsplit(values, [features.context_length])
-    windows = replace(windows, history=history, targets=targets)
-    regression = _Regression(features, windows, build_batch(features, windows), "factor")
-    terms = regression.fit_effects(is_sparse, max_lag=0)[1].terms
-    return replace(effects, form="factor", terms=effects.terms + terms) if terms else effects
+    return regression.fit_effects()[1].terms
 
 
 def fit_covariate_effects(
@@ -327,9 +343,11 @@ def fit_covariate_effects(
     if not get_job_rules(revision).fits_covariate_effects or not features.future_covariates:
         return None
     windows = _sample_windows(dataset, features, target_count, revision)
-    batch, forms = build_batch(features, windows), get_args(Form)
-    is_dense = ~_find_sparse_columns(windows)
-    results = [_Regression(features, windows, batch, form).fit_effects(is_dense) for form in forms]
-    effects = _add_sparse_terms(features, windows, min(results, key=lambda result: result[0])[1])
+    active_windows = _mask_inactive_targets(windows)
+    batch, forms = build_batch(features, active_windows), get_args(Form)
+    results = [_Regression(features, active_windows, batch, form).fit_effects() for form in forms]
+    _, effects = min(results, key=lambda result: result[0])
+    if not features.has_seasonal_baseline:
+        effects = add_series_effects(effects, dataset, features, revision)
     effects = replace(effects, idle_terms=_fit_idle_terms(features, windows, batch))
     return effects if effects.terms or effects.idle_terms else None

@@ -3,6 +3,7 @@
 Weight decay therefore cannot erase them (journal/design/covariate-effects.md).
 """
 
+from itertools import chain, starmap
 from typing import Literal
 
 import numpy as np
@@ -72,17 +73,20 @@ class EffectTerm(Struct, frozen=True):
     def key(self) -> TermKey:
         return self.column, self.lag, self.moderator
 
+    def get_values(self, series: int, static_values: list[str]) -> tuple[float, ...]:
+        """Return the values of the series, or else of its category, or else the shared ones."""
+        values = self.values
+        if self.category_values:
+            values = self.category_values.get(static_values[self.static_column], values)
+        return self.series_values.get(series, values)
+
     def compute_values(self, windows: Windows) -> Float64Array:
         indices, fractions = self.locate_inputs(windows)
         if not (self.series_values or self.category_values):
             return interpolate_values(np.array(self.values), indices, fractions)
-        if self.category_values:
-            texts = [values[self.static_column] for values in windows.static_values]
-            categories, rows = np.unique(texts, return_inverse=True)
-            values = np.array([self.category_values.get(text, self.values) for text in categories])
-        else:
-            series, rows = np.unique(windows.series, return_inverse=True)
-            values = np.array([self.series_values.get(i, self.values) for i in series.tolist()])
+        keys = zip(windows.series.tolist(), windows.static_values, strict=True)
+        values = np.fromiter(chain.from_iterable(starmap(self.get_values, keys)), np.float64)
+        rows = np.arange(len(indices))
         return interpolate_values(values, indices + len(self.values) * rows[:, None], fractions)
 
     def locate_inputs(self, windows: Windows) -> tuple[NDArray[np.intp], Float64Array]:
