@@ -1,0 +1,162 @@
+"""The rate of gross forecast errors on generated tables whose true mean is known.
+
+    python benchmarks/known_mean.py [--seeds START STOP] [--processes N] [--set KEY=VALUE]...
+
+All values are means over the horizon. A forecast is a median, so any value from the true median to
+the true mean is exact. A gross error is off by over 5 times where the baseline, the mean of the
+last horizon of targets, is within 2 times. A series is settled if its last change is over two
+horizons old.
+"""
+
+import argparse
+import multiprocessing
+import tempfile
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+from known_mean_tables import KnownMeanTable, Lane
+from local_training import train_model
+
+from gradcode.common.parallel import set_thread_count
+from gradcode.job_file import load_job_config
+from gradcode.schema.quality import judge_quality
+from gradcode.tasks.forecast_model import load_model
+from gradcode.tasks.forecast_predict import predict_table
+
+GROSS_RATIO, BASELINE_RATIO = 5, 2
+# No ratio to a true mean of zero exists. A forecast up to 1, or up to this fraction of the lane's
+# usual volume, is therefore never too high.
+NEGLIGIBLE_FRACTION = 0.05
+DEFAULT_SETTINGS = ("model.parameters=200000", "training.batch_size=1024", "training.steps=200")
+
+
+@dataclass(frozen=True)
+class SeriesResult:
+    series_id: str
+    lane: Lane
+    forecasts: np.ndarray  # [horizon], as predict writes them.
+    model_forecasts: np.ndarray  # The same with --no-fallback.
+
+    @property
+    def is_settled(self):
+        return self.lane.change_age > 2 * len(self.forecasts)
+
+    def is_within_ratio(self, value, ratio):
+        lower, upper = sorted([self.lane.true_medians.mean(), self.lane.true_means.mean()])
+        maximum = max(ratio * upper, 1, NEGLIGIBLE_FRACTION * self.lane.usual_volume)
+        return (lower / ratio if lower > 1 else 0) <= value <= maximum
+
+    def is_gross_error(self, forecasts):
+        baseline = self.lane.targets[self.lane.first_index :][-len(forecasts) :].mean()
+        is_baseline_right = self.is_within_ratio(baseline, BASELINE_RATIO)
+        return is_baseline_right and not self.is_within_ratio(forecasts.mean(), GROSS_RATIO)
+
+
+@dataclass(frozen=True)
+class TableResult:
+    seed: int
+    group: str
+    verdict: str
+    series: list[SeriesResult]
+
+
+def write_table(table, directory):
+    """Write the table's files, and return the job settings that describe them."""
+    times, path = np.arange(len(table.dates)), directory / "table.parquet"
+    targets = np.pad([lane.targets for lane in table.lanes], ((0, 0), (0, table.interval.horizon)))
+    has_row = times >= np.array([[lane.first_index] for lane in table.lanes])
+    lane_indices, time_indices = np.nonzero(has_row)
+    targets, is_future = targets[has_row], time_indices >= table.length
+    ids = pa.array([f"lane{index}" for index in range(len(table.lanes))])
+    keys = {"unique_id": ids.take(lane_indices), "ds": table.dates[time_indices]}
+    covariates = {
+        name: np.array([lane.covariates[name] for lane in table.lanes])[has_row]
+        for name in table.columns
+    }
+    settings = [f"data.path={path}", f"data.future_columns={table.columns}"]
+    settings += ["data.open_column=is_open"] * ("is_open" in covariates)
+    if table.layout == "dense":
+        rows = pa.table(keys | {"y": pa.array(targets, mask=is_future)} | covariates)
+        pq.write_table(rows if covariates else rows.filter(~is_future), path)
+        return settings
+    first_parts = targets // 3
+    parts = [pa.table(keys | {"y": y}).filter(y > 0) for y in (first_parts, targets - first_parts)]
+    pq.write_table(pa.concat_tables(parts), path)
+    if covariates:
+        pq.write_table(pa.table(keys | covariates), directory / "covariates.parquet")
+        settings.append(f"data.covariate_paths=['{directory}/covariates.parquet']")
+    return [*settings, "data.missing=zero", "data.duplicates=sum"]
+
+
+def predict_series(directory, config, replaces_flagged):
+    model, path = load_model(str(directory)), directory / "forecast.csv"
+    predict_table(model, config.data.path, path, config.data, replaces_flagged=replaces_flagged)
+    rows = pyarrow.csv.read_csv(path).group_by("unique_id", use_threads=False)
+    lists = rows.aggregate([("forecast", "list")]).to_pylist()
+    return {row["unique_id"]: np.array(row["forecast_list"]) for row in lists}
+
+
+def measure_table(seed, overrides=()):
+    table = KnownMeanTable(seed)
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        settings = [*write_table(table, directory), f"data.horizon={table.interval.horizon}"]
+        config = load_job_config(None, [*settings, *DEFAULT_SETTINGS, *overrides])
+        metrics = train_model(config, directory)
+        forecasts = predict_series(directory, config, replaces_flagged=True)
+        model_forecasts = predict_series(directory, config, replaces_flagged=False)
+    series = [
+        SeriesResult(key := f"lane{index}", lane, forecasts[key], model_forecasts[key])
+        for index, lane in enumerate(table.lanes)
+        if table.layout == "dense" or lane.targets.any()
+    ]
+    verdict = judge_quality(config.training, config.training.steps, metrics).result
+    return TableResult(seed, f"{table.interval.name}, {table.size}", verdict, series)
+
+
+def format_summary(label, results):
+    """Return a row of the output. Only the series of tables that pass the gate count."""
+    passed = [result for result in results if result.verdict == "passed"]
+    series = [item for result in passed for item in result.series]
+    cells = [label, f"{len(passed)} of {len(results)}", f"{len(series):,}"]
+    for errors in (
+        [item for item in series if item.is_gross_error(item.forecasts)],
+        [item for item in series if item.is_gross_error(item.model_forecasts)],
+    ):
+        cells.append(f"{len(errors) / max(len(series), 1):.2%}")
+        cells.append(str(sum(item.is_settled for item in errors)))
+    return f"| {' | '.join(cells)} |"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--seeds", type=int, nargs=2, default=(0, 72), metavar=("START", "STOP"))
+    parser.add_argument("--processes", type=int)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    arguments = parser.parse_args()
+    measure = partial(measure_table, overrides=arguments.set)
+    with multiprocessing.Pool(arguments.processes, set_thread_count, [1]) as pool:
+        results = pool.map(measure, range(*arguments.seeds), chunksize=1)
+    print("| Tables | Passed | Series | Gross errors | Settled | Without fallback | Settled |")
+    print("| --- " * 7 + "|")
+    for group in sorted({result.group for result in results}):
+        print(format_summary(group, [result for result in results if result.group == group]))
+    print(format_summary("all", results))
+    for result in results:
+        for item in result.series:
+            forecasts = item.forecasts, item.model_forecasts
+            if item.is_settled and any(map(item.is_gross_error, forecasts)):
+                print(
+                    f"seed {result.seed}, {item.series_id}, {item.lane.kind}: true mean "
+                    f"{item.lane.true_means.mean():.3g}, forecast {forecasts[0].mean():.3g}, "
+                    f"without fallback {forecasts[1].mean():.3g}"
+                )
+
+
+if __name__ == "__main__":
+    main()
