@@ -189,6 +189,8 @@ class _Regression:
         def compute_distances(values: Float64Array) -> Float64Array:
             return np.abs(values - prior_values) / compute_units(values)
 
+        first_errors = errors = sum_errors(values)
+
         def accept_improvements(candidate: Float64Array) -> None:
             nonlocal values, errors
             new_errors = sum_errors(candidate) + penalties * compute_distances(candidate).sum(
@@ -197,7 +199,6 @@ class _Regression:
             values = np.where((new_errors < errors)[:, None], candidate, values)
             errors = np.minimum(errors, new_errors)
 
-        first_errors = errors = sum_errors(values)
         totals = first_errors + NEGLIGIBLE_ERROR * np.bincount(groups) * self._features.horizon
         target_counts = np.bincount(groups, self._distinct_counts).clip(min=1)
         penalties = penalty * totals / target_counts

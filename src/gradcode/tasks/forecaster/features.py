@@ -244,12 +244,13 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     if spec.covariate_effects is None:
         return _scale_windows(spec, replace(windows, covariates=inputs))
     adjusted_windows, effects = remove_effects(spec.covariate_effects, windows)
+    scaling_spec = spec
     if spec.masks_earlier_levels and spec.covariate_effects.form == "offset":
         # Levels are compared as ratios, which subtracting an offset would distort.
         history = mask_earlier_levels(windows.history, spec.frequency, spec.season_length)
         adjusted_windows.history[np.isnan(history)] = np.nan
-        spec = replace(spec, masks_earlier_levels=False)
-    batch = _scale_windows(spec, replace(adjusted_windows, covariates=inputs))
+        scaling_spec = replace(spec, masks_earlier_levels=False)
+    batch = _scale_windows(scaling_spec, replace(adjusted_windows, covariates=inputs))
     if spec.covariate_effects.form == "offset":
         batch = replace(batch, centers=batch.centers + effects)
     else:
