@@ -94,6 +94,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The forecaster](design/forecaster.md)
 - [Covariate tables, defaults and declared closures](design/covariate-tables.md)
 - [Future covariates on small tables](design/covariate-effects.md)
+- [Changes of level](design/level-changes.md)
 - [The default schedule and batch of a long job and a large fleet](design/schedule-and-batch.md)
 - [Small tables](design/small-tables.md)
 - [An honest gate for a model that trains on the newest rows](design/quality-gate.md)
@@ -187,8 +188,10 @@ Some of these are fixed in part.
 - [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
 - [data2-3: lanes with absent rows lost their covariates, also in the previous model](bugs/forecaster/data2-3-closed-weekday-hides-covariates.md)
-- [effect-1: zeros before a lane's launch lower its factor for a peak season (open)](bugs/forecaster/effect-1-zeros-before-launch-lower-seasonal-factor.md)
-- [forecast4-4: a large table applied a sparse column's factor to unaffected lanes (open in part)](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
+- [effect-1: zeros before a lane's launch lower its factor for a peak season](bugs/forecaster/effect-1-zeros-before-launch-lower-seasonal-factor.md)
+- [forecast4-4: a large table applied a sparse column's factor to unaffected lanes](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
+- [F5: a lane got its own factor for a covariate that never varied in its history](bugs/forecaster/f5-own-factor-of-a-constant-covariate.md)
+- [F7: a forecast ignored a launch or a discontinuation](bugs/forecaster/f7-forecast-ignores-recent-level.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bugs/protocol/h5-lies-without-exclusion.md)
 - [H6: three suspicions about the error bound](bugs/protocol/h6-limits-of-the-bound.md)

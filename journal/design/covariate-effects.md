@@ -109,3 +109,31 @@ and `np.nan_to_num` gave 1.6 ms with the same bits. Each further term adds to th
 
 With the baseline's own WAPE as the unit of the margin, a table without noise would fail every model:
 the baseline is exact. Its margin is therefore a tenth of seasonal naive's WAPE.
+
+## Hierarchical values
+
+A series got its own values whenever they lowered its error by 5%, including values that its targets did
+not identify. It now pays for each value's relative distance from the shared one, so those stay where they
+are. Zeros before a series' first nonzero target and after its last are absent for the fit, and a factor is
+at least a thousandth of its term's largest.
+
+A bounded loss keeps a change of level from deciding a series' values. My first bound also suppressed real
+holiday effects. The cells are geometric means of the WAPE on nine earlier horizons, with 20k parameters and
+30 steps:
+
+| Penalty, bound in scales | Electricity | Daily ridership | Weekly ridership |
+| --- | --- | --- | --- |
+| 0.3.0 | 0.0341 | 0.1004 | 0.0499 |
+| 15, 3 | 0.0333 | 0.1103 | 0.0527 |
+| 6, 3 | 0.0329 | 0.1095 | 0.0548 |
+| 3, 10 | 0.0335 | 0.1022 | 0.0536 |
+| **8, 20** | 0.0336 | 0.1016 | 0.0496 |
+| 8, none | 0.0338 | 0.1029 | 0.0489 |
+
+Without a bound, one lane with fixed weekdays of 6,405 generated ones was forecast at 6 times its mean. Two
+changes followed these runs. A group needs the same least gain as a shared term, because the penalty alone
+gave an irrelevant price an effect. A fit has up to ten iterations, because five gave 525 for a factor of 300.
+
+A large table's sample has a few windows of each series at most. Its series get one number for each term
+instead: the slope of their seasonal differences on those that the term predicts. That has a closed form, so
+all series can be read, which happens only if one of 16 sampled panels has a series that differs.

@@ -1,4 +1,4 @@
-# forecast4-4: a large table applied a sparse column's factor to unaffected lanes (open in part)
+# forecast4-4: a large table applied a sparse column's factor to unaffected lanes
 
 - **Found by:** independent test of the forecaster.
 - **How it showed:** Promotions tripled three of four lanes. The others lacked 25% of their rows, and were
@@ -7,11 +7,8 @@
 - **Cause:** The series of a large table share a term, and the network corrects it for each. The fix of
   [data2-3](data2-3-closed-weekday-hides-covariates.md) added a term for a column that is hidden from the
   network in the lanes with absent rows, so nothing could correct it there.
-- **Fix:** Only a small table, whose series can have their own values, gets a factor of a sparse column.
-- **Open:** A large table again ignores the column in the lanes with absent rows, as in data2-3. The shared
-  factor had not fixed that case for lanes that differ, and its sample has too few targets to fit each series.
-- **Test:** `tests/data/test_covariate_effects.py`:
-  `test_large_table_applies_no_sparse_factor_to_unaffected_series`, and the expected failure
-  `test_large_table_applies_a_sparse_factor_to_affected_series`.
-- **Cost:** A large table whose lanes all respond alike loses the factor too. The digests of revision 4 change
-  for a large table with a sparse column.
+- **Fix:** No column is hidden, and a series of a large table whose history contradicts a term gets
+  [its own values](../../design/covariate-effects.md#hierarchical-values).
+- **Test:** `tests/data/test_covariate_gaps.py`: `test_large_table_applies_no_sparse_factor_to_unaffected_series`
+  and `test_large_table_applies_a_sparse_factor_to_affected_series`.
+- **Cost:** Creating a job on such a table reads 8 contexts of every series.

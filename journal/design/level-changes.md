@@ -1,0 +1,46 @@
+# Changes of level
+
+## Problem
+
+A weekly lane that had shipped 200 for 30 weeks was forecast at 0, and discontinued lanes kept their
+volume. A small table's baseline averages each phase over the context's seasons, so with two seasons
+it copies last year. A large table's network sees too few changes to learn them in 200 steps.
+
+`benchmarks/known_mean.py` measures this. Its 36 dense tables of seeds 0 to 71 have 23,390 series,
+and were used for tuning. Each row adds one change, and has no fallback and no `data.open_column`.
+
+| Version | Gross errors | In settled series |
+| --- | --- | --- |
+| 0.3.0 | 2.55% | 216 |
+| Mask the context before its last change of level | 0.40% | 25 |
+| Accept any change that covers half of the context; hierarchical effects | 0.32% | 4 |
+
+## The test
+
+The roots of the targets are a phase's mean, times a factor after a split. One backward pass gives the
+score statistic of every split. The best one must have a ratio of 2.5, an F statistic of 20, and 4.25
+effective time steps. The search repeats twice on the later part, which finds the end of a closure.
+
+- Comparing equal phases keeps weekends and a lane that ships only in summer.
+- Earlier values become absent, which the network knows from the start of every series. Rescaling them
+  would keep the seasonal profile, but with two seasons a dip last year looks like a rise this year, and
+  the forecast would be multiplied by it. It was not measured.
+- Without a change, gamma noise triggers it in 0.06% of the daily contexts and 1.3% of the monthly
+  ones. With 90% zeros the rates are 3.7% and 8.1%.
+- It is scalar C without logarithms: 1.2 us for a daily context and 2.4 us for a weekly one, on a
+  shared machine.
+
+## What failed
+
+- Counting the later nonzero values let one month-end peak pass as a change. The count is now over the
+  differences from the phases' means.
+- A lane with only the context's first four values had too few informative steps, and was most of the 25
+  errors. Hence the rule for half of the context.
+- Phases were compared as long as one season remained. A closure that straddled last year's origin then
+  kept its zeros. Under two seasons after a change, the test now ignores the phase.
+
+## Limits
+
+The default hourly context has one week, in which a weekend and a discontinuation are the same values.
+The test applies there only to a longer `model.context_length`. A run of about ten extreme values in the
+middle of a context has no significant edge; the gate still has to catch it.
