@@ -555,6 +555,7 @@ Some of these are fixed in part.
 - [recheck-torch-10: a random mask was saved as the shards' rounded mean](bugs/pytorch/recheck-torch-10-random-mask-is-rounded-mean.md)
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
+- [S8: `train` failed on conda-forge's Python](bugs/jobs/s8-conda-python-lacks-memfd-create.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bugs/pytorch/scan1-pause-cancels-dataset-scan.md)
 - [security2-1: a restored authority did not reach a leader that had moved](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
 - [security2-2: a replacement revoked an earlier certificate](bugs/security/security2-2-replacement-revokes-stale-certificate.md)

@@ -19,6 +19,7 @@ from multiprocessing.sharedctypes import Synchronized
 from typing import Any, Generic, TypeVar
 
 from gradcode.common.limits import name_shared_memory_in_errors
+from gradcode.common.memory_files import create_memory_file
 from gradcode.common.parallel import get_core_count
 from gradcode.errors import GradcodeError
 
@@ -81,7 +82,7 @@ class WorkerPool(Generic[Result]):
             self._executor = ThreadPoolExecutor(max(worker_count, 1))
             return
         context = multiprocessing.get_context("fork")
-        self._files = [os.memfd_create("gradcode-rows") for _ in range(worker_count)]
+        self._files = [create_memory_file("gradcode-rows") for _ in range(worker_count)]
         with name_shared_memory_in_errors():
             arguments = function, self._files, context.Value("i")
             self._executor = ProcessPoolExecutor(worker_count, context, _start_worker, arguments)

@@ -20,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.arrays import CACHE_LINE_SIZE, allocate_array
+from gradcode.common.memory_files import create_memory_file
 from gradcode.common.model_process import map_memory, start_model_process
 from gradcode.errors import GradcodeError
 from gradcode.nodes.fork_server import (
@@ -56,7 +57,7 @@ class AuditProcess:
         self._readers = readers
         self._timeout = START_TIMEOUT_SECONDS
         self._connection, child_end = Pipe()
-        with child_end, open(os.memfd_create("audit result"), "r+b") as file:
+        with child_end, open(create_memory_file("audit result"), "r+b") as file:
             file.truncate(result_size)
             self._result_memory = map_memory(file.fileno())
             descriptors = (child_end.fileno(), weights_descriptor, file.fileno())

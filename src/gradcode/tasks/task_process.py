@@ -24,6 +24,7 @@ from typing import Any
 import numpy as np
 
 from gradcode.common.hashing import compute_parallel_digest
+from gradcode.common.memory_files import create_memory_file
 from gradcode.common.model_process import map_memory, start_model_process
 from gradcode.common.parallel import get_cancellation, get_thread_count, raise_if_cancelled
 from gradcode.errors import GradcodeError
@@ -114,7 +115,7 @@ class ProcessTask:
 
     def __init__(self, spec: JobSpec, read_blob: BlobReader) -> None:
         self._spec, self._read_blob = spec, read_blob
-        self._descriptor = os.memfd_create("task vectors")
+        self._descriptor = create_memory_file("task vectors")
         weakref.finalize(self, os.close, self._descriptor)
         os.ftruncate(self._descriptor, SHARED_VECTOR_COUNT * 4 * spec.inputs.parameter_count)
         vectors = map_memory(self._descriptor).view(np.float32).reshape(SHARED_VECTOR_COUNT, -1)

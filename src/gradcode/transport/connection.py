@@ -46,7 +46,7 @@ from gradcode.transport.handshake import (
 from gradcode.transport.openssl import TlsSession, get_certificate_context
 from gradcode.transport.payloads import PayloadReceiver, PayloadSender, QueuedFrame
 from gradcode.transport.quotas import HEADER_BYTES_PER_FRAME, Quota
-from gradcode.transport.streams import SocketSource, Stream
+from gradcode.transport.streams import TCP_NOTSENT_LOWAT, SocketSource, Stream
 
 __all__ = [
     "AccessControl",
@@ -132,7 +132,7 @@ class Connection:
         # The TCP flows that carry queued payloads side by side, up to MAX_STREAM_COUNT.
         self.stream_count = 1
         self._session, self._socket = session, session.socket
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 4 * RECORD_SIZE)
+        self._socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 4 * RECORD_SIZE)
         self._descriptor = self._socket.fileno()
         self._handler, self._account, self._quota = handler, account, account.quota
         self._open_stream_socket = open_stream_socket

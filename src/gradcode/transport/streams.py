@@ -15,6 +15,7 @@ from gradcode.transport import handshake
 from gradcode.transport.openssl import TlsSession, TlsStream
 from gradcode.transport.transfer_pool import start_transfer
 
+TCP_NOTSENT_LOWAT = 25  # Of tcp(7). The socket module of some builds of Python lacks it.
 # What the kernel holds beyond the bytes in flight. Later frames stay where they can be cancelled.
 MAX_UNSENT_BYTES = 512 << 10
 
@@ -74,9 +75,7 @@ class Stream:
             async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT):
                 tcp_socket = self.socket = await open_socket(token)
                 tcp_socket.setblocking(False)
-                tcp_socket.setsockopt(
-                    socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES
-                )
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
                 session = TlsStream(tcp_socket, key, self._is_sender)
                 await handshake.complete_handshake(session)
                 self._session = session

@@ -20,6 +20,7 @@ import numpy as np
 import psutil
 
 from gradcode.common.limits import get_available_memory
+from gradcode.common.memory_files import create_memory_file
 from gradcode.common.model_process import map_memory
 from gradcode.common.parallel import ComputationCancelled, cancel_on, get_cancellation
 from gradcode.common.spans import measure_span
@@ -78,7 +79,7 @@ class SharedWeights:
     """One copy in shared memory of each weight vector that children compute on. Thread-safe."""
 
     def __init__(self) -> None:
-        self.descriptor = os.memfd_create("audit weights")
+        self.descriptor = create_memory_file("audit weights")
         weakref.finalize(self, os.close, self.descriptor)
         self._slots: list[WeightSlot] = []
         self._lock = threading.Lock()
