@@ -556,6 +556,7 @@ Some of these are fixed in part.
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
 - [S8: `train` failed on conda-forge's Python](bugs/jobs/s8-conda-python-lacks-memfd-create.md)
+- [S10: `train` ended without a model on a closed standard error or an ignored SIGINT](bugs/jobs/s10-closed-stderr-or-ignored-sigint-ends-train.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bugs/pytorch/scan1-pause-cancels-dataset-scan.md)
 - [security2-1: a restored authority did not reach a leader that had moved](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
 - [security2-2: a replacement revoked an earlier certificate](bugs/security/security2-2-replacement-revokes-stale-certificate.md)

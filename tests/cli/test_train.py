@@ -3,12 +3,14 @@
 import json
 import shutil
 import signal
+import subprocess
 
 import numpy as np
 import psutil
 import pytest
 from cli.cli_fixtures import (
     WORKER_COUNT,
+    create_command,
     has_exited,
     read_json,
     run_command,
@@ -149,6 +151,27 @@ def test_verdict_is_in_the_summary_the_export_and_the_status(job_file, copied_ru
     assert provenance["quality_gate"]["reason"] in run_command("status", copied_run).stdout
 
 
+@pytest.fixture
+def restore_sigint_handler():
+    handler = signal.getsignal(signal.SIGINT)
+    yield
+    signal.signal(signal.SIGINT, handler)
+
+
+@pytest.mark.long
+@pytest.mark.usefixtures("restore_sigint_handler")
+def test_closed_stderr_and_ignored_sigint_do_not_end_a_run(job_file, tmp_path):
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    command = create_command(*list_arguments(job_file, tmp_path / "run", STEP_COUNT))
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as train:
+        next(line for line in train.stderr if line.startswith("Training"))
+        train.stderr.close()
+        train.send_signal(signal.SIGINT)
+    assert train.returncode == 0
+    assert read_json(tmp_path / "run" / "model" / "provenance.json")["version"] == STEP_COUNT
+
+
+@pytest.mark.usefixtures("restore_sigint_handler")
 @pytest.mark.parametrize(
     ("signal_number", "expected_status"),
     [
@@ -159,6 +182,7 @@ def test_verdict_is_in_the_summary_the_export_and_the_status(job_file, copied_ru
 def test_interrupted_run_leaves_no_process_and_resumes_elsewhere(
     job_file, finished_run, tmp_path, signal_number, expected_status
 ):
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # pytest may have inherited SIG_IGN.
     directory = tmp_path / "run"
     with start_command(*list_arguments(job_file, directory, 100_000)) as train:
         wait_until((directory / "processes.json").exists)

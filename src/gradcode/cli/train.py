@@ -60,8 +60,7 @@ SNAPSHOT_SECONDS_PER_PARAMETER = 2e-7
 
 
 def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     config = settings.config
     deadline = submission.resolve_deadline(config)
     faults = None

@@ -82,7 +82,8 @@ def run_node(node: Node) -> None:
 
     async def run_until_signal() -> None:
         task = asyncio.create_task(node.run())
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
+        ignores_interrupt = signal.getsignal(signal.SIGINT) is signal.SIG_IGN
+        for signal_number in [signal.SIGTERM] + [signal.SIGINT] * (not ignores_interrupt):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with suppress(asyncio.CancelledError):
             await task
