@@ -555,6 +555,7 @@ Some of these are fixed in part.
 - [recheck-torch-10: a random mask was saved as the shards' rounded mean](bugs/pytorch/recheck-torch-10-random-mask-is-rounded-mean.md)
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
+- [S7: an exception in a factory ended the worker, and the next `submit` did not count it](bugs/jobs/s7-factory-error-ends-worker.md)
 - [S8: `train` failed on conda-forge's Python](bugs/jobs/s8-conda-python-lacks-memfd-create.md)
 - [S10: `train` ended without a model on a closed standard error or an ignored SIGINT](bugs/jobs/s10-closed-stderr-or-ignored-sigint-ends-train.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bugs/pytorch/scan1-pause-cancels-dataset-scan.md)

@@ -81,7 +81,9 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
     job_id = status.job.spec.job_id
     if liars := [item.name for item in status.exclusions if item.job_id == job_id]:
         problems.append(_format_names("Excluded for lying", liars))
-    if names := [node.name for node in status.nodes if node.state == "incompatible"]:
+    # A worker that could not load the job is active again once the job has ended.
+    refused = {e.message.partition(":")[0] for e in status.events if e.kind == "incompatible"}
+    if names := [n.name for n in status.nodes if n.state == "incompatible" or n.name in refused]:
         problems.append(_format_names("Incompatible", names))
     problems += _list_stalls(status)
     faults = {e.message: e.version for e in status.events if e.kind == "coordinator_fault"}

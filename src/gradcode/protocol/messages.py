@@ -53,6 +53,7 @@ class Dismissal(Message, frozen=True):
     reason: str
     term: int = 0  # In which the sender leads, or 0 if it does not.
     needs_majority: bool = False  # A readmission may have ended it after the sender's term.
+    answers_probe: bool = False  # A worker whose own load of the job has failed then stays.
 
 
 class JobOffer(Message, frozen=True):

@@ -383,10 +383,8 @@ class Leader:
         groups = {node.name: node.group for node in final.nodes}
         for name, session in self._sessions.by_name.items():
             peer = session.connection.peer
-            if peer.role in ("worker", "relay"):
-                nodes.setdefault(
-                    name, NodeStatus(name, peer.role, peer.site, "active", groups.get(name))
-                )
+            if peer.role in ("worker", "relay") and name not in exclusions:
+                nodes[name] = NodeStatus(name, peer.role, peer.site, "active", groups.get(name))
         return list(nodes.values())
 
     async def _update_control(self, **changes: Any) -> None:

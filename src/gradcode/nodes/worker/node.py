@@ -58,6 +58,7 @@ DELAY_REPORT_INTERVAL_SECONDS = 3.0
 MIN_FREE_DELAY_SECONDS = 0.05
 TICK_SECONDS = 0.02  # While a download is in progress.
 DRAIN_SECONDS = 1.0
+MIN_RELOAD_SECONDS, MAX_RELOAD_SECONDS = 5.0, 600.0  # After a failed load of the job.
 
 
 def _free_job_memory(job: weakref.ref[JobResources], retry_seconds: float) -> None:
@@ -81,6 +82,8 @@ class Worker(Network):
         self._core: WorkerCore | None = None
         self._probe: Probe | None = None
         self._tick: asyncio.TimerHandle | None = None
+        self._reload_timer: asyncio.TimerHandle | None = None
+        self._reload_seconds = MIN_RELOAD_SECONDS
         self._joining_meter = JoiningMeter(self.send_frame)
 
     def create_core(self, environment: Environment, job: JobResources) -> WorkerCore:
@@ -152,9 +155,26 @@ class Worker(Network):
             case JobOffer():
                 self.fetcher.repeat_requests()
                 self._handle_offer(message)
+            case Dismissal(answers_probe=True) if self._probe and self._probe.error:
+                self._schedule_reload(self._probe.error)
             case Dismissal():
                 self._environment.fail(GradcodeError(f"this worker is {message.reason}"))
         self._schedule_tick()
+
+    def _schedule_reload(self, error: str) -> None:
+        """The cause may be transient, and it says nothing about later jobs."""
+
+        def rejoin_job() -> None:
+            self._end_job()
+            link = self._coordinators.leader
+            for connection in link.list_connections() if link else ():
+                connection.close()  # The leader offers the job to each new session.
+
+        if self._reload_timer is None:
+            seconds = self._reload_seconds
+            logger.warning("cannot load the job; retrying in %.0f s: %s", seconds, error)
+            self._reload_timer = asyncio.get_running_loop().call_later(seconds, rejoin_job)
+            self._reload_seconds = min(2 * seconds, MAX_RELOAD_SECONDS)
 
     def _schedule_tick(self) -> None:
         def run_tick() -> None:
@@ -192,7 +212,7 @@ class Worker(Network):
         spec = offer.spec and redact_dataset_location(offer.spec)
         if spec is None or spec != self._spec:
             self._end_job()
-            self._spec = spec
+            self._spec, self._reload_seconds = spec, MIN_RELOAD_SECONDS
         elif offer.spec != spec:  # The reply to a passed join test adds the dataset's secrets.
             assert offer.spec is not None
             self._inputs.set_locations(offer.spec.inputs)
@@ -214,6 +234,9 @@ class Worker(Network):
             self._environment.fail(error)
 
     def _end_job(self) -> None:
+        if self._reload_timer:
+            self._reload_timer.cancel()
+            self._reload_timer = None
         if self._job_task:
             self._job_task.cancel()
         if self._core:

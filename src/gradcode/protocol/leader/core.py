@@ -373,7 +373,7 @@ class LeaderCore:
             cause = (probe.error or cause)[-MAX_DETAIL_LENGTH:]
             version = pipeline.saved.state.version
             self._events.add_event("incompatible", version, f"{member.name}: {cause}")
-            dismissal = Dismissal(f"incompatible: {cause}", self._offer.term)
+            dismissal = Dismissal(f"incompatible: {cause}", self._offer.term, answers_probe=True)
             self._environment.send(member.name, dismissal)
             self._remove_member(member.name, "incompatible", cause)
         else:
