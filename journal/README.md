@@ -558,6 +558,7 @@ Some of these are fixed in part.
 - [S7: an exception in a factory ended the worker, and the next `submit` did not count it](bugs/jobs/s7-factory-error-ends-worker.md)
 - [S8: `train` failed on conda-forge's Python](bugs/jobs/s8-conda-python-lacks-memfd-create.md)
 - [S10: `train` ended without a model on a closed standard error or an ignored SIGINT](bugs/jobs/s10-closed-stderr-or-ignored-sigint-ends-train.md)
+- [S12: `submit` waited for good if one read of a PyTorch dataset blocked](bugs/pytorch/s12-blocked-read-hangs-submit.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bugs/pytorch/scan1-pause-cancels-dataset-scan.md)
 - [security2-1: a restored authority did not reach a leader that had moved](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
 - [security2-2: a replacement revoked an earlier certificate](bugs/security/security2-2-replacement-revokes-stale-certificate.md)

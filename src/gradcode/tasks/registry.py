@@ -14,7 +14,10 @@ from gradcode.tasks.forecaster.inputs import (
 from gradcode.tasks.forecaster.precision_switch import PrecisionSwitchTask
 from gradcode.tasks.forecaster.task import ForecastTask
 from gradcode.tasks.pytorch.manifest import SCAN_TIMEOUT_SECONDS, list_torch_blobs
+from gradcode.tasks.pytorch.read_timeout import limit_read_time
 from gradcode.tasks.task_process import ProcessTask
+
+TRIAL_READ_TIMEOUT_SECONDS = 600.0  # For one sample. The first read may download the dataset.
 
 
 def prepare_inputs(
@@ -32,7 +35,8 @@ def prepare_inputs(
         return prepare_forecast_inputs(config, work_directory, revision)
     from gradcode.tasks.pytorch.inputs import prepare_torch_inputs
 
-    return prepare_torch_inputs(config, work_directory, revision, scan_timeout)
+    with limit_read_time(TRIAL_READ_TIMEOUT_SECONDS):
+        return prepare_torch_inputs(config, work_directory, revision, scan_timeout)
 
 
 def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:

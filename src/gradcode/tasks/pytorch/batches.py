@@ -16,6 +16,7 @@ from gradcode.errors import InputError
 from gradcode.tasks.forecaster.features import build_batch
 from gradcode.tasks.pytorch.interface import Training, WindowDataset
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
+from gradcode.tasks.pytorch.read_timeout import read_samples
 
 VALIDATION_BATCH_SIZE = 256
 WHOLE_BATCH = slice(None)
@@ -111,8 +112,8 @@ class BatchSource:
 
     def _read_samples(self, indices: list[int]) -> Any:
         if getattr(self.dataset, "__getitems__", None):
-            return self.dataset.__getitems__(indices)
-        return [self.dataset[index] for index in indices]
+            return read_samples(self.dataset.__getitems__, [indices])[0]
+        return read_samples(self.dataset.__getitem__, indices)
 
     def _draw_indices(self, sample_count: int, seed: int) -> list[int]:
         bits = np.random.PCG64(seed).random_raw(sample_count)

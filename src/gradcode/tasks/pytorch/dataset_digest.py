@@ -1,5 +1,6 @@
 """Digests of a dataset, by which a resume notices that its content has changed."""
 
+import logging
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -17,8 +18,11 @@ from gradcode.tasks.pytorch.batches import BatchSource, list_tensors
 from gradcode.tasks.pytorch.inspection import read_values
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_tensor_digest
+from gradcode.tasks.pytorch.read_timeout import ReadTimeout, limit_read_time
 from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
 
+logger = logging.getLogger("gradcode.data")
+READ_TIMEOUT_SECONDS = 60.0  # For one sample, or one call of __getitems__.
 MAX_DIGESTED_BYTES = 1 << 30  # A larger array may be a mapped file, too slow to read whole.
 MAX_VISITED_COUNT = 500_000  # Of objects. Bounds the time for long lists and cyclic references.
 MAX_DEPTH = 8
@@ -161,6 +165,11 @@ class SampleDigests(NamedTuple):
 def compute_sample_digests(
     source: BatchSource, policy: OperatorPolicy, scan_timeout: float
 ) -> SampleDigests:
-    spaced = _compute_sample_digest(source, policy)
-    scan = spaced and _compute_scan_digest(source, policy, scan_timeout)
+    spaced = scan = None
+    try:
+        with limit_read_time(READ_TIMEOUT_SECONDS):
+            spaced = _compute_sample_digest(source, policy)
+            scan = spaced and _compute_scan_digest(source, policy, scan_timeout)
+    except ReadTimeout as error:
+        logger.warning("The dataset's digest is incomplete: %s.", error)
     return SampleDigests(source.count_samples(), spaced, scan)
