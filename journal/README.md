@@ -202,7 +202,6 @@ Some of these are fixed in part.
 - [H15: suspicions about PyTorch jobs (open in part)](bugs/pytorch/h15-pytorch-suspicions.md)
 - [K6: one token's holder got a forged version saved (open in part)](bugs/security/k6-token-holder-forges-version.md)
 - [night-1: a night's retry could undo a stop (open in part)](bugs/operations/night-1-retry-undoes-a-stop.md)
-- [ops3-1: over 1 MiB of enrolled names ended every leader's term (open in part)](bugs/security/ops3-1-enrolled-names-overflow-key-entry.md)
 - [ops3-4: a preempted machine never rejoined after its address was reused (open in part)](bugs/jobs/ops3-4-preempted-machine-keeps-replaced-key.md)
 - [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bugs/protocol/protocol-1-dispute-with-pruned-parent.md)
@@ -479,6 +478,7 @@ Some of these are fixed in part.
 - [ops2-6: a restored authority gave workers a coordinator's old address](bugs/security/ops2-6-restored-authority-reverts-address.md)
 - [ops2-7: a deposed leader ended a readmitted worker](bugs/protocol/ops2-7-deposed-leader-ends-readmitted-worker.md)
 - [ops2-old: a coordinator of 0.2.0 could lead two upgraded ones](bugs/jobs/ops2-old-coordinator-leads.md)
+- [ops3-1: over 1 MiB of enrolled names ended every leader's term](bugs/security/ops3-1-enrolled-names-overflow-key-entry.md)
 - [ops3-2: a night with early stopping published a job that another operator had shortened](bugs/operations/ops3-2-night-publishes-shortened-job.md)
 - [ops3-3: a refused enrollment invalidated the valid key](bugs/security/ops3-3-refused-enrollment-invalidates-key.md)
 - [ops3-5: `revoke` with a restored authority did not reach a leader that had moved](bugs/security/ops3-5-revoke-misses-moved-leader.md)

@@ -6,12 +6,15 @@ from unittest.mock import AsyncMock, Mock
 
 import msgspec
 from msgspec.structs import replace
+from protocol.test_control_size import create_exclusions, create_names
 from storage.test_retention_policy import create_job
 from transport.endpoints import run_on_uvloop
 
+from gradcode.jobs import control_entry
+from gradcode.jobs.catalog import JobIndex, read_ledger
 from gradcode.nodes.coordinator.control_log import ControlLog
 from gradcode.nodes.coordinator.revocation_log import RevocationLog, RevocationWriter
-from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState
+from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState, Readmission
 from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.entry import LeadershipLost
 
@@ -36,6 +39,25 @@ async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover
     other_state = ControlState(create_job("b"))
     await leadership.append(CONTROL_STREAM, msgspec.msgpack.encode(other_state))
     assert await ControlLog(cluster[1], leadership).read_state() == other_state
+
+
+async def test_denials_beyond_the_size_of_an_entry_are_stored(cluster, monkeypatch):
+    leadership, exclusions = await cluster.bootstrap(entry_count=0), create_exclusions(5000)
+    state = ControlState(
+        exclusions={item.name: item for item in exclusions},
+        readmissions=tuple(Readmission(item, "operator", 0.0) for item in exclusions),
+        revoked=create_names(17_000),
+    )
+    await (log := ControlLog(cluster[0], leadership)).write_state(state, [])
+    (digest,) = cluster[0].get_local_head(CONTROL_STREAM).blobs
+    await log.write_state(state := replace(state, job=create_job("a")), [])
+    assert not cluster[0].get_local_head(CONTROL_STREAM).blobs
+
+    await cluster.replace_disk(0)
+    assert cluster.get_blob_path(0, digest).exists()
+    monkeypatch.setattr(control_entry, "_last_decoded", ("", None))
+    assert await ControlLog(cluster[0], await cluster[0].campaign()).read_state() == state
+    assert (await read_ledger(JobIndex(cluster[1]))).exclusions == exclusions
 
 
 def create_records(generations):

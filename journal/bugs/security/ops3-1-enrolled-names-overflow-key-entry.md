@@ -1,4 +1,4 @@
-# ops3-1: over 1 MiB of enrolled names ended every leader's term (open in part)
+# ops3-1: over 1 MiB of enrolled names ended every leader's term
 
 **Found by.** Independent test of the operator's tools.
 
@@ -14,12 +14,12 @@ The search for other entries without a bound found the control entry, which has 
 readmission and deleted job's id. A submission or a revocation that would take it above 960 KiB now gets an
 `InputError`, where it could end the term. Version, validation and timeline entries are bounded.
 
-**Still open.** The control entry still ends the term at 1 MiB, which takes about 4,000 exclusions or readmissions
-with long names, or tens of thousands of deleted jobs. `revoke` is refused beyond 15,000 names of 63 characters. A fix
-needs a stream of changes for each, which every reader of the control state, also an offline one, would have to fold.
-By reading, a merge is refused above the API's 16 MiB, which is 250,000 enrolled names of that length.
+That still ended the term at about 4,000 exclusions. Above 32 KiB, the exclusions, readmissions and revoked names are
+now a blob that the entry names. A stream of changes would write less, but every reader, also an offline one, would
+have to fold it. A submission omits the inherited exclusions that the cluster has. A merge sends only the missing
+records, in pages. The ids of deleted jobs stay in the entry, because a recovering replica needs them before it copies
+blobs; a deletion that would not fit exits 2.
 
-**Test.** `storage/test_control_log.py` and `protocol/test_control_size.py`. The expected failure is
-`test_control_entry_with_many_exclusions_fits_in_the_log`.
+**Test.** `storage/test_control_log.py` and `protocol/test_control_size.py`.
 
-**Cost.** One more encoding of the control state for each submission and revocation.
+**Cost.** One more encoding of the control state for each submission. Each change of a large set writes it whole.

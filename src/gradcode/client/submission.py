@@ -208,6 +208,9 @@ def prepare_remote_job(
         _upload_inputs(client, create_job_record(spec, worker_count, deadline, provenance))
     upload_evidence(client, provenance)
     record = create_job_record(spec, worker_count, deadline, provenance)
+    known_exclusions = set(status.exclusions)  # Repeating them would fill the job's record.
+    inherited = tuple(item for item in record.inherited_exclusions if item not in known_exclusions)
+    record = replace(record, inherited_exclusions=inherited)
     return replace(record, previous_job_id=latest.spec.job_id if latest else None)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from gradcode.errors import InputError
+from gradcode.jobs.control_entry import read_control_state
 from gradcode.jobs.reader import Log, decode_entry
 from gradcode.jobs.timeline import read_timeline
 from gradcode.redaction import redact_text
@@ -60,8 +61,9 @@ class JobIndex:
             if not (entries := await self.log.read_entries(CONTROL_STREAM, first, last)):
                 raise Unavailable(f"the local log lacks entry {first} of {CONTROL_STREAM!r}")
             for entry in entries:
+                control = await read_control_state(self.log, entry)
                 if entry.index > self._index:  # A concurrent call may have read it.
-                    self.control, self._index = decode_entry(entry, ControlState), entry.index
+                    self.control, self._index = control, entry.index
                     if job := self.control.job:
                         self.jobs.pop(job.spec.job_id, None)  # A resumed job moves to the end.
                         self.jobs[job.spec.job_id] = job
@@ -163,7 +165,7 @@ async def read_ledger(index: JobIndex, job_id: str | None = None) -> Ledger:
     entry = await log.read_head(CONTROL_STREAM)
     if entry is None:
         return Ledger()
-    control = decode_entry(entry, ControlState)
+    control = await read_control_state(log, entry)
     if job_id in control.deleted_job_ids:
         raise InputError(f"job {job_id} has been deleted")
     jobs = {job.spec.job_id: job for job in reversed(control.list_jobs())}

@@ -5,7 +5,8 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from gradcode.jobs.reader import HistoryError, Log, decode_entry
+from gradcode.jobs.control_entry import read_control_state
+from gradcode.jobs.reader import HistoryError, Log
 from gradcode.pki.credentials import Identity
 from gradcode.protocol.evidence.proofs import (
     Proof,
@@ -16,7 +17,7 @@ from gradcode.protocol.evidence.proofs import (
     is_statement_signed,
 )
 from gradcode.protocol.statements import compute_step_id
-from gradcode.schema.records import CONTROL_STREAM, ControlState, Exclusion
+from gradcode.schema.records import CONTROL_STREAM, Exclusion
 from gradcode.training.chain import Checkpoint
 from gradcode.training.shard import JobResources
 
@@ -26,8 +27,7 @@ KeyLister = Callable[[str, int], list[str]]
 
 async def list_exclusions(log: Log, job_id: str) -> list[Exclusion]:
     """Return every exclusion that job_id has caused, including incompatible and lifted ones."""
-    entry = await log.read_head(CONTROL_STREAM)
-    control = decode_entry(entry, ControlState) if entry else ControlState()
+    control = await read_control_state(log, await log.read_head(CONTROL_STREAM))
     items = [*(item.exclusion for item in control.readmissions), *control.exclusions.values()]
     return [item for item in dict.fromkeys(items) if item.job_id == job_id]
 

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gradcode.errors import InputError
+from gradcode.jobs.control_entry import encode_control_state
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.storage.entry import MAX_BODY_SIZE
 
@@ -41,14 +42,12 @@ def check_record_size(job: JobRecord, other_jobs: Sequence[JobRecord]) -> None:
 
 def check_control_size(control: ControlState) -> None:
     """Raise InputError if control exceeds MAX_REQUESTED_BYTES. See check_record_size."""
-    size = len(msgspec.msgpack.encode(replace(control, groups={})))
+    size = len(encode_control_state(control)[0])
     if size > MAX_REQUESTED_BYTES:
         raise InputError(
             f"the control state would have {size:,} bytes, and the limit is "
-            f"{MAX_REQUESTED_BYTES:,}: it has {len(control.list_jobs())} job records, "
-            f"{len(control.revoked):,} revoked names, {len(control.exclusions):,} exclusions, "
-            f"{len(control.readmissions):,} readmissions and {len(control.deleted_job_ids):,} "
-            "deleted jobs"
+            f"{MAX_REQUESTED_BYTES:,}: it has {len(control.list_jobs())} job records and "
+            f"{len(control.deleted_job_ids):,} deleted jobs"
         )
 
 

@@ -155,6 +155,9 @@ class ControlState(Struct, frozen=True):
     revocations_data_loss_id: int | None = None
     deleted_job_ids: tuple[str, ...] = ()
     readmissions: tuple[Readmission, ...] = ()
+    # Only in an entry: the blob that has exclusions, revoked and readmissions, if they are large.
+    # jobs.control_entry.read_control_state resolves it.
+    denials_digest: str = ""
     queue: tuple[JobRecord, ...] = ()  # In the order in which they start.
     dequeued: tuple[JobRecord, ...] = ()  # The last jobs that left the queue without a start.
     # By job id: the Unix time at which a client began to upload the job's inputs.

@@ -5,7 +5,8 @@ import asyncio
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from gradcode.jobs.reader import decode_entry
+from gradcode.jobs.control_entry import load_denials
+from gradcode.jobs.reader import HistoryError, decode_entry
 from gradcode.nodes.coordinator.denials import UNMERGED
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.pki.credentials import Identity, get_peer_identity
@@ -67,7 +68,8 @@ class Authorizer:
         try:
             async with asyncio.timeout(PING_TIMEOUT_SECONDS if request.path == PING_PATH else None):
                 control = self._decode_control(await self._replica.read_head(CONTROL_STREAM))
-        except (Unavailable, TimeoutError) as error:
+                control = await load_denials(self._replica, control)
+        except (Unavailable, HistoryError, TimeoutError) as error:
             text = f"cannot read the revocations: {str(error) or 'no quorum'}"
             raise web.HTTPServiceUnavailable(text=text, headers={LEADER_HEADER: ""}) from error
         if (refusal := self._find_error(peer, control)) is not None:

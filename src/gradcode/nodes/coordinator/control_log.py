@@ -6,7 +6,7 @@ The groups are a note, which is overwritten (journal/design/control-log.md).
 import msgspec
 from msgspec.structs import replace
 
-from gradcode.jobs.reader import decode_entry
+from gradcode.jobs.control_entry import encode_control_state, read_control_state
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.replica import Leadership, Replica
 
@@ -28,10 +28,11 @@ class ControlLog:
     def __init__(self, replica: Replica, leadership: Leadership) -> None:
         self._replica, self._leadership = replica, leadership
         self._written_note: GroupsNote | None = None
+        self._written_blob: bytes | None = None  # An earlier entry references it, which keeps it.
 
     async def read_state(self) -> ControlState:
         head = self._replica.get_local_head(CONTROL_STREAM)  # The campaign has saved it.
-        state = decode_entry(head, ControlState) if head else ControlState()
+        state = await read_control_state(self._replica, head)
         if data := (await self._leadership.read_notes()).get(GROUPS_NOTE_KEY):
             note = msgspec.msgpack.decode(data, type=GroupsNote)
             if note.job_id == _get_job_id(state):
@@ -40,7 +41,9 @@ class ControlLog:
 
     async def write_state(self, state: ControlState, blobs: list[bytes]) -> None:
         note = GroupsNote(_get_job_id(state), state.groups)
-        body = msgspec.msgpack.encode(replace(state, groups={}))
+        body, blob = encode_control_state(state)
+        if blob and blob != self._written_blob:
+            blobs = [*blobs, blob]
         head = self._replica.get_local_head(CONTROL_STREAM)
         has_new_groups = note != self._written_note
         if has_new_groups:
@@ -49,3 +52,4 @@ class ControlLog:
         # An unchanged state is written too, so that a deposed leader cannot report success.
         if not has_new_groups or blobs or head is None or head.body != body:
             await self._leadership.append(CONTROL_STREAM, body, blobs)
+        self._written_blob = blob

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gradcode.common.formatting import truncate_message
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
-from gradcode.jobs.queue import remove_job
+from gradcode.jobs.queue import check_control_size, remove_job
 from gradcode.jobs.reader import check_checkpoint, decode_entry
 from gradcode.jobs.resume_check import check_saved_step
 from gradcode.nodes.coordinator.cancellation import await_while
@@ -238,6 +238,7 @@ class Leader:
                     raise InputError(f"job {job_id} is running; stop it first")
                 job = self._final_status = None
             deleted_job_ids = tuple(dict.fromkeys((*state.deleted_job_ids, job_id)))
+            check_control_size(replace(state, job=job, deleted_job_ids=deleted_job_ids))
             await self._update_control(job=job, deleted_job_ids=deleted_job_ids)
 
     async def add_revocations(

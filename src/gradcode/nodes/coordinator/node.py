@@ -13,7 +13,8 @@ from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.catalog import JobIndex, read_ledger
-from gradcode.jobs.queue import check_control_size, check_job_name
+from gradcode.jobs.control_entry import Denials, get_denials, read_control_state, replace_denials
+from gradcode.jobs.queue import check_job_name
 from gradcode.jobs.reader import decode_entry
 from gradcode.monitoring.server import serve_status_page
 from gradcode.nodes.coordinator.api import serve_api
@@ -140,6 +141,9 @@ class Coordinator:
         index, state = self._local_control
         if head and head.index != index:
             index, state = head.index, decode_entry(head, ControlState)
+            if state.denials_digest:  # The earlier ones apply until _follow_control has the blob.
+                earlier = self._local_control[1]
+                state = replace_denials(state, get_denials(earlier) if earlier else Denials())
         self._local_control = index, state
         return state
 
@@ -205,8 +209,6 @@ class Coordinator:
     async def revoke(self, name: str) -> None:
         check_revocable(self.credentials.cluster, name)
         leader = self._get_leader()
-        if name not in (state := leader.control.latest).revoked:
-            check_control_size(replace(state, revoked=(*state.revoked, name)))
         records = self.revocations.sign_records([RevocationRecord("revoked_name", name)])
         await asyncio.shield(leader.add_revocations(records))
 
@@ -273,7 +275,7 @@ class Coordinator:
                 tasks.create_task(self._standby.run(self._is_validator))
                 tasks.create_task(self._send_reports())
                 tasks.create_task(self._follow_revocations())
-                tasks.create_task(self._admit_waiting_nodes())
+                tasks.create_task(self._follow_control())
                 tasks.create_task(self.retention.run())
                 tasks.create_task(self._campaign())
                 tasks.create_task(self._follower.run())
@@ -323,12 +325,13 @@ class Coordinator:
             await self.revocations.update_file()
             await asyncio.sleep(REPORT_SECONDS)
 
-    async def _admit_waiting_nodes(self) -> None:
-        """A follower learns of the authority's merge from a control entry."""
+    async def _follow_control(self) -> None:
         while True:
-            index = get_index(self.replica.get_local_head(CONTROL_STREAM))
-            self._sessions.admit_waiting_nodes()
+            index = get_index(head := self.replica.get_local_head(CONTROL_STREAM))
             try:
+                if head:
+                    self._local_control = index, await read_control_state(self.replica, head)
+                self._sessions.admit_waiting_nodes()  # The entry may record the authority's merge.
                 await self.replica.wait_for_entry(CONTROL_STREAM, index + 1)
             except (GradcodeError, OSError):
                 await asyncio.sleep(REPORT_SECONDS)

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from gradcode.errors import GradcodeError
-from gradcode.jobs.reader import decode_entry
+from gradcode.jobs.control_entry import read_control_state
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.pki.credentials import Identity
 from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState
@@ -44,7 +44,7 @@ class NodeAuthorizer:
                 map(self._replica.read_head, (CONTROL_STREAM, REVOCATION_STREAM))
             )
             await self._revocations.read_changes()
-            self._control = decode_entry(head, ControlState) if head else ControlState()
+            self._control = await read_control_state(self._replica, head)
         except (GradcodeError, OSError):
             self._control = None
         self._finished_read_count = self.started_read_count

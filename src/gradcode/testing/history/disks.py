@@ -4,6 +4,7 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from gradcode.client import Client
@@ -63,6 +64,8 @@ def dump_disk(data_directory: Path, output_directory: Path, name: str, label: st
         streams.pop(REVOCATION_STREAM, None)
         states = [decode_entry(entry, ControlState) for _, entry in sorted(control_entries.items())]
         jobs = {state.job.spec.job_id: state.job for state in states if state.job}
+        if states and (digest := states[-1].denials_digest):  # The blob has some of the fields.
+            states.append(msgspec.msgpack.decode(files.read_blob(digest), type=ControlState))
         exclusions = states[-1].get_liar_exclusions().values() if states else ()
         rows: list[Row] = [Excluded(item.name, item.reason) for item in exclusions]
         job_streams = {
