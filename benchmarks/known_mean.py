@@ -84,8 +84,9 @@ def write_table(table, directory):
         rows = pa.table(keys | {"y": pa.array(targets, mask=is_future)} | covariates)
         pq.write_table(rows if covariates else rows.filter(~is_future), path)
         return settings
-    first_parts = targets // 3
-    parts = [pa.table(keys | {"y": y}).filter(y > 0) for y in (first_parts, targets - first_parts)]
+    # The first lane keeps its zeros, so that the table has every weekday and ends at the origin.
+    is_kept, shipments = (lane_indices == 0) & ~is_future, (targets // 3, targets - targets // 3)
+    parts = [pa.table(keys | {"y": y}).filter((y > 0) | is_kept) for y in shipments]
     pq.write_table(pa.concat_tables(parts), path)
     if covariates:
         pq.write_table(pa.table(keys | covariates), directory / "covariates.parquet")

@@ -1,0 +1,26 @@
+"""On small tables with a known mean, few forecasts are off by over 5 times."""
+
+from importlib import import_module
+from pathlib import Path
+
+import pytest
+
+SETTINGS = [
+    "model.parameters=20000",
+    "training.batch_size=256",
+    "training.steps=30",
+    "training.quality_gate=true",
+]
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seeds", [(0, 1, 2), (6, 7, 8)], ids=["dense", "shipments"])
+def test_gross_errors_are_rare_and_no_settled_series_has_one(monkeypatch, seeds):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    results = [import_module("known_mean").measure_table(seed, SETTINGS) for seed in seeds]
+    assert [result.verdict for result in results] == ["passed"] * len(seeds)
+    series = [item for result in results for item in result.series]
+    for attribute in ("forecasts", "model_forecasts"):
+        errors = [item for item in series if item.is_gross_error(getattr(item, attribute))]
+        assert len(errors) <= 0.01 * len(series)
+        assert [item.series_id for item in errors if item.is_settled] == []
