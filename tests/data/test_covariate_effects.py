@@ -52,7 +52,9 @@ def compute_forecasts(spec, directory, step_count=60):
     weights = export_model(spec, directory / "model", step_count)
     paths = [directory / name for name in ("model", "table.csv", "forecast.csv")]
     setting = f"--set=data.covariate_paths={list(spec.config.data.covariate_paths or ())}"
-    run_command("predict", paths[0], "--data", paths[1], "--output", paths[2], setting)
+    run_command(
+        "predict", paths[0], "--data", paths[1], "--output", paths[2], setting, "--no-fallback"
+    )
     return np.array([row["forecast"] for row in read_csv(paths[2])], float).reshape(8, -1), weights
 
 

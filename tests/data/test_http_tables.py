@@ -18,6 +18,7 @@ from data.test_table_sources import EXPECTED_SERIES, TEXTS, read_table
 
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError, StoreUnavailable
+from gradcode.tables.http_tables import parse_url_list
 
 TABLE, PARTIAL_TABLE = "".join(TEXTS), "".join(TEXTS[:2])
 CHUNKED_HEADER = "200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
@@ -98,6 +99,15 @@ def test_relative_urls_of_a_served_list_get_its_password(tmp_path, server):
     server.responses["/t.urls"] = format_response("unique_id=a/part.csv\n/unique_id=b/part.csv\n")
     url = server.url.replace("//", "//user:made-up@")
     assert read_table(tmp_path, f"{url}/t.urls?signature=1") == EXPECTED_SERIES
+
+
+@pytest.mark.parametrize(
+    "url",
+    ["https://other.example/a.csv", "//store.example:8443/a.csv", "http://store.example/a.csv"],
+)
+def test_url_of_another_origin_gets_no_password_from_its_list(url):
+    [resolved_url] = parse_url_list(url, "https://user:made-up@store.example/t.urls")
+    assert resolved_url.endswith(url)
 
 
 @pytest.mark.parametrize(

@@ -30,7 +30,7 @@ def draw_targets(length=300):
     return np.random.default_rng(0).poisson(100, (8, length))
 
 
-def train_and_forecast(directory, targets, interval=DAY, arguments=(), **options):
+def train_and_forecast(directory, targets, interval=DAY, **options):
     """Return the verdict of the gate, and the forecasts as [series, horizon]."""
     directory.mkdir(exist_ok=True)
     start = datetime(2024, 1, 1)
@@ -40,7 +40,9 @@ def train_and_forecast(directory, targets, interval=DAY, arguments=(), **options
     weights = export_model(spec, directory / "model", 40)
     job = create_job_record(spec, 16, None, None)
     metrics = compute_validation_metrics(job, open_task(spec), weights)
-    run_command("predict", directory / "model", "--data", table, "--output", output, *arguments)
+    run_command(
+        "predict", directory / "model", "--data", table, "--output", output, "--no-fallback"
+    )
     forecasts = np.array([row["forecast"] for row in read_csv(output)], float)
     return judge_quality(TrainingConfig(), 200, metrics), forecasts.reshape(len(targets), -1)
 
@@ -123,7 +125,9 @@ def test_series_with_one_row_continues_as_all_others_did_after_the_same_row(tmp_
     spec = create_spec(tmp_path / "inputs", table, time_format="integer", season_length=7)
     export_model(spec, tmp_path / "model", 300)
     new_table = write_csv(tmp_path / "new.csv", [("new", 59, 100)])
-    run_command("predict", tmp_path / "model", "--data", new_table, "--output", output)
+    run_command(
+        "predict", tmp_path / "model", "--data", new_table, "--output", output, "--no-fallback"
+    )
     forecasts = [float(row["forecast"]) for row in read_csv(output)]
     assert forecasts == pytest.approx(range(101, 115), rel=0.05)
 
@@ -132,7 +136,7 @@ def test_series_with_one_row_continues_as_all_others_did_after_the_same_row(tmp_
 def test_forecast_ignores_an_earlier_run_of_extreme_values(tmp_path, stop, factor):
     targets = draw_targets()
     targets[:, stop - 10 : stop] *= factor
-    _, forecasts = train_and_forecast(tmp_path, targets, arguments=["--no-fallback"])
+    _, forecasts = train_and_forecast(tmp_path, targets)
     assert np.abs(forecasts - 100).mean() < 15
 
 
@@ -142,9 +146,7 @@ def test_gate_fails_a_forecast_that_an_earlier_run_of_extreme_values_distorts(
 ):
     targets = draw_targets()
     targets[:, stop - 10 : stop] *= 1000
-    verdict, forecasts = train_and_forecast(
-        tmp_path, targets, arguments=["--no-fallback"], revision=revision
-    )
+    verdict, forecasts = train_and_forecast(tmp_path, targets, revision=revision)
     assert np.abs(forecasts - 100).mean() > 15
     assert verdict.result == "failed"
 

@@ -124,7 +124,7 @@ def judge_model(spec, weights, provenance=None):
 def test_gate_agrees_with_the_future_on_a_small_table(tmp_path, stores, training, expected_result):
     spec, weights = train_on_stores(tmp_path, stores[:, :-8], 200, **training)
     paths = [tmp_path / name for name in ("model", "table.csv", "out.csv")]
-    run_command("predict", paths[0], "--data", paths[1], "--output", paths[2])
+    run_command("predict", paths[0], "--data", paths[1], "--output", paths[2], "--no-fallback")
     forecasts = np.array([row["forecast"] for row in read_csv(paths[2])], float).reshape(45, 8)
     error, naive_error = (np.abs(f - stores[:, -8:]).sum() for f in (forecasts, stores[:, -60:-52]))
     assert (error < naive_error) == (expected_result == "passed")

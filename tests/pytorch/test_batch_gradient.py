@@ -9,6 +9,7 @@ import pytest
 import torch
 from pytorch.test_user_code import write_files
 from safetensors.torch import load_file
+from torch.utils.data import default_collate
 from torch_jobs import (
     compute_batch_gradient,
     compute_gradient,
@@ -23,6 +24,7 @@ from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
 from gradcode.tasks.pytorch.loop_limit import MAX_LINE_COUNT, limit_loops
 from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
+from gradcode.torch import Training
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 
@@ -439,6 +441,33 @@ def test_weighted_loss_of_sequences_has_the_gradient_of_the_whole_batch(tmp_path
 def test_loss_of_sequences_that_does_not_add_up_gives_no_step(tmp_path, style):
     with pytest.raises(InputError, match=r"model\.loss_reduction"):
         sum_shard_gradients(prepare_tagger(tmp_path, style, 4), 1)
+
+
+@pytest.mark.parametrize(
+    ("function", "arguments"),
+    [
+        ("create_classifier_with_two_labels", {"returns_loss": False}),
+        ("create_classifier_with_two_labels", {"returns_loss": True}),
+        ("create_classifier_with_skipped_call", {"returns_loss": False}),
+        *(
+            ("create_classifier_with_rare_labels", {"style": style, "period": 5})
+            for style in ["heads", "slices", "columns", "lines", "smoothed", "unseen"]
+        ),
+        *(("create_tagger", {"style": s}) for s in ["samples and padded", "pairs", "chunks"]),
+    ],
+)
+def test_refused_loss_has_the_declared_mean_of_its_shard_losses(tmp_path, function, arguments):
+    sections = {"training": {"batch_size": 64}, "coding": {"shards_per_group": 16}}
+    spec = prepare_model(tmp_path, function, arguments, loss_reduction="shard_mean", **sections)
+    reference = create_reference(spec)
+    reference = reference if isinstance(reference, Training) else Training(*reference)
+    model, dataset = reference.model, reference.dataset
+    compute_loss = reference.loss or model.compute_loss
+    for indices in np.split(np.array(draw_indices(spec, 1, len(dataset))), spec.shard_count):
+        inputs, labels = (reference.collate_fn or default_collate)([dataset[i] for i in indices])
+        (compute_loss(model(inputs), labels) / spec.shard_count).backward()
+    expected = torch.cat([item.grad.flatten() for item in model.parameters()])
+    assert sum_shard_gradients(spec, 1) == pytest.approx(expected.numpy(), rel=1e-4)
 
 
 def test_class_weights_of_later_steps_have_the_divisor_of_the_whole_batch(tmp_path):

@@ -289,7 +289,20 @@ def test_moving_average_of_a_statistic_is_carried(tmp_path, statistic):
 )  # fmt: skip
 @pytest.mark.filterwarnings("ignore:.*weight_norm")
 def test_caches_and_scratch_attributes_are_accepted(tmp_path, setup, always):
-    spec = prepare_script(tmp_path, setup, always=always)
+    assert_gradient_ignores_earlier_passes(prepare_script(tmp_path, setup, always=always))
+
+
+def test_cache_that_adds_the_index_within_a_shard_needs_a_declared_shard_mean(tmp_path):
+    setup = "self.register_buffer('ramp', torch.ones(0), persistent=False)"
+    always = "if len(self.ramp) < len(x): self.ramp = torch.arange(len(x))\n"
+    always += "x = x + self.ramp[:len(x), None]"
+    with pytest.raises(InputError, match=r"model\.loss_reduction"):
+        prepare_script(tmp_path, setup, always=always)
+    spec = prepare_script(tmp_path, setup, always=always, loss_reduction="shard_mean")
+    assert_gradient_ignores_earlier_passes(spec)
+
+
+def assert_gradient_ignores_earlier_passes(spec):
     used_task, new_task = load_task(spec), load_task(spec)
     weights = new_task.create_weights()
     used_task.evaluate(weights + 1)
