@@ -30,6 +30,7 @@ MIN_BUFFERED_SLICE_COUNT = 4
 # In units of the plan's slack: the wait for pushes beyond the cohort's deadline, and without one.
 GRACE_SLACKS, STALL_SLACKS, FETCH_SLACKS = 1.5, 10, 3
 MAX_BATCH_BYTES = 1 << 20  # Of one task of the "update" executor.
+MAX_PREFETCH_BYTES = 16 << 20  # Of the updates after the one that is being applied.
 
 
 @dataclass(eq=False)
@@ -70,6 +71,7 @@ class WeightStore:
         self._build: Build | None = None
         self._pushes: dict[str, OrderedDict[str, Buffer]] = {}  # By source and digest.
         self._applied: dict[str, Buffer] = {}  # The last update. A corrected one shares its slices.
+        self._prefetched: dict[str, Buffer | None] = {}  # None until the slice arrives.
         self._first_push_at = inf  # Since the last build.
         self._next_sync_at = -inf
 
@@ -148,9 +150,11 @@ class WeightStore:
                 self._revert_updates(logs)
             else:
                 self._apply_update(path[0], is_newest=len(path) == 1)
+                self._prefetch_updates(path[1:-1])
         elif snapshot and snapshot.snapshot_id in ancestors:
             self._snapshot = None
             self._versions.drop_all()
+            self._prefetch_updates(())
             self._download_snapshot(snapshot)
         elif now >= self._next_sync_at:
             self._next_sync_at = now + SYNC_TIMEOUT_SECONDS
@@ -168,6 +172,35 @@ class WeightStore:
         build.undo_log = log
         if not is_newest:  # Its pushes are over.
             self._fetch_missing(build)
+
+    def _prefetch_updates(self, updates: Sequence[UpdateManifest]) -> None:
+        """Requests that arrive together share a coordinator's check of the revocations."""
+        if not (updates or self._prefetched):
+            return
+        updates = updates[: MAX_PREFETCH_BYTES // self._update_size]
+        digests = [digest for update in updates for digest in split_digests(update.digests)]
+        missing = self._build.missing if self._build else {}
+        for digest in self._prefetched.keys() - {*digests, *missing}:
+            self._cancel_request(digest)
+        timeout = FETCH_SLACKS * self._plans[-1].slack_seconds
+        known_digests = set(missing).union(self._prefetched, *self._pushes.values())
+        for digest in digests:
+            if digest not in known_digests:
+                self._prefetched[digest] = None
+                accept = partial(self._accept_prefetched, digest)
+                self._fetcher.request_blob(digest, accept, timeout)
+        self._fetcher.handle_tick()
+
+    def _accept_prefetched(self, digest: str, data: Buffer | None) -> None:
+        self._prefetched.pop(digest, None)
+        if self._build and digest in self._build.missing:
+            self._accept_fetched(self._build, digest, data)
+        elif data is not None:
+            self._prefetched[digest] = data
+
+    def _cancel_request(self, digest: str) -> None:
+        self._prefetched.pop(digest, None)
+        self._fetcher.cancel_request(digest)
 
     def _revert_updates(self, logs: list[UndoLog]) -> None:
         source, weights = self.weights[logs[0].weights_id], self._versions.allocate_vector()
@@ -209,6 +242,9 @@ class WeightStore:
         build = Build(weights_id, weights, apply_blob, missing, count, Cohort(len(missing), now))
         self._build, self._first_push_at, blobs = build, min(self._first_push_at, now), {}
         blobs.update({digest: data for digest, data in self._applied.items() if digest in missing})
+        blobs.update(
+            {key: data for key, data in self._prefetched.items() if data and key in missing}
+        )
         self._applied = {}
         for source, pushes in list(self._pushes.items()):
             used = [digest for digest in pushes if digest in missing]
@@ -228,7 +264,7 @@ class WeightStore:
             if build.snapshot_id:
                 request = (SYNC_TIMEOUT_SECONDS, build.snapshot_id, indexes[0])
                 self._fetcher.request_blob(digest, accept, *request)
-            else:
+            elif digest not in self._prefetched:
                 self._fetcher.request_blob(digest, accept, timeout)
         self._fetcher.handle_tick()
 
@@ -244,14 +280,14 @@ class WeightStore:
 
     def _abort_build(self) -> None:
         for digest in self._build.missing if self._build else ():
-            self._fetcher.cancel_request(digest)
+            self._cancel_request(digest)
         self._build = None
 
     def _apply_blobs(self, build: Build, blobs: dict[str, Buffer]) -> None:
         batches: list[list[tuple[int, Buffer]]] = []
         size, now = MAX_BATCH_BYTES, self._environment.get_time()
         for digest, data in blobs.items():
-            self._fetcher.cancel_request(digest)
+            self._cancel_request(digest)
             build.cohort.record_finish(now)
             if size >= MAX_BATCH_BYTES:
                 batches, size = [*batches, []], 0
