@@ -102,7 +102,7 @@ def test_warm_start_masks_earlier_levels_and_scores_the_previous_model_without_t
 def test_discontinued_series_is_forecast_as_zero_in_a_table_of_offsets(tmp_path):
     flags = 1 * (np.random.default_rng(0).random((8, 86)) < 0.3)
     targets = 100 * np.arange(1, 9)[:, None] + 80 * flags
-    targets[7, 66:] = 0
+    targets[7, 72:] = 0
     rows = [
         (series, np.datetime64("2018-01") + t, y if t < 80 else "", flags[series, t])
         for (series, t), y in np.ndenumerate(targets)
