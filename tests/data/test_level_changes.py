@@ -77,7 +77,7 @@ def create_changing_spec(directory, day_count, **options):
 def compute_mean_forecasts(spec, directory):
     model, table, output = (directory / name for name in ("model", "table.csv", "forecast.csv"))
     export_model(spec, model, 20)
-    run_command("predict", model, "--data", table, "--output", output)
+    run_command("predict", model, "--data", table, "--output", output, "--no-fallback")
     forecasts = np.array([row["forecast"] for row in read_csv(output)], float)
     return forecasts.reshape(-1, spec.config.data.horizon).mean(axis=1)
 
