@@ -134,6 +134,9 @@ Without a bound, one lane with fixed weekdays of 6,405 generated ones was foreca
 changes followed these runs. A group needs the same least gain as a shared term, because the penalty alone
 gave an irrelevant price an effect. A fit has up to ten iterations, because five gave 525 for a factor of 300.
 
+On the withheld horizon of the four real tables with covariates, three have 0.97 to 0.99 times the WAPE of
+0.3.0. Daily ridership has 1.13 times, also without the mask of earlier levels. The cause is unknown.
+
 A large table's sample has a few windows of each series at most. Its series get one number for each term
 instead: the slope of their seasonal differences on those that the term predicts. That has a closed form, so
 all series can be read, which happens only if one of 16 sampled panels has a series that differs.

@@ -15,6 +15,11 @@ and were used for tuning. Each row adds one change, and has no fallback and no `
 | Mask the context before its last change of level | 0.40% | 25 |
 | Accept any change that covers half of the context; hierarchical effects | 0.32% | 4 |
 
+On the 72 unused seeds from 300, the final version has 0.26% of 46,624 series, with and without the
+fallback. Two are settled, one of them only with the fallback. Both are monthly lanes that ship in about
+half of the months, so their true median is unstable. The WAPE of the 17 public data sets is 0.99 to 1.02
+times that of 0.3.0, with a geometric mean of 0.998.
+
 ## The test
 
 The roots of the targets are a phase's mean, times a factor after a split. One backward pass gives the
