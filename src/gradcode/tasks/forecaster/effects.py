@@ -3,7 +3,7 @@
 Weight decay therefore cannot erase them (journal/design/covariate-effects.md).
 """
 
-from itertools import chain, starmap
+from itertools import chain
 from typing import Literal
 
 import numpy as np
@@ -73,19 +73,19 @@ class EffectTerm(Struct, frozen=True):
     def key(self) -> TermKey:
         return self.column, self.lag, self.moderator
 
-    def get_values(self, series: int, static_values: list[str]) -> tuple[float, ...]:
-        """Return the values of the series, or else of its category, or else the shared ones."""
-        values = self.values
+    def list_values(self, windows: Windows) -> list[tuple[float, ...]]:
+        """Return the values of each sample's series, else of its category, else the shared ones."""
+        values = [self.values] * len(windows.series)
         if self.category_values:
-            values = self.category_values.get(static_values[self.static_column], values)
-        return self.series_values.get(series, values)
+            texts = [row[self.static_column] for row in windows.static_values]
+            values = list(map(self.category_values.get, texts, values))
+        return list(map(self.series_values.get, windows.series.tolist(), values))
 
     def compute_values(self, windows: Windows) -> Float64Array:
         indices, fractions = self.locate_inputs(windows)
         if not (self.series_values or self.category_values):
             return interpolate_values(np.array(self.values), indices, fractions)
-        keys = zip(windows.series.tolist(), windows.static_values, strict=True)
-        values = np.fromiter(chain.from_iterable(starmap(self.get_values, keys)), np.float64)
+        values = np.fromiter(chain.from_iterable(self.list_values(windows)), np.float64)
         rows = np.arange(len(indices))
         return interpolate_values(values, indices + len(self.values) * rows[:, None], fractions)
 

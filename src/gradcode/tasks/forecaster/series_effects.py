@@ -71,10 +71,10 @@ def _find_series_effects(
         values = term.compute_values(windows)[:, :length]
         strengths, scores = _estimate_strengths(effects.form, targets, values, season_length)
         differs = (scores > MIN_SQUARED_Z_SCORE) & (np.abs(strengths - 1) > MIN_STRENGTH_DIFFERENCE)
+        prior_values = np.array(term.list_values(windows))
         for row in np.flatnonzero(differs).tolist():
             series = int(windows.series[row])
-            shared_values = np.array(term.get_values(series, windows.static_values[row]))
-            own_values = _scale_values(effects.form, shared_values, strengths[row])
+            own_values = _scale_values(effects.form, prior_values[row], strengths[row])
             results.append(_SeriesEffect(scores[row], index, series, tuple(own_values.tolist())))
     return results
 
