@@ -43,3 +43,19 @@ was often right; that case is refused.
 A first version turned off all of `closures.py` for new models. In a large table, lanes that stay open on shared
 holidays then had a WAPE of 1.08 on those days, against a limit of 0.3. The check of earlier contexts for that case
 concerns a shared factor, not a closure, and stays. The other rules remain only for jobs and exports of revision 4.
+
+## Rare flags
+
+A calendar alone left two errors in large tables. The table has 500 Poisson lanes, most near one shipment a day, and a
+holiday factor of 0.1. The figures are the forecast over the true mean for the 10 busiest lanes, over three seeds.
+
+| Version | Holidays | Weekends near them |
+| --- | --- | --- |
+| Calendar | 1.26 to 1.75 | 0.85 to 1.93 |
+| The flag is scaled by its range, not by its standard deviation | 1.34 to 1.70 | 0.84 to 1.36 |
+| Also a line search on all windows (not kept) | 0.98 to 1.31 | 0.90 to 1.40 |
+| Instead a line search on the busiest tenth | 0.93 to 1.34 | 0.80 to 1.37 |
+
+The fit gave 0.14 to 0.16 here but 0.05 on a similar table, so a search that only lowers the factor was the wrong
+remedy: sparse lanes do not identify it. Without the flag as a network input, the weekends were at 0.76 to 1.08, but the
+network of a large table needs the input to learn interactions.

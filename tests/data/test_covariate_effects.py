@@ -263,3 +263,13 @@ def test_factor_of_days_without_demand_is_bounded_away_from_zero(tmp_path):
     spec = create_table_spec(tmp_path, FLAGS, DEMAND * (1 - FLAGS))
     [term] = open_task(spec).features.covariate_effects.terms
     assert term.values[1] / term.values[0] == pytest.approx(0.001, rel=0.01)
+
+
+def test_rare_holiday_of_mostly_sparse_series_gets_its_factor_and_a_bounded_input(tmp_path):
+    holidays = np.broadcast_to(1 * (np.arange(SHAPE[1]) % 52 == 5), (416, SHAPE[1]))
+    means = 200 / np.arange(1, 417)[:, None] ** 0.85 * np.resize([1, 1, 1, 1, 1, 0.4, 0.1], 514)
+    targets = np.random.default_rng(0).poisson(means * (1 - 0.9 * holidays))
+    task = open_task(create_table_spec(tmp_path, holidays, targets))
+    ordinary_factor, holiday_factor = task.features.covariate_effects.terms[0].values
+    assert holiday_factor / ordinary_factor == pytest.approx(0.1, rel=0.3)
+    assert np.ptp(task.load_batch(1, 0).features[:, -HORIZON:]) == pytest.approx(1)

@@ -113,10 +113,17 @@ def _check_gaps(name: str, values: FloatArray) -> None:
         )
 
 
-def _find_closure_value(values: FloatArray, targets: FloatArray) -> float | None:
+def _list_flag_values(values: FloatArray) -> list[float]:
+    """Return the distinct values in increasing order if there are two, and otherwise none."""
     levels = [float(reduce(values, initial=np.nan)) for reduce in (np.fmin.reduce, np.fmax.reduce)]
     if not levels[0] < levels[1] or ((levels[0] < values) & (values < levels[1])).any():
-        return None
+        return []
+    return levels
+
+
+def _find_closure_value(
+    levels: list[float], values: FloatArray, targets: FloatArray
+) -> float | None:
     activities = [float(np.mean(targets[values == level] != 0)) for level in levels]
     is_closure = min(activities) < MAX_CLOSED_ACTIVITY * max(activities)
     return levels[np.argmin(activities)] if is_closure else None
@@ -142,8 +149,12 @@ def join_job_covariates(
         if column.default is not None or column.sources:
             moments = compute_moments(values[None])[:, 0].tolist()
             covariates[index] = fit_numeric_covariate(column.name, moments)
-        if config.open_column is UNSET:
-            columns[index] = replace(column, closure_value=_find_closure_value(values, targets))
+        if levels := _list_flag_values(values):
+            # Standardized, a rare flag is the network's largest input, and distorts other days.
+            covariates[index] = replace(covariates[index], deviation=levels[1] - levels[0])
+        if levels and config.open_column is UNSET:
+            closure_value = _find_closure_value(levels, values, targets)
+            columns[index] = replace(column, closure_value=closure_value)
     join = replace(join, columns=tuple(columns))
     joined = JoinedDataset(dataset, join, open_blob_reader(location))
     reader = WindowReader(joined, features.context_length, features.horizon)

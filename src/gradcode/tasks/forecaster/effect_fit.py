@@ -48,6 +48,7 @@ DISTANCE_PENALTY = 8
 # In scales. The errors after a change of level are larger, and must not decide a group's values.
 MAX_GROUP_ERROR = 20
 MIN_FACTOR = 1e-3  # Relative to the largest factor of its term.
+BUSY_FRACTION, REDUCTION_RATIOS = 0.1, (2, 1.4, 1.2, 1.1, 1.05)  # See _refit_reduction.
 MIN_INTERACTION_GAIN = 0.02
 MAX_INTERACTION_COUNT, TRIAL_COUNT = 4, 2  # TRIAL_COUNT candidates are fitted for each.
 NEGLIGIBLE_ERROR = 1e-3  # Of one target, in scales.
@@ -246,6 +247,8 @@ class _Regression:
         if self._features.has_seasonal_baseline:
             _, by_series = self._fit_groups(other_effects, term, self._windows.series)
             return replace(term, series_values=by_series)
+        if self._form == "factor" and len(term.knots) == 2:
+            term = self._refit_reduction(other_effects, term)
         # The sample of a large table has few targets of each series.
         best_gain, best_term = 0.0, term
         for column, covariate in enumerate(self._features.static_covariates):
@@ -256,6 +259,28 @@ class _Regression:
                     best_term = replace(term, static_column=column, category_values=by_category)
                     best_gain = gain
         return best_term
+
+    def _refit_reduction(self, other_effects: Float64Array, term: EffectTerm) -> EffectTerm:
+        """Fit the factor of a flag's rarer value on the busiest windows, if it is below half.
+
+        The median of a sparse series is 0 under any such factor, so its error cannot identify one.
+        """
+        indices, fractions = term.locate_inputs(self._windows)
+        values, knot = np.array(term.values), int(fractions.mean() < 0.5)
+        if 2 * values[knot] >= values[1 - knot]:
+            return term
+        weights = self._weights.max(axis=1)  # The reciprocals of the scales.
+        rows = np.flatnonzero(weights)
+        rows = rows[np.argsort(weights[rows], kind="stable")[: 1 + int(BUSY_FRACTION * len(rows))]]
+
+        def compute_error(candidate: Float64Array) -> float:
+            effects = other_effects * interpolate_values(candidate, indices, fractions)
+            return float(np.abs(self._compute_residuals(effects)[rows]).sum())
+
+        for ratio in REDUCTION_RATIOS:
+            ratios = np.where(np.arange(2) == knot, ratio, 1)
+            values = min([values, values * ratios, values / ratios], key=compute_error)
+        return replace(term, values=tuple(self._bound_values(values[None])[0].tolist()))
 
     def _fit_groups(
         self, other_effects: Float64Array, term: EffectTerm, labels: np.ndarray
