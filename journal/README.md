@@ -157,7 +157,6 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 ### Checks
 
 - [The schedule of CI](design/ci-schedule.md)
-- [Review of the tests that changed after 0.3.0](design/changed-tests.md)
 - [The deterministic simulation, and the bugs that it found](design/simulation.md)
 - [Adversaries that search for a forgery and for the slowest schedule](design/adversary.md)
 - [Fault files and tests on real processes](design/fault-tests.md)

@@ -1,10 +1,183 @@
-# Review of the tests that changed after 0.3.0
+# Changed tests and weaker promises
+
+The last commit reviewed is 0b3cc0c. The verdicts are those of a model that wrote none of the changes. They come from
+reading the diffs, except where a row gives a measurement.
+
+## Tests changed from 17e14fc to 47cc9fb
+
+No existing test got an `xfail` or `skip` mark, and CI lost no target. Of 760 test functions, 115 are gone by name. They
+were renamed or replaced, have a row below, or went with their mechanism: dispatchers, rounds, patches, repairs, error
+location, the audit deal, block sharing, subscriptions, signed sums and the leader's limit of candidates.
+[simulation.md](simulation.md), [final-check.md](final-check.md) and [X4](../bugs/tests/x4-negative-control.md) record most of
+them. Other changes are as strict or stricter.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `numerics/placement`: distinct hosts | Deleted without a record | **Restored** in `protocol/host_placement`. One case is an **expected failure**: a host with more workers than there are teams. |
+| `protocol/evidence`: refusal during a trace | Only a part that a spare part contradicts | **Restored** as an **expected failure**: a refusal ends the trace. |
+| `transport/openssl` | Deleted | **Restored** unchanged |
+| `protocol/stalls`: reconnecting worker | At most one recomputation. There was none: the leader ignored every report. | **Restored**: an assigned shard, and exactly one |
+| `protocol/adversary`: ten colluders | Seven attacks need not lie, and `framed_root` did not. | **Restored**: a lie or a correction; `framed_root` also runs with merged sums. |
+| The liveness timeout | Grows above 48 workers | **Restored** to 300 s for the forgery search. Still **weaker** in the other simulations. |
+| `protocol/{merges,collusion,recovery}` | No check of the relays' penalties, the count of copies, or the refusal's reason | **Restored** |
+| `protocol/{fleet_faults,random_schedules}` | 8 steps with colluders, not 10; 8 traces, not 12 | **Restored** |
+| `protocol/adversary`: unusable trace | Two corrections, not one | **Weaker**: the discarded child counts. The second must now belong to version 2. |
+| `protocol/fleet_faults`: slow update | Workers without weights may be left out. | **Weaker**, since teams are fixed at the plan: steps use as few as 72 of 160 workers, and are no slower. |
+| Lying relays; a withheld merge; a dispute that was never stored; one audit; one try of a coalition | No exclusion or penalty; 8 audits; 8 tries | **Weaker**, because the product is |
+| The simulation's checkers | P5 requires the exclusion by the job's end, not by the save. The adversary's checker reads the leader's disputes. | **Weaker.** A save now waits only for the stored dispute. |
+| `protocol/hostile_input`: floods | The quotas for early frames are patched down. | **Weaker**: the real ones, 8 and 16 MiB, are not reached. |
+| The default `Schedule` | 16 workers and the default audits, not 8 and one | Another workload. With the old one, 28 of 29 cases run from `protocol/recovery` pass; the other causes no correction. |
+| `protocol/random_schedules` | 100 seeds, not 200; no seed 800200 | As strict in CI, which runs 3,000. All 201 passed. |
+| `data/forecaster`: `int16`; `data/quality_gate` | A sum of 16 shards; a fixed learning rate for the bad model | **Weaker** for one shard's random error. Neither is a fault test. |
+
+## Tests changed since 47cc9fb
+
+No existing test got an `xfail` or `skip` mark, and no test file was deleted.
+[X4](../bugs/tests/x4-negative-control.md) covers the earlier changes of `cluster/test_collusion.py`.
+
+| Test | Change | Verdict | Justified by the product |
+| --- | --- | --- | --- |
+| `protocol/hostile_input`: flood | A longer warm-up, so the flood follows the trace | **Weaker; restored.** At 47cc9fb the trace was open throughout the flood. A second case now holds it open, with the original seed, counts and limit. | Partly. New messages shift the random frames, and one now ends the trace. That retains 204 kB once, against a limit of 150; the next floods retain 11 and 2. |
+| `protocol/evidence`: sum beyond the prime | Twice the bit budget | **Weaker; restored** for the version with the spike, in a second case | For the two later versions (W4) |
+| `cluster/merged_routing`: traffic | Compared in the simulation, with the same threshold | **Weaker.** Real processes must merge every slice, but nothing compares their bytes. Stricter for hosted relays. | No. The test depended on load (X7), so it was not restored. |
+| `numerics/error_bound`, `data/forecaster`, `data/branches` | `mixed` and `int16` run at revision 3; the default is `float32` | Same tolerances. **Weaker** for resumed `mixed` jobs, which the long runs of `error_bound` no longer cover. | Yes (W1) |
+| `pytorch/data_files`, `pytorch/train` | Files are listed; 4 refusal cases, not 8 | As strict: every unlisted file is refused | Yes (X1) |
+| `data/quality_gate` | One test replaces three | Stricter: every rejected model is still rejected | Yes (G2) |
+| `data/appends` | A changed file of the same name is refused | As strict: the same sums | Yes (A2) |
+| `data/export` | No blend at revision 4 | Stricter: both revisions | Yes (G19) |
+| `cli/moved_dataset` | The export succeeds, with the latest digest | As strict | Yes (V8) |
+| `protocol/budgets`: `bits_max` | Counts all attempts | As strict: the same tolerance | Yes (W4) |
+| `planning/plan` | Adds `fleet_delay_seconds` | As strict: the same equalities | Yes (R7) |
+| `deploy/nightly` | Does not turn the gate off | As strict | Yes (G1) |
+| `cli/enrollment`, `cli/queue`, `cli/resumed_precision`, `pytorch/numerics` | A new field, file name, default and region | As strict | Yes |
+| `cluster/{conftest,hosted_relays,join_test}`, `torch_jobs` | The run's lock and new child processes | As strict | Yes |
+| `planning/defaults`, `protocol/{resume,upgrade}`, `storage/replica_cluster`, `testing/history/nodes` | Signatures and mocks | As strict | Yes |
+| `storage/{process_history,replica_process,slow_links}`, `testing/history/{history,rows}` | A monotonic clock | As strict: the same limits | The tests were wrong (X8) |
+| `numerics/training`, `data/forecaster`: covariate | No drift for SGD; each seed, not the mean | Stricter | Not needed |
+| `cluster/liars`, `history/random_faults`, `storage/peers`, `pytorch/state`, `cli/report_of_faults`, `simulation/mutation`, `mock_store` | More cases or checks | Stricter | Not needed |
+| `.ci/run` | Caches bytecode | As strict | Not needed |
+| `history/planted_bugs`: `cache_ledger` | Caches only requests for the latest job | As strict: the checker must detect a narrower bug | Not needed |
+| `data/table_sources`: partition column and its alias | The default must raise; `"ds="` gives the same series | As strict | Yes (final-1) |
+| `protocol/evidence`, `protocol/hostile_input` | The restored cases of the first two rows | Stricter: the earlier cases remain | Not needed |
+| `protocol/job_manager`, `data/repeated_rows` | Setup moved to `create_manager`; a parameter whose default changes nothing | As strict | Not needed |
+| `data/outliers`, `storage/local_failures` | More cases or checks | Stricter | Not needed |
+| `protocol/evidence`: stale note | The readmission has a `saved_version`; a second case | Stricter | Yes (K9) |
+| `data/{outliers,table_sources}`, `pytorch/task` | New tests; the expected failure has a known issue. | Stricter | Not needed |
+
+## Tests changed from 978acaa to 50abf7c
+
+No test that passed at 978acaa got an `xfail` or `skip` mark, no seed changed, and neither did `.ci`, the `Makefile` or
+`gradcode.testing`. The longer timeouts, slower shards and resubmission of be719d6, a179c8c and 2373433 were undone. The
+old short tests of eleven changed files were run on the new code: 16 of 170 failed, each as a former expected failure or
+for a reason below.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `cli/offline_reads`: rolled back | The torn write empties the commit count. | **Weaker; restored** in `cli/commit_count`. A real torn write leaves the previous count. A product that refused it passed the file's WAL tests, and fails the new one. |
+| `storage/restored_revocations`, an expected failure | Deleted, although its known issue remains | **Restored** for coordinators that have lost their copies (K3) |
+| `history/random_faults`: hosted relays | A relay lies too, after a run without a correction (ci-5) | Another workload. The test was wrong, but is now **weaker**: the relay alone satisfies "a correction". `cluster/merged_routing` now has a wrong message without a lying relay or a spare: 2 corrections in each of 10 runs. |
+| `cluster/relays`: download | Up to five workers join until the relay dies. | **Weaker**: the first need not use the relay. The same assertions on the interrupted download. It retries its precondition and does not force it. |
+| `cluster/join_test`: readmission | The liar lies until its restart, not in three steps. | As strict for the readmission. `protocol/collusion` covers a single lie. |
+| `history/command_line` | The liar's file may be truncated. | **Weaker** only in an implicit limit on the time of the exclusion, which the checker's P5 still bounds |
+| `benchmarks/peers`: torchft | The run lasts until the rank has rejoined. | **Weaker** for torchft's time to rejoin; it tests no promise of gradcode. |
+| `history/attacks`, `history/planted_bugs`, `cluster/membership`, `cluster/liars` | They force or await their preconditions (ci-3, ci-5, ci-6). | As strict |
+| `cluster/cluster_fixtures`, `history/partitions` | A prefix of the probation's reason | As strict: the one reason became three. |
+| `protocol/job_manager`, `cli/{job_index,revocation}` | A new term after a resignation (Z3); fixtures | As strict |
+| `data/export`, `pytorch/state` | Zero rows for new series (H13); one more region | As strict |
+| `data/{commits,append_conventions,repeated_rows}`, `deploy/deploy_files` | Expected failures were rewritten and pass. | As strict. The old ones presumed a winner, a dataset's age, a message or a unit. |
+| `cli/offline_reads`, `data/{outliers,repeated_rows,store_faults}`, `pytorch/{batch_gradient,same_model}`, `storage/retention_policy`, `transport/open_credentials` | An expected failure became a passing case and a narrower expected failure. | Stricter; each has a known issue. |
+| `protocol/{bad_machines,open_bugs}`, `storage/replica`, `cli/standby` | Fewer corrections, no marks, more assertions | Stricter |
+| `pytorch/batch_gradient`: WAPE, RMSE, Dice, a skipped call | Passed with pooled losses, which were undone together with their own tests | **Expected failures**, as WAPE was at 978acaa (Y11, torch2-2) |
+| `protocol/relay_faults`: only relay | Passed with a fix that was undone | An **expected failure**, with the assertion of 978acaa (H8, security2-7) |
+| `transport/restored_authority`: ranks | A worker may get a lower rank than before the restore. | As strict for the limit: at most N keys have a rank up to N (security2-5). |
+| Others | Reserved ports, signatures and mocks | As strict |
+
+Of the new tests, `pytorch/job_isolation` runs only with `GRADCODE_ISOLATION_TEST=1`, so not in CI. `transport/openssl`
+repeats a race 100 times, and can miss its bug but not fail without it. Only the expected failure
+`test_recomputation_whose_read_blocks_returns` asserts a duration, 15 s, and load cannot change its outcome. Every new
+expected failure has a known issue.
+
+## Tests changed from 50abf7c to bf9d342
+
+No test that passed at 50abf7c got an `xfail` or `skip` mark. No fault test has another seed, limit, timing or workload,
+and the `Makefile` is unchanged. Nothing had to be restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `history/random_faults`, and `history/partitions` through it | A logged wrong sum may replace a saved count of corrections (ci-11). | The test was wrong. As strict for the promises, and only a correction gives that offense. **Weaker** for the saved count, which `history/attacks`, `cluster/relays` and `cluster/merged_routing` still require. |
+| `cli/retention` | The new job's blobs need not be deleted (ci-9). | The test was wrong. As strict for every other blob, with the same timeout |
+| `benchmarks/peers` | One kill and one failure, not `exitcode: -9` (ci-10) | The test was wrong. As strict: the kill is counted where it is sent. |
+| `.ci/run` | The simulations run beside the short tests, at the lowest priority, and the long tests run last. | As strict: the same six targets and seeds, and each failure sets the exit status. The simulations have no real timeout. |
+| `conftest` | `history` is collected first. | As strict: a stable sort, equal in every process |
+| `cli/enrollment` | A failed enrollment uses up no key generation. | As strict: the old value was bug ops3-3. |
+| `pytorch/task_process`: blocked read | The product's timeout is set to 0.5 s, and the test's limit of 15 s is gone. | It was an expected failure. Stricter for the term's end and the next shard; **weaker** in that no duration is asserted. The default timeout is 30 s. |
+| `protocol/budgets` | Patches `MAX_CACHED_BYTES`, since `MAX_SUPPLIED_BYTES` is gone | The same assertions, and a case with failovers. The old code ignores that patch, so a new test bounds the cache. |
+| `protocol/relay_faults`: only relay | The relay need not get probation. | The assertion of 978acaa; still an expected failure |
+| `deploy/nightly_stages`: early stopping | The scripted job has validations, and a second case is held. | Stricter |
+| `cli/revoked_identities`: replaced key | Waits for the three copies before the kill | It was an expected failure. A follower's copy is documented to lag. |
+| `data/branches`, `protocol/{evidence,host_placement}`, `pytorch/{batch_gradient,same_model}`, `transport/{open_credentials,restored_authority}` | Expected failures pass, with the same inputs and assertions. One moved to `transport/node_authorization`. | Stricter. That of `host_placement` is an expected failure again; see below. |
+| `storage/compaction`: no dataset | Awaits the restore, which now moves to the background after 5 s | As strict: the same assertion |
+| `testing/injector` | A restart that fails after the stop is no error (ci-12). | As strict: a failure before the stop is still raised. |
+| `cli/{concurrent_operators,revocation}` | More cases or checks | Stricter |
+| `protocol/job_manager`, `transport/sessions` | Mocks | As strict |
+
+The new tests were read for durations, races, ports and order. None asserts an upper limit on a duration, and their
+servers use reserved or ephemeral ports. `pytorch/data_files` needed a dataset scan that a pause of 3 s could cancel, and
+now gives it no timeout. Other PyTorch tests keep the default scan timeout; since de8cb1d, one pause cannot cancel a scan.
+
+## Tests changed from bf9d342 to 8cdc534
+
+Two cases that passed at bf9d342 became expected failures. No test was deleted or skipped, no fault test has another
+seed, limit, timing or workload, and `.ci` and the `Makefile` are unchanged.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `protocol/host_placement`: nine of 16 workers on one host | The case of distinct hosts and the `trusted` case of the host's loss passed with a fix that was undone ([protocol4-1](../bugs/protocol/protocol4-1-group-shrinks-to-one-team.md)). | **Weaker**, because the product is: strict **expected failures** with the same inputs and assertions ([review2-1](../bugs/protocol/review2-1-team-shares-a-host.md)). The `audits` case has no mark, and two new tests cover the fix's regression. |
+| `deploy/nightly_stages`: finished job that cannot be resumed | The comparison of settings moved to `submit --verify-only`, whose status the test scripts. `seed` replaces `training.seed`. | The test was wrong: it passed because that key is unknown. **Weaker** in that it runs no real comparison, and stricter for the arguments. `cli/concurrent_operators` runs the real one on a stopped job, with a changed seed and changed data. |
+| `deploy/nightly_stages`: `ScriptedNights` | Records verifications apart from submissions; they succeed by default. | As strict: the same assertions on submissions |
+| `pytorch/data_files`: missing file | The scan timeout is infinite, not 60 s. | As strict for the refusal, and the case with 0 remains. `pytorch/dataset_scan` tests the timeout with a simulated clock. |
+| Others | New tests, and the imports and models that they need | Stricter |
+
+The new tests were read for durations, races, ports and order. The only upper limits on a duration, in
+`protocol/host_placement` and `pytorch/dataset_scan`, use simulated time. Every new expected failure is strict and names
+its exception. Those of `protocol/bad_machines` and `protocol/budgets` are the open bugs
+[H12a](../bugs/protocol/h12a-outage-penalizes-workers.md) and [protocol4-2](../bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md),
+and those in `data/` and `pytorch/` each have a known issue.
+
+## Promises that are weaker than at 17e14fc
+
+The comparison covers `guarantees.md`, `security.md`, `storage.md` and `retention.md` in `docs/`.
+
+| Promise at 17e14fc | Now | Since |
+| --- | --- | --- |
+| The error bound holds against float64 for `mixed`, `float32` and 0.1.0 jobs. | A resumed job of an earlier release can exceed it (W1). | After 47cc9fb |
+| A contradiction survives the leader's crash, unless that comes within two writes and no other node has both statements. | It survives only once the dispute is durable. | 47cc9fb; reworded after it |
+| A PyTorch liar that claims another machine is removed from the job durably. | Until the next submission (H5) | After 47cc9fb |
+| An exception fails the job if workers and the leader have it. | Also in a shard that only the leader can verify | After 47cc9fb |
+| Delays within timeouts cost at most 1.35 times, or 1.8 at 4.5 bits; no known attack exceeds 1.5. | The first two figures are gone. The third holds only at the default budget (H8). | 47cc9fb; the third after it |
+| A relay that signs a wrong sum is excluded. | No relay is excluded. It costs each leader one correction every 10 minutes, and an honest root can be penalized for its child. | 47cc9fb |
+| A wrong statement that reaches a check excludes its signer, even after a refusal or failover. | Not a wrong part or false error report whose attempt ends before its check | 47cc9fb |
+| Up to `s` stragglers never stall a step. | More than `coding.spare_senders` (1) of a bundle, in mid-upload, cost one hedge. Spent budgets make the leader compute, and a budget below two messages can get honest senders probation (protocol4-2). | 47cc9fb; the probation stated after bf9d342 |
+| A site's only relay can slow steps. | It can also get honest workers probation (H8). | After 47cc9fb |
+| A handover for steal time uses a window of 5 s. | 60 s | 47cc9fb |
+| The times in `storage.md` describe the release. | They describe builds before 47cc9fb. | After 47cc9fb |
+| Every session has certificates on both sides. | Not enrollment or the status page; a correction of the text | After 47cc9fb |
+| A bulk connection has a random single-use key, and a connection has one pending payload. | The key is derived from the session, and single use is not stated. Pending bytes are limited by identity. | 47cc9fb |
+| An empty replica recovers from both peers; `--accept-data-loss` is enough after a restore. | Recovery also waits on a lost blob or two contradicting logs. A restored cluster serves no operator until the authority has restored the revocations. | After 47cc9fb |
+| Coordinators enforce `revoke`. | A relay that is cut off still serves its cache to a revoked worker (H11); a correction of the text | After 978acaa |
+| A revocation lasts for good, and a token admits its count. | A restore lifts a revocation of which every copy is lost (K3). A restored `authority/` lacks a withdrawal that no merge has followed (ops2-1). Corrections of the text | After 978acaa |
+| A worker needs only the leader. | It needs two coordinators to join (H11), or to exit for an earlier exclusion (ops2-7). | After 978acaa |
+| `jobs` lists the exportable versions. | A corrupt payload counts until its coordinator has read it (Z4); a correction of the text | After 978acaa |
+
+Since 978acaa, a lying relay loses its duty under every leader until the next submission.
+
+## Changes after 0.3.0
 
 A fix can pass because its test became weaker. A model that wrote none of the fixes therefore read
 each change of an existing test since f0fd671, except import moves. A test of a guess may be deleted
 if its input is now tested as refused, and as correct with the declaration.
 
-## Weaker, and restored
+### Weaker, and restored
 
 | Tests | What was lost | Now |
 | --- | --- | --- |
@@ -13,7 +186,7 @@ if its input is now tested as refused, and as correct with the declaration.
 | `pytorch/test_state.py` | A model that adds a sample's index within its shard was replaced by one that does not. | The original is tested as refused and as declared. |
 | `data/test_http_tables.py` | The test that no password reaches another origin was deleted with the crawler. | It covers lists of URLs. |
 
-## Weaker, and not restored
+### Weaker, and not restored
 
 - `test_series_that_was_never_open_has_no_level` expects 0 on open days. 0.3.0 forecast about 100, the
   level at which other series had reopened. `docs/covariates.md` states the new rule.
@@ -21,7 +194,7 @@ if its input is now tested as refused, and as correct with the declaration.
   with a sliding window, and both are now rejected, because a night has one `data.overlap` rule. Two
   other nights still add late rows while a process is killed.
 
-## Fault tests
+### Fault tests
 
 No limit, timing or seed was relaxed.
 
@@ -33,9 +206,9 @@ No limit, timing or seed was relaxed.
 | `deploy/test_maintenance.py`, `compatibility/test_stored_state.py` | A resumed `mixed` job has the released digests up to its switch to float32, and the whole job replays. Float32 jobs still compare every digest. |
 | `storage/test_control_log.py` | A limit of 70 bytes per enrollment became one of two records. The typed records take 94 bytes without signatures; the growth is still linear. |
 | `protocol/test_control_size.py` | Revoked names no longer count toward the entry's limit. `storage/test_control_log.py` stores 17,000 and recovers them on an empty disk. |
-| `simulation/` | Gradient metadata uses new seeds, from 1,000,000 on. CI runs 30 of them, and none with the adversary. |
+| `simulation/` | Gradient metadata uses new seeds, from 1,000,000 on. CI runs 30 of them, and 10 with the adversary. |
 
-## Guesses that became declarations
+### Guesses that became declarations
 
 | Deleted or changed | Replacement |
 | --- | --- |
@@ -46,7 +219,7 @@ No limit, timing or seed was relaxed.
 | Appends to sums of format 1 | They are tested as refused, with an unchanged dataset. |
 | Estimated loss divisors | Tolerances fell from as much as 0.2 to 1e-3 or 1e-4. |
 
-## CI and the documented promises
+### CI and the documented promises
 
 `.ci/run` runs every earlier target. `test-realtime` and `test-compute` partition the long tests. The
 script exits 0 only if all nine stages have reported a pass, so a killed stage fails it too.
