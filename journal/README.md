@@ -654,3 +654,4 @@ Some of these are fixed in part.
 - [S4: an old join test set the timeouts of a new leader](bugs/protocol/s4-old-join-test-delays-failover.md)
 - [S5: a replaced site stayed in the groups of other sites](bugs/protocol/s5-replaced-site-stays-remote.md)
 - [S14: a worker that never finished a shard was shown as active](bugs/monitoring/s14-abandoned-shards-hide-slow-worker.md)
+- [stall-1: an attempt waited for workers that had all left](bugs/protocol/stall-1-attempt-waits-for-departed-workers.md)

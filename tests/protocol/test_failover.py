@@ -16,6 +16,7 @@ from protocol.protocol_fixtures import (
     list_events,
     record_frames,
     run_schedule,
+    run_until_planned,
     select_frames,
 )
 from simulation.cluster import Simulation
@@ -101,4 +102,17 @@ def test_a_new_leader_ignores_the_times_of_old_join_tests():
         simulation.inject_fault(Fault("withhold", 0, "plan", (name,), 2.0, message_type="Term"))
     simulation.run_until_saved(9)
     assert simulation.clock.now - started_at < 10
+    finish_simulation(simulation)
+
+
+def test_an_attempt_whose_workers_have_all_left_waits_for_no_timeout():
+    schedule = replace(ONE_GROUP, step_count=8)
+    simulation = Simulation(schedule)
+    run_until_planned(simulation, 4)
+    for _ in range(15):
+        simulation.leader.core.fleet.timings.step.add_sample(60.0)
+    simulation.inject_fault(Fault("drain", 0, "plan", tuple(schedule.worker_names)))
+    started_at = simulation.clock.now
+    simulation.run_until_saved(4)
+    assert simulation.clock.now - started_at < 60
     finish_simulation(simulation)

@@ -263,6 +263,10 @@ class Pipeline:
 
     def _handle_stall(self, step: Step, now: float) -> None:
         history, outage = self._histories[step.version], self._services.recomputer.outage
+        has_workers = any(member.is_connected for member in step.attempt.members.values())
+        if step.is_blocked() and not (has_workers or step.candidate):
+            self._refuse_step(step, "all of its workers have left")
+            return
         stall_count = step.count_stalls(now)
         if store_error := outage or step.verifier.worker_outage:
             self.wait_reason = describe_outage(store_error)
