@@ -9,15 +9,15 @@ One file for each design decision: the problem, the options with their numbers, 
 
 [data-plane.md](design/data-plane.md) has the evidence and the list of fixes to try.
 
-- 480 machines take 3.6 s a step at best and 5.3 s with faults, against goals of 2.5 and 4.3 s. The 2-bit
-  update and every later fix have not run at that size. Colluders and the leader's power loss
-  have not either, nor has a peer.
+- On release 0.3.0, 480 machines took 2.65 s a step with three signers, and 48 took 3.37 s with eleven, against goals
+  of 2.5 s, and 4.3 s with faults. Eleven signers have not run on 480 in float32. Colluders and the leader's
+  power loss have not run at that size, nor has a peer.
 - On 48 machines a worker peaks at 3.9 GB, and at 4.2 GB (goal 4) after a failover and ten exclusions
   ([worker-memory.md](design/worker-memory.md)).
 - On 48 machines ten colluders cost 2.2 median steps (goal 2). The leader's loss cost 3.6 and then 2.6 (goal 3).
 - The passes of the model overlap neither the download nor the upload.
-- 480 one-core machines with 4M parameters have not run on this data plane, and will probably miss 0.3 s a
-  step: one event loop handles 5,000 frames in each. Churn and slow links have run only on 48 such machines.
+- With 4M parameters, 480 four-core machines take 0.76 s a step (goal 0.3): one event loop handles 4,600
+  frames in each. Churn and slow links have run only on 48 one-core machines.
 - A leader with a slow disk hands over after 11 s (goal 10).
 - `gradcode plan` is fitted to three runs, one of them at 477 workers, and no other has checked it. Small
   models have no calibration.

@@ -187,7 +187,7 @@ in place of 5.31, and the one after it no sooner. Detection (2.3 s) and the seco
 
 ## 48 one-core machines, 4M parameters
 
-[docs/performance.md](../../docs/performance.md) has the figures, which precede the section above. In seconds
+[figures-mixed-precision.md](figures-mixed-precision.md) has the figures, which precede the section above. In seconds
 from the plan, the median worker had the update at 0.02 and its shard at 0.06, the last relay its sum
 at 0.14, and the next plan left at 0.19. Workers were 67% busy. The two runs cost 9 core-hours.
 
