@@ -174,27 +174,21 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Tuning the peers](design/peer-tuning.md)
 - [A peer that reduces over many flows](design/multi-flow-peer.md)
 - [The published figures of commit 17e14fc](design/figures-17e14fc.md)
+- [The published figures of the mixed precision](design/figures-mixed-precision.md)
 
 ## Bugs
 
 ### Open
 
-Some of these are fixed in part.
+The [known issues](../docs/known-issues.md) describe these for users. An inherent limit is instead on the page of
+the manual that it concerns.
 
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
 - [clients4-8: one slow validation batch makes the leader resign (open)](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
-- [clients-17: a lane that reopened was forecast as zero](bugs/forecaster/clients-17-reopened-lane-is-forecast-as-zero.md)
-- [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
-- [data2-3: lanes with absent rows lost their covariates, also in the previous model](bugs/forecaster/data2-3-closed-weekday-hides-covariates.md)
-- [effect-1: zeros before a lane's launch lower its factor for a peak season](bugs/forecaster/effect-1-zeros-before-launch-lower-seasonal-factor.md)
-- [forecast4-4: a large table applied a sparse column's factor to unaffected lanes](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
-- [F5: a lane got its own factor for a covariate that never varied in its history](bugs/forecaster/f5-own-factor-of-a-constant-covariate.md)
-- [F7: a forecast ignored a launch or a discontinuation](bugs/forecaster/f7-forecast-ignores-recent-level.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bugs/protocol/h5-lies-without-exclusion.md)
-- [H6: three suspicions about the error bound](bugs/protocol/h6-limits-of-the-bound.md)
 - [H8: faults that slow every step (open in part)](bugs/protocol/h8-suspected-slowdowns.md)
 - [H11: suspicions about credentials (open in part)](bugs/protocol/h11-credential-suspicions.md)
 - [H12a: an outage penalizes workers if the leader has cached their batch (open)](bugs/protocol/h12a-outage-penalizes-workers.md)
@@ -206,35 +200,20 @@ Some of these are fixed in part.
 - [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bugs/protocol/protocol-1-dispute-with-pruned-parent.md)
 - [R7: plan said that the 200M job fits into six hours (open in part)](bugs/jobs/r7-plan-promises-six-hours.md)
-- [recheck-core-4: a flipped bit in the WAL shortened an offline history](bugs/jobs/recheck-core-4-wal-bit-flip-exports-older-version.md)
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [review2-1: a shard's first copies can share a host (open in part)](bugs/protocol/review2-1-team-shares-a-host.md)
-- [torch2-2: two calls of one weighted loss shared a divisor (open in part)](bugs/pytorch/torch2-2-shared-class-weights-misweigh-heads.md)
-- [torch2-3: the trial gave no pool to two losses that need one (open)](bugs/pytorch/torch2-3-trial-misses-pooled-loss.md)
-- [security2-1: a restored authority did not reach a leader that had moved (open in part)](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
+- [S3: a firewall between the workers blocked the first version (open in part)](bugs/protocol/s3-firewall-between-workers.md)
+- [S13: the status page does not name a late relay (open)](bugs/monitoring/s13-late-relay-is-not-named.md)
+- [S16: a save came 22 s after an election (open)](bugs/storage/s16-late-save-after-power-loss.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
-- [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
-- [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
-- [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
-- [V7: a stopped run showed a version that was on one disk](bugs/storage/v7-offline-read-shows-unsaved-version.md)
-- [V8: a saved model could not be exported without its dataset (open in part)](bugs/storage/v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
-- [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)
-- [W1: saved gradients exceeded their bound](bugs/protocol/w1-gradient-exceeds-bound.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
-- [Y12: a resume accepted a changed data file (open in part)](bugs/pytorch/y12-resume-accepts-changed-data.md)
-- [Z1: a 403 for provenance.json drops a warm start's exclusions](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
-- [E2: a truncated PUT empties the pointer or a committed blob](bugs/data/e2-truncated-put-empties-object.md)
-- [E4: concurrent appends lose rows if the commit's condition is dropped](bugs/data/e4-dropped-commit-condition.md)
-- [E5: a prune expands wildcards](bugs/data/e5-prune-expands-wildcards.md)
-- [Y12: a resume accepted a changed data file](bugs/pytorch/y12-resume-accepts-changed-data.md)
-- [Z1: a 403 for provenance.json drops a warm start's exclusions (open in part)](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
-- [F1, F2, F3, F6: gaps in a future column gave wrong forecasts](bugs/forecaster/f1-gaps-in-future-columns.md)
-- [F9: the gate passes grossly wrong series](bugs/forecaster/f9-gate-averages-over-series.md)
 - [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
 
 ### Fixed or refuted
+
+#### Data
 
 - [A1: an append with a lower UTC offset moved the history](bugs/data/a1-new-utc-offset-moves-history.md)
 - [A2: a month-to-date file was summed again each night; partial copies under a new name](bugs/data/a2-grown-file-is-summed-again.md)
@@ -256,131 +235,27 @@ Some of these are fixed in part.
 - [A18: partitions that link to one file were read once](bugs/data/a18-linked-partitions-are-dropped.md)
 - [A19: data rows above the header were dropped](bugs/data/a19-rows-above-header.md)
 - [A20: a corrupt xz stream dropped the later rows](bugs/data/a20-corrupt-xz-stream.md)
-- [A21: daily rows of two time zones got an interval of 3 hours](bugs/forecaster/a21-daily-rows-get-hours.md)
-- [A22: an incomplete quarter of fortnightly rows counted as whole](bugs/forecaster/a22-incomplete-quarter-is-kept.md)
 - [A23: concurrent `--write` stages deleted each other's blobs](bugs/data/a23-writes-delete-shared-blobs.md)
-- [B1: a worker with two keys got every honest worker excluded](bugs/protocol/b1-second-key-excludes-honest-workers.md)
-- [B2: two relays got an honest root excluded](bugs/protocol/b2-replacement-frames-root.md)
-- [B3: a revoked worker stopped all saves](bugs/security/b3-revoked-worker-floods.md)
-- [B4: one relay kept a job from ending](bugs/protocol/b4-stale-traces-block-the-end.md)
-- [B5: false reports of an outage stalled the job](bugs/protocol/b5-false-outage-reports.md)
-- [B6: two relays slowed every step without a penalty](bugs/protocol/b6-penalty-evasion.md)
-- [B7: a machine sent five times the reported bits](bugs/protocol/b7-relay-bits-are-not-counted.md)
-- [B8: one default token gave enough votes to forge a step](bugs/security/b8-default-token-gives-eleven-votes.md)
-- [B9: a worker got the dataset's password before its join test](bugs/security/b9-password-before-join-test.md)
-- [B10: a store's password was logged](bugs/security/b10-password-in-retry-log.md)
-- [B11: peers' bytes reached C through private bindings](bugs/protocol/b11-private-bindings.md)
-- [B12: a connection never updated its key](bugs/protocol/b12-no-rekeying.md)
-- [C1: export deleted every other file of its directory](bugs/jobs/c1-export-deletes-other-files.md)
-- [C2: train deleted an existing credentials directory](bugs/security/c2-train-deletes-credentials.md)
-- [C2b: `init` and `enroll` overwrote another identity's key](bugs/security/c2b-init-overwrites-credentials.md)
-- [C3: jobs showed an older version](bugs/jobs/c3-job-list-goes-back.md)
-- [C4: a repeated request took effect twice](bugs/jobs/c4-repeated-write.md)
-- [C5: a wait shipped a job that a resume had shortened](bugs/jobs/c5-wait-ships-shortened-job.md)
-- [C6: an export to a path with :: overwrote another export](bugs/jobs/c6-double-colon-path.md)
-- [C7: a refused resume destroyed the earlier results](bugs/jobs/c7-refused-resume-destroys-results.md)
-- [C8: export hung on one frozen coordinator](bugs/jobs/c8-export-hangs-on-frozen-coordinator.md)
-- [C9: a coordinator without a quorum denied a stored blob](bugs/storage/c9-minority-denies-blob.md)
-- [C10: one coordinator's disk decided for all three](bugs/storage/c10-one-disk-decides.md)
-- [C11: deleting the latest job hid the earlier ones](bugs/jobs/c11-deletion-hides-earlier-jobs.md)
-- [C12: a resume that raced a deletion ran the deleted job](bugs/jobs/c12-resume-runs-deleted-job.md)
-- [C13: a wait never returned once its job was deleted](bugs/jobs/c13-wait-hangs-after-deletion.md)
-- [C14: stop and the deadline waited for the load of a job](bugs/protocol/c14-stop-blocked-by-load.md)
-- [C15: an error above 1 MiB never failed the job](bugs/protocol/c15-long-error-never-fails-job.md)
-- [C16: an export was written after the deadline](bugs/jobs/c16-late-export.md)
-- [C17: a job that ended during a recovery got no verdict](bugs/jobs/c17-verdict-missing.md)
-- [C18: a waiting client missed a leader at a new address](bugs/jobs/c18-wait-misses-moved-leader.md)
-- [C19: submit reported an outage while the leader loaded the job](bugs/jobs/c19-submit-times-out-on-slow-load.md)
-- [C20: a run that lost two coordinators had no summary](bugs/jobs/c20-failed-run-has-no-summary.md)
-- [C21: a closed standard output made the report contradict the summary](bugs/jobs/c21-closed-output-contradicts-summary.md)
-- [ci-1: a planted bug sometimes broke a second promise](bugs/tests/ci-1-planted-bug-breaks-two-promises.md)
-- [ci-3: a follower that joined late got slices that it could not build, and then probation](bugs/tests/ci-3-late-follower-gets-probation.md)
-- [ci-4: a report omitted a worker that had died with the leader](bugs/tests/ci-4-report-omits-a-worker-that-died-with-the-leader.md)
-- [ci-5: tests depended on a race or on an unreserved port](bugs/tests/ci-5-tests-that-hoped-for-a-race.md)
-- [ci-7: a worker was called slow before it could report the store](bugs/tests/ci-7-worker-called-slow-before-its-store-report.md)
-- [ci-8: the leader corrected an attempt whose parent was wrong](bugs/tests/ci-8-correction-on-a-wrong-parent.md)
-- [ci-9: the retention test waited for the deletion of a running job's input](bugs/tests/ci-9-retention-test-shared-input.md)
-- [ci-10: the peers' test expected torchrun to name the killed rank](bugs/tests/ci-10-torchrun-names-another-rank.md)
-- [ci-11: a fault test expected a saved version to count a correction](bugs/tests/ci-11-correction-count-lost-with-the-leader.md)
-- [ci-12: the fault injector restarted a node of a closed cluster](bugs/tests/ci-12-restart-overlaps-the-end-of-a-run.md)
-- [ci-13: a test read a snapshot that the repair had just deleted](bugs/tests/ci-13-test-reads-a-snapshot-that-a-repair-deletes.md)
-- [CI: an append to a sum dataset raised `OverflowError` with NumPy 2.0.0](bugs/tests/ci-append-overflows-in-oldest-numpy.md)
-- [clients2-1: predict used the untrained parameters of the loss module](bugs/pytorch/clients2-1-predict-ignores-trained-loss-module.md)
 - [clients2-2: a prune that stalled for 60 s deleted the blobs of a later append](bugs/data/clients2-2-stalled-prune-deletes-later-blobs.md)
 - [clients2-3: `predict` misdated the training table by a week](bugs/data/clients2-3-predict-ignores-week-format.md)
-- [clients2-4: predict did not run a PyTorch export as training does](bugs/pytorch/clients2-4-predict-fails-for-model-that-returns-loss.md)
-- [clients2-5: a table of shipments with a future column was forecast at 3 times its demand](bugs/forecaster/clients2-5-absent-covariate-reveals-zero-target.md)
-- [clients2-6: four kinds of table lost, merged or doubled rows](bugs/jobs/clients2-6-table-readers-drop-or-merge-rows.md)
 - [clients2-7: `predict` read a prepared dataset without the model's `data.missing`](bugs/data/clients2-7-predict-ignores-missing-rule.md)
-- [clients2-8: an interrupted export displaced the other files of its directory for good](bugs/jobs/clients2-8-interrupted-export-displaces-other-files.md)
-- [clients2-9: a job trained on a cache file that an earlier job had left on the nodes](bugs/pytorch/clients2-9-job-reads-file-of-earlier-job.md)
-- [clients2-10: `train` and `prepare` overwrote another program's dataset.json](bugs/jobs/clients2-10-train-overwrites-dataset-json.md)
-- [clients2-11: with loss=None, the gate scored a forecast that had seen its targets](bugs/pytorch/clients2-11-gate-gives-targets-to-model.md)
 - [clients3-1: a file that grew by the rows of other appended files was summed twice](bugs/data/clients3-1-grown-file-adds-merged-rows-twice.md)
-- [clients3-2: a large event revived discontinued lanes](bugs/forecaster/clients3-2-large-event-revives-discontinued-lane.md)
-- [clients3-3: hourly lanes without Sunday rows lost their covariates](bugs/forecaster/clients3-3-hourly-closed-weekday-hides-covariate.md)
 - [clients3-4: over HTTP, removed rows were read, and a file with two links was read twice](bugs/data/clients3-4-http-table-is-read-twice.md)
-- [clients3-5: the gate scored the previous model with the new job's effects](bugs/forecaster/clients3-5-gate-scores-previous-model-without-effects.md)
-- [clients3-6: one shipment during a closure made the forecast zero](bugs/forecaster/clients3-6-shipment-during-closure-forecasts-zero.md)
-- [clients3-7: rows on some days of each month gave a wrong last quarter](bugs/forecaster/clients3-7-staggered-rows-misjudge-last-quarter.md)
-- [clients4-1: a class-weighted loss of each sample got the dataset's divisor](bugs/pytorch/clients4-1-per-sample-weighted-loss.md)
-- [clients4-2: with class weights, a shard's padding changed its divisor](bugs/pytorch/clients4-2-padding-misweighs-shards.md)
-- [clients4-3: the nodes trained without a file that the factory had read](bugs/pytorch/clients4-3-unshipped-file-changes-samples.md)
 - [clients4-4: an HTTP listing lost its later pages if its URL had a password or redirected](bugs/data/clients4-4-listing-loses-later-pages.md)
 - [clients4-5: a file was refused if its new day had the volumes of the week so far](bugs/data/clients4-5-equal-volumes-are-refused.md)
-- [clients4-6: a weighted loss of pseudo-labels kept the untrained model's divisor](bugs/pytorch/clients4-6-pseudo-labels-keep-initial-divisor.md)
-- [clients4-7: a resume accepted changed weights that the loss holds](bugs/pytorch/clients4-7-resume-accepts-changed-loss-weights.md)
-- [clients-1: a validation loader got the training loader's collate function](bugs/pytorch/clients-1-validation-gets-training-collate.md)
 - [clients-2: a process did not see new files on S3](bugs/data/clients-2-s3-listing-cache-hides-new-files.md)
-- [clients-3: replaced best weights blocked an election](bugs/storage/clients-3-pruned-best-weights-block-election.md)
 - [clients-4: an overwritten Hive table and a zipped Databricks export were doubled](bugs/data/clients-4-overwritten-hive-table-is-read-twice.md)
-- [clients-5: state that is set once kept the noise of compression](bugs/pytorch/clients-5-first-pass-state-keeps-noise.md)
-- [clients-6: Client.export built the model with the caller's hash seed](bugs/pytorch/clients-6-export-ignores-hash-seed.md)
-- [clients-7: a large factor in the horizon gave a forecast of zero](bugs/forecaster/clients-7-large-covariate-factor-forecasts-zero.md)
-- [clients-8: a series of zeros got the other series' offset](bugs/forecaster/clients-8-idle-lane-gets-covariate-offset.md)
-- [clients-9: Client.export reseeded the caller's generators](bugs/pytorch/clients-9-export-reseeds-caller.md)
-- [clients-10: the nodes of LocalCluster had a random hash seed](bugs/pytorch/clients-10-local-cluster-hash-seed.md)
-- [clients-11: a layer that a pass unfreezes was never trained](bugs/jobs/clients-11-unfrozen-layer-is-not-trained.md)
-- [clients-12: a rule that applies only first or only later was averaged](bugs/pytorch/clients-12-conditional-state-rules.md)
-- [clients-13: a cache for evaluation went stale, and the job stopped early](bugs/pytorch/clients-13-stale-evaluation-cache.md)
-- [clients-14: a pruning mask in a float buffer was carried with noise](bugs/pytorch/clients-14-float-mask-has-noise.md)
-- [clients-15: early stopping turned the gate off](bugs/forecaster/clients-15-early-stopping-disables-gate.md)
-- [clients-16: an export of an earlier job replaced the running job's modules](bugs/pytorch/clients-16-export-replaces-modules.md)
-- [clients-18: series that stay open were forecast near zero in a large table](bugs/forecaster/clients-18-shared-factor-zeroes-open-lanes.md)
-- [closure-1: a lane that stayed open through a long closure was forecast far too high](bugs/forecaster/closure-1-open-lane-is-divided-by-closure-factor.md)
-- [core2-1: the scales after an overflow depended on timing](bugs/numerics/core2-1-overflow-order-changes-digest.md)
-- [core2-2: after a resume failed to load, no worker could join the running job](bugs/jobs/core2-2-failed-resume-blocks-joining.md)
-- [core2-3: relays served a key that `enroll` had invalidated](bugs/protocol/core2-3-relays-serve-replaced-key.md)
-- [core2-4: after enough jobs, no coordinator could start again](bugs/jobs/core2-4-many-jobs-block-restart.md)
-- [core4-1: a PyTorch job whose shard takes over 30 s could not be loaded](bugs/pytorch/core4-1-slow-first-shard-never-loads.md)
-- [core4-2: a WAL that was cut right after the schema read as an empty history](bugs/jobs/core4-2-wal-cut-after-schema-reads-as-empty.md)
-- [core4-3: a paused worker catches up more slowly, as a cost of the fix of H11](bugs/jobs/core4-3-paused-worker-catches-up-slowly.md)
-- [core4-4: a revoked worker got blobs just after a restore of all disks](bugs/security/core4-4-revoked-worker-served-after-restore.md)
-- [core5-1: a revoked worker got every input blob after a recovery with data loss](bugs/security/core5-1-revoked-worker-served-after-data-loss.md)
-- [core-2: an exception on the leader alone failed the job](bugs/jobs/core-2-leader-only-exception-fails-job.md)
-- [core-3: a queued job overflowed the control entry](bugs/protocol/core-3-queue-overflows-control-entry.md)
-- [core-4: two unreachable relays slowed every step](bugs/jobs/core-4-two-unreachable-relays-slow-every-step.md)
-- [core-5: a queued job whose load blocked could not be cancelled](bugs/protocol/core-5-starting-job-cannot-be-cancelled.md)
-- [core-8: wait_for_verdict blocked on a cancelled job](bugs/jobs/core-8-verdict-wait-hangs-for-cancelled-job.md)
-- [core-9: a validation made the leader apply a payload twice](bugs/jobs/core-9-validation-applies-payload-twice.md)
-- [core-10: `replay` rejected a pruned job if a shorter run of it was kept](bugs/jobs/core-10-replay-rejects-job-after-its-trial-run.md)
-- [core-11: a silent relay kept its duty under a low bit budget](bugs/jobs/core-11-silent-relay-is-never-penalized.md)
 - [D2: weekly pandas Periods were read as years](bugs/data/d2-weekly-periods.md)
 - [D3: a compacted Delta table was read with its removed files](bugs/data/d3-delta-table.md)
 - [D4: a flipped bit in a Parquet page was read](bugs/data/d4-parquet-checksum.md)
 - [D5: a no-break space split a series without a message](bugs/data/d5-invisible-characters.md)
 - [D6: a delta-encoded text column was refused](bugs/data/d6-delta-encoding.md)
-- [D7: ten-day periods, numbered quarters and monthly Periods were misread](bugs/forecaster/d7-period-labels.md)
 - [data2-1: a paged HTTP listing gave only its first page](bugs/data/data2-1-paged-listing-drops-files.md)
-- [data2-2: an empty covariate on rows with a zero still revealed the target](bugs/forecaster/data2-2-empty-covariate-reveals-explicit-zero.md)
 - [data2-4: a renamed sliding window was added whole to weekly or monthly sums](bugs/data/data2-4-window-over-weekly-sums.md)
-- [data2-5: an absent row counted as an open day of a closed lane](bugs/forecaster/data2-5-absent-row-counts-as-open-day.md)
 - [data2-6: names that start with `http`, and future rows above a header, were dropped](bugs/data/data2-6-readers-drop-rows.md)
-- [data2-7: an incomplete quarter counted as whole if the series reported on consecutive days](bugs/forecaster/data2-7-staggered-rows-hide-incomplete-quarter.md)
 - [data4-1: a paged SeaweedFS listing ended early if a name had `&`, `+`, `#`, `;` or `%20`](bugs/data/data4-1-unescaped-page-link-drops-files.md)
 - [data4-2: URLs that differed only in their query counted as one file](bugs/data/data4-2-queries-count-as-one-file.md)
 - [data4-3: a grown file was refused on a day of zeros](bugs/data/data4-3-zero-day-is-refused.md)
-- [data4-4: two late rows refused a whole file](bugs/operations/data4-4-late-rows-refuse-the-night.md)
 - [data4-5: a redirected subdirectory of a listing lost its rows](bugs/data/data4-5-redirected-subdirectory-loses-rows.md)
 - [data4-6: a listing with changing queries was refused, or summed again](bugs/data/data4-6-signed-listing-is-summed-again.md)
 - [data4-7: files behind a gateway that signs its redirects got 403](bugs/data/data4-7-signing-redirect-is-bypassed.md)
@@ -388,77 +263,161 @@ Some of these are fixed in part.
 - [data4-9: an escaped partition value stayed escaped over HTTP](bugs/data/data4-9-http-partition-value-stays-escaped.md)
 - [data4-10: a file was refused or summed again when its listing gained or lost a link](bugs/data/data4-10-second-link-renames-the-first.md)
 - [data4-11: a table that had moved to an ancestor directory was refused](bugs/data/data4-11-table-moved-to-an-ancestor.md)
-- [data4-12: a file that a token or an only link's query selects counts as an earlier one](bugs/security/data4-12-token-or-only-link-selects-a-file.md)
-- [data4-13: the digest of a query could confirm a guess of a password](bugs/security/data4-13-query-digest-confirms-a-secret.md)
-- [data4-14: a redirect dropped the password of a URL that names its default port](bugs/security/data4-14-default-port-drops-the-password.md)
 - [data4-15: a listing that redirects to a URL with a query can fail or be read twice](bugs/data/data4-15-redirect-with-a-query.md)
 - [data4-16: a job of 0.2.0 on an escaped partition over HTTP could not resume](bugs/data/data4-16-resume-on-an-escaped-partition.md)
-- [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
+- [E2: a truncated PUT empties the pointer or a committed blob](bugs/data/e2-truncated-put-empties-object.md)
+- [E4: concurrent appends lose rows if the commit's condition is dropped](bugs/data/e4-dropped-commit-condition.md)
+- [E5: a prune of `sales[1]` deletes the blobs of `sales1`](bugs/data/e5-prune-expands-wildcards.md)
 - [F4: a promotion and its cancellation were averaged](bugs/data/f4-revised-covariate-is-averaged.md)
 - [F8: a table that omitted its zero days was forecast at 17 a day for a mean of 1](bugs/data/f8-omitted-zeros-inflate-forecasts.md)
 - [final-1: a `ds=` directory replaced the `timestamp` column of its files](bugs/data/final-1-date-partition-hides-timestamp-column.md)
 - [final-2: the next day's append to a sum dataset of 0.1.0 was refused east of UTC](bugs/data/final-2-format-1-append-ignores-utc-offset.md)
-- [final-3: a recovered replica was called corrupt](bugs/jobs/final-3-recovered-replica-is-called-corrupt.md)
-- [final-4: a repeated `submission_id` raised while its job ran](bugs/jobs/final-4-repeated-submission-id-raises.md)
 - [final-5: what 0.1.0 summed was doubled after an append by 0.2.0](bugs/data/final-5-history-of-format-1-is-summed-again.md)
 - [final-6: a late row ended the protection of the last period of format 1](bugs/data/final-6-late-row-ends-protection-of-last-period.md)
 - [final-7: a restated `10.01.2025` overwrote 10 January in a dataset of an earlier release](bugs/data/final-7-restated-dotted-date-overwrites-january.md)
+- [G5: an override that equals the default was ignored](bugs/data/g5-override-to-default-is-ignored.md)
+- [G15: `predict` read the training table's `1.200` as 1.2](bugs/data/g15-predict-ignores-decimal-mark.md)
+- [G16: the nearest business day was not continued](bugs/data/g16-nearest-business-day.md)
+- [L2: a store's fault was reported as bad input](bugs/data/l2-store-fault-is-bad-input.md)
+- [last-3: an HTTP listing with a sort link or a link to itself could not be read](bugs/data/last-3-http-sort-links.md)
+- [recheck-ops-1: a record of 0.2.0 refused a new file for its base name](bugs/data/recheck-ops-1-earlier-base-name-refuses-new-file.md)
+- [recheck-ops-2: two later versions of a file were both added](bugs/data/recheck-ops-2-two-grown-versions-are-both-added.md)
+- [recheck-ops-3: a renamed file that grew at its end was summed again](bugs/data/recheck-ops-3-renamed-grown-file-is-summed-again.md)
+- [recheck-ops-4: `--identical-files skip` doubled files of 0.2.0](bugs/data/recheck-ops-4-skip-doubles-files-of-earlier-release.md)
+- [recheck-ops-5: an export in other part files was summed again](bugs/data/recheck-ops-5-repartitioned-export-is-summed-again.md)
+- [recheck-ops-12: repartitioned shipments with times of day were summed again](bugs/data/recheck-ops-12-repartitioned-shipments-are-summed-again.md)
+- [recheck-ops-13: the last month that 0.1.0 summed was added again](bugs/data/recheck-ops-13-format-1-month-is-summed-again.md)
+
+#### Forecaster
+
+- [A21: daily rows of two time zones got an interval of 3 hours](bugs/forecaster/a21-daily-rows-get-hours.md)
+- [A22: an incomplete quarter of fortnightly rows counted as whole](bugs/forecaster/a22-incomplete-quarter-is-kept.md)
+- [clients2-5: a table of shipments with a future column was forecast at 3 times its demand](bugs/forecaster/clients2-5-absent-covariate-reveals-zero-target.md)
+- [clients3-2: a large event revived discontinued lanes](bugs/forecaster/clients3-2-large-event-revives-discontinued-lane.md)
+- [clients3-3: hourly lanes without Sunday rows lost their covariates](bugs/forecaster/clients3-3-hourly-closed-weekday-hides-covariate.md)
+- [clients3-5: the gate scored the previous model with the new job's effects](bugs/forecaster/clients3-5-gate-scores-previous-model-without-effects.md)
+- [clients3-6: one shipment during a closure made the forecast zero](bugs/forecaster/clients3-6-shipment-during-closure-forecasts-zero.md)
+- [clients3-7: rows on some days of each month gave a wrong last quarter](bugs/forecaster/clients3-7-staggered-rows-misjudge-last-quarter.md)
+- [clients-7: a large factor in the horizon gave a forecast of zero](bugs/forecaster/clients-7-large-covariate-factor-forecasts-zero.md)
+- [clients-8: a series of zeros got the other series' offset](bugs/forecaster/clients-8-idle-lane-gets-covariate-offset.md)
+- [clients-15: early stopping turned the gate off](bugs/forecaster/clients-15-early-stopping-disables-gate.md)
+- [clients-17: a lane that reopened was forecast as zero](bugs/forecaster/clients-17-reopened-lane-is-forecast-as-zero.md)
+- [clients-18: series that stay open were forecast near zero in a large table](bugs/forecaster/clients-18-shared-factor-zeroes-open-lanes.md)
+- [closure-1: a lane that stayed open through a long closure was forecast far too high](bugs/forecaster/closure-1-open-lane-is-divided-by-closure-factor.md)
+- [closure-2: a lane that has shipped only on days flagged as closed gets a wrong level](bugs/forecaster/closure-2-lane-ships-only-on-closed-days.md)
+- [D7: ten-day periods, numbered quarters and monthly Periods were misread](bugs/forecaster/d7-period-labels.md)
+- [data2-2: an empty covariate on rows with a zero still revealed the target](bugs/forecaster/data2-2-empty-covariate-reveals-explicit-zero.md)
+- [data2-3: lanes with absent rows lost their covariates, also in the previous model](bugs/forecaster/data2-3-closed-weekday-hides-covariates.md)
+- [data2-5: an absent row counted as an open day of a closed lane](bugs/forecaster/data2-5-absent-row-counts-as-open-day.md)
+- [data2-7: an incomplete quarter counted as whole if the series reported on consecutive days](bugs/forecaster/data2-7-staggered-rows-hide-incomplete-quarter.md)
+- [effect-1: zeros before a lane's launch lower its factor for a peak season](bugs/forecaster/effect-1-zeros-before-launch-lower-seasonal-factor.md)
+- [F1, F2, F3, F6: gaps in a future column gave wrong forecasts](bugs/forecaster/f1-gaps-in-future-columns.md)
+- [F5: a lane got its own factor for a covariate that never varied in its history](bugs/forecaster/f5-own-factor-of-a-constant-covariate.md)
+- [F7: a forecast ignored a launch or a discontinuation](bugs/forecaster/f7-forecast-ignores-recent-level.md)
+- [F9: the gate passes grossly wrong series](bugs/forecaster/f9-gate-averages-over-series.md)
 - [forecast4-1: small shipments on earlier closed days hid a closure](bugs/forecaster/forecast4-1-small-shipments-hide-closure.md)
 - [forecast4-2: before a peak season, a lane that had grown got last year's level](bugs/forecaster/forecast4-2-peak-season-replaces-context-of-grown-lane.md)
 - [forecast4-3: the report of a held night omitted its rejected tables](bugs/forecaster/forecast4-3-held-report-omits-problems.md)
-- [G1: the night published an unchecked model](bugs/operations/g1-night-publishes-unchecked-model.md)
+- [forecast4-4: a large table applied a sparse column's factor to unaffected lanes](bugs/forecaster/forecast4-4-sparse-factor-applies-to-unaffected-lanes.md)
 - [G2: the gate shipped a model far worse than seasonal naive](bugs/forecaster/g2-gate-ships-worse-model.md)
-- [G3: a warm start from a run directory lost the gate and the exclusions](bugs/jobs/g3-warm-start-from-run-directory.md)
 - [G4: one huge day ruined the forecast](bugs/forecaster/g4-huge-day-ruins-forecast.md)
-- [G5: an override that equals the default was ignored](bugs/data/g5-override-to-default-is-ignored.md)
-- [G6: the night archived a table that it had not read](bugs/operations/g6-night-archives-unread-table.md)
-- [G7: the night published another operator's job](bugs/operations/g7-night-publishes-foreign-job.md)
-- [G8: a rerun overwrote the published model](bugs/operations/g8-rerun-overwrites-current.md)
-- [G9: the night of `current` was deleted](bugs/operations/g9-night-deletes-current.md)
-- [G10: one Saturday row stopped training and `predict`](bugs/operations/g10-first-saturday-stops-nights.md)
-- [G11: a withdrawn table ended the night](bugs/operations/g11-withdrawn-table-ends-night.md)
-- [G12: an empty holdout turned a required gate off](bugs/jobs/g12-empty-holdout.md)
-- [G13: known events were lost for flat and idle series](bugs/jobs/g13-events-of-flat-series.md)
 - [G14: a series of the incomplete last week was forecast as 0](bugs/forecaster/g14-new-series-is-zero.md)
-- [G15: `predict` read the training table's `1.200` as 1.2](bugs/data/g15-predict-ignores-decimal-mark.md)
-- [G16: the nearest business day was not continued](bugs/data/g16-nearest-business-day.md)
-- [G17: a rerun got 24 more hours](bugs/operations/g17-rerun-moves-deadline.md)
-- [G18: a series with one row was forecast 13% above that row (refuted)](bugs/jobs/g18-one-row-series.md)
-- [G19: the gate judged the network, and the export was a blend](bugs/jobs/g19-export-is-not-judged-model.md)
 - [G20: a series one horizon behind was not reported](bugs/forecaster/g20-ended-series-is-not-reported.md)
-- [gate-1: the gate scored a previous PyTorch model with the default context length](bugs/pytorch/gate-1-previous-pytorch-model-gets-default-context.md)
 - [gate-1: untrained weights were reported as the previous model](bugs/forecaster/gate-1-unused-warm-start-is-previous-model.md)
 - [gate-2: one earlier day in a wrong unit made later outliers count as usual peaks](bugs/forecaster/gate-2-earlier-outlier-raises-the-limit.md)
 - [gate-3: another operator's resume relaxed the gate of a waiting `submit`](bugs/forecaster/gate-3-resume-relaxes-the-gate-of-a-wait.md)
-- [H1: suspected losses in storage](bugs/protocol/h1-storage-suspicions.md)
-- [H2: a stalled reply held a recovery for 900 s](bugs/storage/h2-stalled-download.md)
-- [H4: a version stayed valid after its forgers were excluded](bugs/protocol/h4-forged-version-stays-valid.md)
-- [H7: suspected stalls, and a relay that was not restarted](bugs/protocol/h7-suspected-stalls.md)
-- [H9: a relay needed more memory than plan said](bugs/protocol/h9-memory-exceeds-plan.md)
-- [H10: suspicions about the clients](bugs/protocol/h10-client-suspicions.md)
-- [H12: suspected faults of tables; the digest of converted sums](bugs/protocol/h12-suspected-table-faults.md)
-- [H14: suspicions about the night and its units](bugs/operations/h14-night-suspicions.md)
-- [K1: a revoked operator started a job](bugs/security/k1-revoked-operator-starts-job.md)
-- [K2: a stale follower served a revoked operator](bugs/security/k2-stale-follower-serves-revoked-operator.md)
-- [K3: a restored data directory lifted a revocation](bugs/security/k3-data-restore-lifts-revocation.md)
-- [K4: a restored authority lifted the revocation of a coordinator](bugs/security/k4-authority-restore-lifts-revocation.md)
-- [K5: a host that was barred as `NAME/relay` enrolled again](bugs/security/k5-barred-relay-enrolls-again.md)
-- [K7: a URL was taken for a local path, and its password printed](bugs/security/k7-url-as-local-path.md)
-- [K8: any one coordinator could end an honest worker](bugs/protocol/k8-follower-ends-honest-worker.md)
-- [K9: a takeover restored a lifted exclusion](bugs/protocol/k9-takeover-restores-exclusion.md)
-- [K10: `revoke operator` stopped all enrollment](bugs/security/k10-revoking-operator-stops-enrollment.md)
-- [K11: one failed write barred an address from enrollment](bugs/security/k11-failed-write-bars-address.md)
-- [L1: a later job shortened the retention of an earlier one](bugs/storage/l1-later-job-shortens-retention.md)
-- [L2: a store's fault was reported as bad input](bugs/data/l2-store-fault-is-bad-input.md)
-- [L3: renewed storage credentials were not used](bugs/security/l3-expired-credentials.md)
-- [L4: a job that was followed at once had no verdict](bugs/jobs/l4-verdict-lost-to-next-job.md)
-- [L5: etcd releases that can lose transactions were accepted](bugs/storage/l5-inconsistent-etcd-releases.md)
-- [L6: sinh and cosh depended on the C library in PyTorch 2.14](bugs/pytorch/l6-sinh-depends-on-c-library.md)
 - [last-1: two extreme days around a closed weekend are taken for a new level](bugs/forecaster/last-1-two-outliers-are-a-new-level.md)
-- [last-2: the validation fails for a PyTorch forecaster that needs a target](bugs/pytorch/last-2-level-check-has-no-targets.md)
-- [last-3: an HTTP listing with a sort link or a link to itself could not be read](bugs/data/last-3-http-sort-links.md)
-- [Two answers of the API raised the wrong exception](bugs/jobs/lead-api-errors-have-wrong-type.md)
+- [Q7: weight decay erased a covariate on small tables](bugs/forecaster/q7-covariate-erased.md)
+- [recheck-ops-7: an incomplete week counted as whole after an upgrade from 0.1.0](bugs/forecaster/recheck-ops-7-incomplete-week-is-kept-after-upgrade.md)
+
+#### Jobs
+
 - [A compacted job lost the inputs of its deferred verdict](bugs/jobs/lead-deferred-verdict-loses-inputs.md)
+- [C1: export deleted every other file of its directory](bugs/jobs/c1-export-deletes-other-files.md)
+- [C3: jobs showed an older version](bugs/jobs/c3-job-list-goes-back.md)
+- [C4: a repeated request took effect twice](bugs/jobs/c4-repeated-write.md)
+- [C5: a wait shipped a job that a resume had shortened](bugs/jobs/c5-wait-ships-shortened-job.md)
+- [C6: an export to a path with :: overwrote another export](bugs/jobs/c6-double-colon-path.md)
+- [C7: a refused resume destroyed the earlier results](bugs/jobs/c7-refused-resume-destroys-results.md)
+- [C8: export hung on one frozen coordinator](bugs/jobs/c8-export-hangs-on-frozen-coordinator.md)
+- [C11: deleting the latest job hid the earlier ones](bugs/jobs/c11-deletion-hides-earlier-jobs.md)
+- [C12: a resume that raced a deletion ran the deleted job](bugs/jobs/c12-resume-runs-deleted-job.md)
+- [C13: a wait never returned once its job was deleted](bugs/jobs/c13-wait-hangs-after-deletion.md)
+- [C16: an export was written after the deadline](bugs/jobs/c16-late-export.md)
+- [C17: a job that ended during a recovery got no verdict](bugs/jobs/c17-verdict-missing.md)
+- [C18: a waiting client missed a leader at a new address](bugs/jobs/c18-wait-misses-moved-leader.md)
+- [C19: submit reported an outage while the leader loaded the job](bugs/jobs/c19-submit-times-out-on-slow-load.md)
+- [C20: a run that lost two coordinators had no summary](bugs/jobs/c20-failed-run-has-no-summary.md)
+- [C21: a closed standard output made the report contradict the summary](bugs/jobs/c21-closed-output-contradicts-summary.md)
+- [clients2-6: four kinds of table lost, merged or doubled rows](bugs/jobs/clients2-6-table-readers-drop-or-merge-rows.md)
+- [clients2-8: an interrupted export displaced the other files of its directory for good](bugs/jobs/clients2-8-interrupted-export-displaces-other-files.md)
+- [clients2-10: `train` and `prepare` overwrote another program's dataset.json](bugs/jobs/clients2-10-train-overwrites-dataset-json.md)
+- [clients-11: a layer that a pass unfreezes was never trained](bugs/jobs/clients-11-unfrozen-layer-is-not-trained.md)
+- [core2-2: after a resume failed to load, no worker could join the running job](bugs/jobs/core2-2-failed-resume-blocks-joining.md)
+- [core2-4: after enough jobs, no coordinator could start again](bugs/jobs/core2-4-many-jobs-block-restart.md)
+- [core4-2: a WAL that was cut right after the schema read as an empty history](bugs/jobs/core4-2-wal-cut-after-schema-reads-as-empty.md)
+- [core4-3: a paused worker catches up more slowly, as a cost of the fix of H11](bugs/jobs/core4-3-paused-worker-catches-up-slowly.md)
+- [core-2: an exception on the leader alone failed the job](bugs/jobs/core-2-leader-only-exception-fails-job.md)
+- [core-4: two unreachable relays slowed every step](bugs/jobs/core-4-two-unreachable-relays-slow-every-step.md)
+- [core-8: wait_for_verdict blocked on a cancelled job](bugs/jobs/core-8-verdict-wait-hangs-for-cancelled-job.md)
+- [core-9: a validation made the leader apply a payload twice](bugs/jobs/core-9-validation-applies-payload-twice.md)
+- [core-10: `replay` rejected a pruned job if a shorter run of it was kept](bugs/jobs/core-10-replay-rejects-job-after-its-trial-run.md)
+- [core-11: a silent relay kept its duty under a low bit budget](bugs/jobs/core-11-silent-relay-is-never-penalized.md)
+- [final-3: a recovered replica was called corrupt](bugs/jobs/final-3-recovered-replica-is-called-corrupt.md)
+- [final-4: a repeated `submission_id` raised while its job ran](bugs/jobs/final-4-repeated-submission-id-raises.md)
+- [G3: a warm start from a run directory lost the gate and the exclusions](bugs/jobs/g3-warm-start-from-run-directory.md)
+- [G12: an empty holdout turned a required gate off](bugs/jobs/g12-empty-holdout.md)
+- [G13: known events were lost for flat and idle series](bugs/jobs/g13-events-of-flat-series.md)
+- [G18: a series with one row was forecast 13% above that row (refuted)](bugs/jobs/g18-one-row-series.md)
+- [G19: the gate judged the network, and the export was a blend](bugs/jobs/g19-export-is-not-judged-model.md)
+- [L4: a job that was followed at once had no verdict](bugs/jobs/l4-verdict-lost-to-next-job.md)
+- [ops2-4: a job that had lost versions was finished, and shipped](bugs/jobs/ops2-4-restored-job-ships-truncated.md)
+- [ops2-old: a coordinator of 0.2.0 could lead two upgraded ones](bugs/jobs/ops2-old-coordinator-leads.md)
+- [ops3-6: the blocked factory of a job without a snapshot stopped all retention](bugs/jobs/ops3-6-compaction-blocks-retention.md)
+- [ops3-6b: a load that blocked on a follower blocked every submission in its term](bugs/jobs/ops3-6b-followers-load-blocks-submissions.md)
+- [ops-3: a resumed earlier job lost the versions that it saved afterwards](bugs/jobs/ops-3-resumed-job-loses-new-payloads.md)
+- [ops-5: wait omitted an earlier job's problems and every notice](bugs/jobs/ops-5-wait-drops-problems.md)
+- [ops-7: retention deleted the inputs of a final model](bugs/jobs/ops-7-stale-export-inputs-lose-model.md)
+- [ops-9: wait shipped a job that an operator had stopped](bugs/jobs/ops-9-wait-judges-stale-record.md)
+- [R1: a job never started while workers kept joining](bugs/jobs/r1-start-during-churn.md)
+- [R2: one stall moved the lease](bugs/jobs/r2-stall-causes-handover.md)
+- [R3: the control log grew quadratically with churn](bugs/jobs/r3-control-log-grows.md)
+- [R4: coordinators grew by 5 KiB a version](bugs/jobs/r4-coordinators-grow.md)
+- [R5: overloaded workers multiplied the coordinators' traffic](bugs/jobs/r5-coordinator-traffic-under-overload.md)
+- [R6: late pings discarded whole steps](bugs/jobs/r6-pings-behind-bulk-data.md)
+- [recheck-core-1: a resumed train dropped the stored deadline](bugs/jobs/recheck-core-1-train-resume-drops-deadline.md)
+- [recheck-core-2: one submission id ran two jobs](bugs/jobs/recheck-core-2-submission-id-is-applied-twice.md)
+- [recheck-core-4: a flipped bit in the WAL shortened an offline history](bugs/jobs/recheck-core-4-wal-bit-flip-exports-older-version.md)
+- [recheck-core-5: a stopped run hid its last saved version](bugs/jobs/recheck-core-5-run-hides-saved-version.md)
+- [recheck-core-8: a resume checked its keys against the defaults](bugs/jobs/recheck-core-8-resume-checks-keys-against-defaults.md)
+- [recheck-core-10: export made a private directory readable](bugs/jobs/recheck-core-10-export-resets-directory-mode.md)
+- [recheck-core-11: the command that started a run of 0.2.0 no longer resumed it](bugs/jobs/recheck-core-11-upgrade-refuses-same-train-command.md)
+- [recheck-ops-9: a restored cluster directory left coordinators' keys valid](bugs/jobs/recheck-ops-9-restored-directory-keeps-keys.md)
+- [S7: an exception in a factory ended the worker, and the next `submit` did not count it](bugs/jobs/s7-factory-error-ends-worker.md)
+- [S8: `train` failed on conda-forge's Python](bugs/jobs/s8-conda-python-lacks-memfd-create.md)
+- [S10: `train` ended without a model on a closed standard error or an ignored SIGINT](bugs/jobs/s10-closed-stderr-or-ignored-sigint-ends-train.md)
+- [storage2-1: an export of the latest version raced with pruning](bugs/jobs/storage2-1-export-races-with-pruning.md)
+- [storage2-2: a wait shipped a job that another operator's early stopping had shortened](bugs/jobs/storage2-2-resume-adds-early-stopping.md)
+- [storage2-3: a silent store delayed the export past the deadline](bugs/jobs/storage2-3-silent-store-delays-export.md)
+- [storage2-4: a leader of 0.2.0 kept the lease from two upgraded coordinators](bugs/jobs/storage2-4-old-leader-keeps-lease.md)
+- [storage2-5: an earlier job's blocked factory stopped all retention](bugs/jobs/storage2-5-blocked-factory-stops-retention.md)
+- [storage2-6: a stopped job that did not load blocked the queue](bugs/jobs/storage2-6-stopped-job-blocks-queue.md)
+- [storage2-7: a silent store failed a stopped job's validation permanently](bugs/jobs/storage2-7-silent-store-fails-verdict.md)
+- [Two answers of the API raised the wrong exception](bugs/jobs/lead-api-errors-have-wrong-type.md)
+- [U1: an upgrade kept the old code](bugs/jobs/u1-pip-keeps-old-code.md)
+- [U7: train never exited under a low ulimit](bugs/jobs/u7-train-hangs-under-ulimit.md)
+- [U8: three errors did not name their cause](bugs/jobs/u8-useless-errors.md)
+- [U9: a container's limits were ignored](bugs/jobs/u9-container-limits.md)
+- [verdict-1: an export of a job of 0.2.0 can contradict its stored verdict](bugs/jobs/verdict-1-export-contradicts-old-verdict.md)
+- [wal-1: a truncated WAL shortened an offline history](bugs/jobs/wal-1-truncated-wal-shortens-history.md)
+- [X3: an attack made simulated steps 1.67 times as long](bugs/jobs/x3-groups-take-turns.md)
+- [Z1: a 403 for provenance.json drops a warm start's exclusions](bugs/jobs/z1-denied-provenance-drops-exclusions.md)
+- [Z2: a direct submit during a store outage fails the previous job's validation](bugs/jobs/z2-direct-submit-fails-previous-verdict.md)
+- [Z3: an error of one leader's machine fails a queued job](bugs/jobs/z3-leader-error-fails-queued-job.md)
+- [Z5: a resume's disk check asks for up to two snapshots too much](bugs/jobs/z5-resume-counts-snapshots-twice.md)
+
+#### Monitoring
+
 - [M1: slow saves were shown as the optimizer](bugs/monitoring/m1-slow-saves-shown-as-optimizer.md)
 - [M2: a slow dataset was shown as fingerprints and audits](bugs/monitoring/m2-slow-dataset-shown-as-audit.md)
 - [M3: a slow site looked healthy](bugs/monitoring/m3-slow-site-looks-healthy.md)
@@ -468,82 +427,119 @@ Some of these are fixed in part.
 - [M7: a stall removed the deadline warning](bugs/monitoring/m7-deadline-warning-disappears.md)
 - [M8: a hung worker was active, and downtime was a step](bugs/monitoring/m8-hung-worker-shown-as-active.md)
 - [M9: no alert fired while all coordinators were down](bugs/monitoring/m9-alerts-are-silent.md)
+- [S14: a worker that never finished a shard was shown as active](bugs/monitoring/s14-abandoned-shards-hide-slow-worker.md)
+
+#### Numerics
+
+- [core2-1: the scales after an overflow depended on timing](bugs/numerics/core2-1-overflow-order-changes-digest.md)
+- [X6b: a node gained 2 MiB about every 10,000 versions](bugs/numerics/x6b-interned-strings-grow-the-heap.md)
+
+#### Operations
+
+- [data4-4: two late rows refused a whole file](bugs/operations/data4-4-late-rows-refuse-the-night.md)
+- [G1: the night published an unchecked model](bugs/operations/g1-night-publishes-unchecked-model.md)
+- [G6: the night archived a table that it had not read](bugs/operations/g6-night-archives-unread-table.md)
+- [G7: the night published another operator's job](bugs/operations/g7-night-publishes-foreign-job.md)
+- [G8: a rerun overwrote the published model](bugs/operations/g8-rerun-overwrites-current.md)
+- [G9: the night of `current` was deleted](bugs/operations/g9-night-deletes-current.md)
+- [G10: one Saturday row stopped training and `predict`](bugs/operations/g10-first-saturday-stops-nights.md)
+- [G11: a withdrawn table ended the night](bugs/operations/g11-withdrawn-table-ends-night.md)
+- [G17: a rerun got 24 more hours](bugs/operations/g17-rerun-moves-deadline.md)
+- [H14: suspicions about the night and its units](bugs/operations/h14-night-suspicions.md)
 - [night-2: the cleanup deleted the warm start of its own night](bugs/operations/night-2-cleanup-deletes-warm-start.md)
 - [night-3: a night published after its deadline](bugs/operations/night-3-publishes-after-deadline.md)
 - [night-4: the summary said `ship` for a model that the night held](bugs/operations/night-4-summary-says-ship-for-held-model.md)
 - [ops2-2: a night trained again after an operator had stopped and deleted its job](bugs/operations/ops2-2-night-resubmits-deleted-job.md)
 - [ops2-3: after a recovery with `--accept-data-loss`, every run of the interrupted night exited 2](bugs/operations/ops2-3-night-cannot-train-after-restore.md)
-- [ops2-4: a job that had lost versions was finished, and shipped](bugs/jobs/ops2-4-restored-job-ships-truncated.md)
-- [ops2-5: a backup of `authority/` could not replace a lost coordinator](bugs/security/ops2-5-authority-backup-cannot-replace-coordinator.md)
-- [ops2-6: a restored authority gave workers a coordinator's old address](bugs/security/ops2-6-restored-authority-reverts-address.md)
-- [ops2-7: a deposed leader ended a readmitted worker](bugs/protocol/ops2-7-deposed-leader-ends-readmitted-worker.md)
-- [ops2-old: a coordinator of 0.2.0 could lead two upgraded ones](bugs/jobs/ops2-old-coordinator-leads.md)
-- [ops3-1: over 1 MiB of enrolled names ended every leader's term](bugs/security/ops3-1-enrolled-names-overflow-key-entry.md)
 - [ops3-2: a night with early stopping published a job that another operator had shortened](bugs/operations/ops3-2-night-publishes-shortened-job.md)
-- [ops3-3: a refused enrollment invalidated the valid key](bugs/security/ops3-3-refused-enrollment-invalidates-key.md)
-- [ops3-5: `revoke` with a restored authority did not reach a leader that had moved](bugs/security/ops3-5-revoke-misses-moved-leader.md)
-- [ops3-6: the blocked factory of a job without a snapshot stopped all retention](bugs/jobs/ops3-6-compaction-blocks-retention.md)
-- [ops3-6b: a load that blocked on a follower blocked every submission in its term](bugs/jobs/ops3-6b-followers-load-blocks-submissions.md)
-- [ops4-1: an enrollment in progress undid the withdrawal of its token](bugs/security/ops4-1-enrollment-restores-withdrawn-token.md)
 - [ops4-2: a table with a Latin-1 name, or an encrypted zip, blocked every later night](bugs/operations/ops4-2-bad-table-blocks-later-nights.md)
 - [ops4-3: after the upgrade's resume, the interrupted night trained a second job](bugs/operations/ops4-3-upgrade-step-makes-night-train-twice.md)
 - [ops4-4: a repeated night did not publish its finished job if the resume was refused](bugs/operations/ops4-4-night-drops-finished-job.md)
-- [ops4-5: after a restore of the authority, a revoked fixed machine enrolled with a token](bugs/security/ops4-5-restored-authority-admits-revoked-address.md)
-- [ops-1: a queued job kept all coordinators in a crash loop](bugs/pytorch/ops-1-queued-job-crash-loop.md)
-- [ops-3: a resumed earlier job lost the versions that it saved afterwards](bugs/jobs/ops-3-resumed-job-loses-new-payloads.md)
-- [ops-4: a revoked operator's queued job ran](bugs/security/ops-4-revoked-operator-queued-job-runs.md)
-- [ops-5: wait omitted an earlier job's problems and every notice](bugs/jobs/ops-5-wait-drops-problems.md)
-- [ops-6: a restored authority issued keys that the cluster refused](bugs/security/ops-6-restored-authority-issues-dead-keys.md)
-- [ops-7: retention deleted the inputs of a final model](bugs/jobs/ops-7-stale-export-inputs-lose-model.md)
-- [ops-8: a restore started cancelled and finished jobs again](bugs/protocol/ops-8-restore-restarts-ended-jobs.md)
-- [ops-9: wait shipped a job that an operator had stopped](bugs/jobs/ops-9-wait-judges-stale-record.md)
-- [ops2-1: a restored authority forgot the votes of tokens](bugs/security/ops2-1-authority-restore-resets-vote-limits.md)
-- [ops-10: the upgrade reset the limit of tokens without `--network`](bugs/security/ops-10-upgrade-resets-token-limit.md)
 - [ops-11: a rerun of an earlier night moved `current` back](bugs/operations/ops-11-night-moves-current-back.md)
 - [ops-12: a rerun of a night started a second job](bugs/operations/ops-12-night-restarts-instead-of-resuming.md)
-- [ops-14: stored LSTM and GRU jobs neither resumed nor replayed](bugs/pytorch/ops-14-stored-lstm-jobs-differ.md)
+- [recheck-ops-8: the night rejected a directory of relative links](bugs/operations/recheck-ops-8-claim-breaks-relative-links.md)
+- [security4-1: a repeated night published a job that had other inputs](bugs/operations/security4-1-night-publishes-job-of-other-inputs.md)
+- [security4-2: after the upgrade, a night of 0.2.0 published the model of an earlier night](bugs/operations/security4-2-upgraded-night-publishes-earlier-job.md)
+- [U2: a running job cost the night](bugs/operations/u2-night-lost-to-running-job.md)
+
+#### Protocol
+
+- [`readmit` lifted only one of a worker's two exclusions](bugs/protocol/readmit-lifts-one-alias.md)
+- [A submission's readmissions had no version and no limit](bugs/protocol/submission-readmissions.md)
+- [B1: a worker with two keys got every honest worker excluded](bugs/protocol/b1-second-key-excludes-honest-workers.md)
+- [B2: two relays got an honest root excluded](bugs/protocol/b2-replacement-frames-root.md)
+- [B4: one relay kept a job from ending](bugs/protocol/b4-stale-traces-block-the-end.md)
+- [B5: false reports of an outage stalled the job](bugs/protocol/b5-false-outage-reports.md)
+- [B6: two relays slowed every step without a penalty](bugs/protocol/b6-penalty-evasion.md)
+- [B7: a machine sent five times the reported bits](bugs/protocol/b7-relay-bits-are-not-counted.md)
+- [B11: peers' bytes reached C through private bindings](bugs/protocol/b11-private-bindings.md)
+- [B12: a connection never updated its key](bugs/protocol/b12-no-rekeying.md)
+- [C14: stop and the deadline waited for the load of a job](bugs/protocol/c14-stop-blocked-by-load.md)
+- [C15: an error above 1 MiB never failed the job](bugs/protocol/c15-long-error-never-fails-job.md)
+- [core2-3: relays served a key that `enroll` had invalidated](bugs/protocol/core2-3-relays-serve-replaced-key.md)
+- [core-3: a queued job overflowed the control entry](bugs/protocol/core-3-queue-overflows-control-entry.md)
+- [core-5: a queued job whose load blocked could not be cancelled](bugs/protocol/core-5-starting-job-cannot-be-cancelled.md)
+- [H1: suspected losses in storage](bugs/protocol/h1-storage-suspicions.md)
+- [H4: a version stayed valid after its forgers were excluded](bugs/protocol/h4-forged-version-stays-valid.md)
+- [H6: three suspicions about the error bound](bugs/protocol/h6-limits-of-the-bound.md)
+- [H7: suspected stalls, and a relay that was not restarted](bugs/protocol/h7-suspected-stalls.md)
+- [H9: a relay needed more memory than plan said](bugs/protocol/h9-memory-exceeds-plan.md)
+- [H10: suspicions about the clients](bugs/protocol/h10-client-suspicions.md)
+- [H12: suspected faults of tables; the digest of converted sums](bugs/protocol/h12-suspected-table-faults.md)
+- [K8: any one coordinator could end an honest worker](bugs/protocol/k8-follower-ends-honest-worker.md)
+- [K9: a takeover restored a lifted exclusion](bugs/protocol/k9-takeover-restores-exclusion.md)
+- [ops2-7: a deposed leader ended a readmitted worker](bugs/protocol/ops2-7-deposed-leader-ends-readmitted-worker.md)
+- [ops-8: a restore started cancelled and finished jobs again](bugs/protocol/ops-8-restore-restarts-ended-jobs.md)
 - [protocol4-1: on three hosts, a group shrank to one team that two stragglers stalled](bugs/protocol/protocol4-1-group-shrinks-to-one-team.md)
 - [protocol-2: a verdict on an unsaved attempt invalidated a right version](bugs/protocol/protocol-2-verdict-invalidates-another-attempt.md)
 - [protocol-3: a first attempt tried every worker for a message that fitted in no budget](bugs/protocol/protocol-3-spent-budgets-stall-first-attempt.md)
 - [protocol-4: a failover lost the verdict that a saved version is wrong](bugs/protocol/protocol-4-failover-loses-invalid-version.md)
 - [protocol-5: a stop or a deadline hid a failure for hidden state](bugs/protocol/protocol-5-stop-hides-hidden-state.md)
+- [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
+- [S4: an old join test set the timeouts of a new leader](bugs/protocol/s4-old-join-test-delays-failover.md)
+- [S5: a replaced site stayed in the groups of other sites](bugs/protocol/s5-replaced-site-stays-remote.md)
+- [V14: running workers ignored a restored cluster](bugs/protocol/v14-workers-ignore-restored-cluster.md)
+- [W1: saved gradients exceeded their bound](bugs/protocol/w1-gradient-exceeds-bound.md)
+- [W2: an accepted job could not send its messages](bugs/protocol/w2-padding-exceeds-budget.md)
+- [W3: two hung workers stalled a small group](bugs/protocol/w3-stall-beside-probation.md)
+- [W4: each attempt at a version had a new bit budget](bugs/protocol/w4-attempts-renew-budget.md)
+- [W5: two slow workers of twelve delayed every step](bugs/protocol/w5-slow-signers.md)
+- [W6: the join test failed a valid job](bugs/protocol/w6-join-test-overflow.md)
+
+#### PyTorch
+
+- [clients2-1: predict used the untrained parameters of the loss module](bugs/pytorch/clients2-1-predict-ignores-trained-loss-module.md)
+- [clients2-4: predict did not run a PyTorch export as training does](bugs/pytorch/clients2-4-predict-fails-for-model-that-returns-loss.md)
+- [clients2-9: a job trained on a cache file that an earlier job had left on the nodes](bugs/pytorch/clients2-9-job-reads-file-of-earlier-job.md)
+- [clients2-11: with loss=None, the gate scored a forecast that had seen its targets](bugs/pytorch/clients2-11-gate-gives-targets-to-model.md)
+- [clients4-1: a class-weighted loss of each sample got the dataset's divisor](bugs/pytorch/clients4-1-per-sample-weighted-loss.md)
+- [clients4-2: with class weights, a shard's padding changed its divisor](bugs/pytorch/clients4-2-padding-misweighs-shards.md)
+- [clients4-3: the nodes trained without a file that the factory had read](bugs/pytorch/clients4-3-unshipped-file-changes-samples.md)
+- [clients4-6: a weighted loss of pseudo-labels kept the untrained model's divisor](bugs/pytorch/clients4-6-pseudo-labels-keep-initial-divisor.md)
+- [clients4-7: a resume accepted changed weights that the loss holds](bugs/pytorch/clients4-7-resume-accepts-changed-loss-weights.md)
+- [clients-1: a validation loader got the training loader's collate function](bugs/pytorch/clients-1-validation-gets-training-collate.md)
+- [clients-5: state that is set once kept the noise of compression](bugs/pytorch/clients-5-first-pass-state-keeps-noise.md)
+- [clients-6: Client.export built the model with the caller's hash seed](bugs/pytorch/clients-6-export-ignores-hash-seed.md)
+- [clients-9: Client.export reseeded the caller's generators](bugs/pytorch/clients-9-export-reseeds-caller.md)
+- [clients-10: the nodes of LocalCluster had a random hash seed](bugs/pytorch/clients-10-local-cluster-hash-seed.md)
+- [clients-12: a rule that applies only first or only later was averaged](bugs/pytorch/clients-12-conditional-state-rules.md)
+- [clients-13: a cache for evaluation went stale, and the job stopped early](bugs/pytorch/clients-13-stale-evaluation-cache.md)
+- [clients-14: a pruning mask in a float buffer was carried with noise](bugs/pytorch/clients-14-float-mask-has-noise.md)
+- [clients-16: an export of an earlier job replaced the running job's modules](bugs/pytorch/clients-16-export-replaces-modules.md)
+- [core4-1: a PyTorch job whose shard takes over 30 s could not be loaded](bugs/pytorch/core4-1-slow-first-shard-never-loads.md)
+- [gate-1: the gate scored a previous PyTorch model with the default context length](bugs/pytorch/gate-1-previous-pytorch-model-gets-default-context.md)
+- [L6: sinh and cosh depended on the C library in PyTorch 2.14](bugs/pytorch/l6-sinh-depends-on-c-library.md)
+- [last-2: the validation fails for a PyTorch forecaster that needs a target](bugs/pytorch/last-2-level-check-has-no-targets.md)
+- [ops-1: a queued job kept all coordinators in a crash loop](bugs/pytorch/ops-1-queued-job-crash-loop.md)
+- [ops-14: stored LSTM and GRU jobs neither resumed nor replayed](bugs/pytorch/ops-14-stored-lstm-jobs-differ.md)
 - [Q1: unscaled inputs trained a worse model](bugs/pytorch/q1-unscaled-inputs.md)
 - [Q2: the tower with the smaller loss was not learned](bugs/pytorch/q2-two-towers.md)
 - [Q3: unused embedding rows moved](bugs/pytorch/q3-unused-rows-move.md)
 - [Q4: running statistics with a slow momentum were half trained](bugs/pytorch/q4-slow-momentum.md)
 - [Q5: the export of a model with spectral_norm was not the trained one](bugs/pytorch/q5-spectral-norm.md)
 - [Q6: a loss module's parameter was neither trained nor exported](bugs/pytorch/q6-learnable-loss.md)
-- [Q7: weight decay erased a covariate on small tables](bugs/forecaster/q7-covariate-erased.md)
 - [Q9: a layer that initializes itself from a batch did so in every pass](bugs/pytorch/q9-initialization-from-first-batch.md)
-- [R1: a job never started while workers kept joining](bugs/jobs/r1-start-during-churn.md)
-- [R2: one stall moved the lease](bugs/jobs/r2-stall-causes-handover.md)
-- [R3: the control log grew quadratically with churn](bugs/jobs/r3-control-log-grows.md)
-- [R4: coordinators grew by 5 KiB a version](bugs/jobs/r4-coordinators-grow.md)
-- [R5: overloaded workers multiplied the coordinators' traffic](bugs/jobs/r5-coordinator-traffic-under-overload.md)
-- [R6: late pings discarded whole steps](bugs/jobs/r6-pings-behind-bulk-data.md)
-- [`readmit` lifted only one of a worker's two exclusions](bugs/protocol/readmit-lifts-one-alias.md)
-- [recheck-core-1: a resumed train dropped the stored deadline](bugs/jobs/recheck-core-1-train-resume-drops-deadline.md)
-- [recheck-core-2: one submission id ran two jobs](bugs/jobs/recheck-core-2-submission-id-is-applied-twice.md)
-- [recheck-core-3: after one deletion, no input was deleted any more](bugs/storage/recheck-core-3-deletion-disables-input-retention.md)
-- [recheck-core-5: a stopped run hid its last saved version](bugs/jobs/recheck-core-5-run-hides-saved-version.md)
-- [recheck-core-7: a pruned dataset blocked the compaction of its job](bugs/storage/recheck-core-7-pruned-dataset-blocks-compaction.md)
-- [recheck-core-8: a resume checked its keys against the defaults](bugs/jobs/recheck-core-8-resume-checks-keys-against-defaults.md)
-- [recheck-core-9: a resumed train rewrote another cluster's credentials](bugs/security/recheck-core-9-resume-changes-foreign-credentials.md)
-- [recheck-core-10: export made a private directory readable](bugs/jobs/recheck-core-10-export-resets-directory-mode.md)
-- [recheck-core-11: the command that started a run of 0.2.0 no longer resumed it](bugs/jobs/recheck-core-11-upgrade-refuses-same-train-command.md)
-- [recheck-ops-1: a record of 0.2.0 refused a new file for its base name](bugs/data/recheck-ops-1-earlier-base-name-refuses-new-file.md)
-- [recheck-ops-2: two later versions of a file were both added](bugs/data/recheck-ops-2-two-grown-versions-are-both-added.md)
-- [recheck-ops-3: a renamed file that grew at its end was summed again](bugs/data/recheck-ops-3-renamed-grown-file-is-summed-again.md)
-- [recheck-ops-4: `--identical-files skip` doubled files of 0.2.0](bugs/data/recheck-ops-4-skip-doubles-files-of-earlier-release.md)
-- [recheck-ops-5: an export in other part files was summed again](bugs/data/recheck-ops-5-repartitioned-export-is-summed-again.md)
-- [recheck-ops-6: after `revoke operator`, a recovery locked every operator out](bugs/security/recheck-ops-6-revoked-operator-locks-recovery.md)
-- [recheck-ops-7: an incomplete week counted as whole after an upgrade from 0.1.0](bugs/forecaster/recheck-ops-7-incomplete-week-is-kept-after-upgrade.md)
-- [recheck-ops-8: the night rejected a directory of relative links](bugs/operations/recheck-ops-8-claim-breaks-relative-links.md)
-- [recheck-ops-9: a restored cluster directory left coordinators' keys valid](bugs/jobs/recheck-ops-9-restored-directory-keeps-keys.md)
-- [recheck-ops-10: a failed `enroll` ended the running worker](bugs/security/recheck-ops-10-failed-enroll-ends-worker.md)
 - [recheck-ops-11: one Saturday row stopped the warm start of a PyTorch forecaster](bugs/pytorch/recheck-ops-11-first-saturday-stops-pytorch-warm-start.md)
-- [recheck-ops-12: repartitioned shipments with times of day were summed again](bugs/data/recheck-ops-12-repartitioned-shipments-are-summed-again.md)
-- [recheck-ops-13: the last month that 0.1.0 summed was added again](bugs/data/recheck-ops-13-format-1-month-is-summed-again.md)
 - [recheck-torch-1: a PyTorch forecaster had no check of its level](bugs/pytorch/recheck-torch-1-pytorch-gate-has-no-level-check.md)
 - [recheck-torch-2: a periodic change of requires_grad was silently undone](bugs/pytorch/recheck-torch-2-periodic-unfreeze-is-reverted.md)
 - [recheck-torch-3: a warm start with a periodic buffer update failed](bugs/pytorch/recheck-torch-3-warm-start-misses-periodic-state.md)
@@ -553,32 +549,8 @@ Some of these are fixed in part.
 - [recheck-torch-7: a resume accepted changed tensors of a split dataset](bugs/pytorch/recheck-torch-7-resume-accepts-changed-split-dataset.md)
 - [recheck-torch-8: a warm start ignored random non-persistent buffers](bugs/pytorch/recheck-torch-8-warm-start-drops-random-buffers.md)
 - [recheck-torch-10: a random mask was saved as the shards' rounded mean](bugs/pytorch/recheck-torch-10-random-mask-is-rounded-mean.md)
-- [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
-- [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
-- [S7: an exception in a factory ended the worker, and the next `submit` did not count it](bugs/jobs/s7-factory-error-ends-worker.md)
-- [S8: `train` failed on conda-forge's Python](bugs/jobs/s8-conda-python-lacks-memfd-create.md)
-- [S10: `train` ended without a model on a closed standard error or an ignored SIGINT](bugs/jobs/s10-closed-stderr-or-ignored-sigint-ends-train.md)
 - [S12: `submit` waited for good if one read of a PyTorch dataset blocked](bugs/pytorch/s12-blocked-read-hangs-submit.md)
 - [scan1: a pause of a submission cancelled its dataset scan](bugs/pytorch/scan1-pause-cancels-dataset-scan.md)
-- [security2-1: a restored authority did not reach a leader that had moved](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
-- [security2-2: a replacement revoked an earlier certificate](bugs/security/security2-2-replacement-revokes-stale-certificate.md)
-- [security2-3: a resume built on a result that the leader could not repeat](bugs/security/security2-3-irreproducible-version-stays-valid.md)
-- [security2-4: a restored authority lacked the names of the last `enroll`](bugs/security/security2-4-restored-authority-lacks-last-fixed-name.md)
-- [security2-5: after a restore, all workers of an address stayed idle](bugs/security/security2-5-restored-ranks-idle-honest-workers.md)
-- [security2-6: a restore revives a replaced worker key](bugs/security/security2-6-data-restore-revives-replaced-key.md)
-- [security2-7: stragglers put a site's only relay on probation](bugs/security/security2-7-stragglers-put-only-relay-on-probation.md)
-- [security4-1: a repeated night published a job that had other inputs](bugs/operations/security4-1-night-publishes-job-of-other-inputs.md)
-- [security4-2: after the upgrade, a night of 0.2.0 published the model of an earlier night](bugs/operations/security4-2-upgraded-night-publishes-earlier-job.md)
-- [security4-3: a restored authority gave a used-up token of 0.2.0 its `--count` again](bugs/security/security4-3-restore-resets-count-of-old-token.md)
-- [storage2-1: an export of the latest version raced with pruning](bugs/jobs/storage2-1-export-races-with-pruning.md)
-- [storage2-2: a wait shipped a job that another operator's early stopping had shortened](bugs/jobs/storage2-2-resume-adds-early-stopping.md)
-- [storage2-3: a silent store delayed the export past the deadline](bugs/jobs/storage2-3-silent-store-delays-export.md)
-- [storage2-4: a leader of 0.2.0 kept the lease from two upgraded coordinators](bugs/jobs/storage2-4-old-leader-keeps-lease.md)
-- [storage2-5: an earlier job's blocked factory stopped all retention](bugs/jobs/storage2-5-blocked-factory-stops-retention.md)
-- [storage2-6: a stopped job that did not load blocked the queue](bugs/jobs/storage2-6-stopped-job-blocks-queue.md)
-- [storage2-7: a silent store failed a stopped job's validation permanently](bugs/jobs/storage2-7-silent-store-fails-verdict.md)
-- [A submission's readmissions had no version and no limit](bugs/protocol/submission-readmissions.md)
-- [T: tests that were weaker than they looked](bugs/tests/t-weak-tests.md)
 - [torch2-1: a pooled mixup loss got the targets of other shards](bugs/pytorch/torch2-1-pooled-loss-mispairs-mixup-targets.md)
 - [torch2-2: two calls of one weighted loss shared a divisor](bugs/pytorch/torch2-2-shared-class-weights-misweigh-heads.md)
 - [torch2-3: the trial gave no pool to two losses that need one](bugs/pytorch/torch2-3-trial-misses-pooled-loss.md)
@@ -592,46 +564,10 @@ Some of these are fixed in part.
 - [torch4-3: a trial pass of two samples hung the submission](bugs/pytorch/torch4-3-two-sample-trial-hangs-submission.md)
 - [torch4-4: a resume was refused because of a CPU count in a module's settings](bugs/pytorch/torch4-4-resume-refused-for-unused-setting.md)
 - [torch4-5: hard-example mining with class weights keeps the untrained model's divisor](bugs/pytorch/torch4-5-hard-example-mining-keeps-initial-divisor.md)
-- [X6a: a parameter whose grad is None got a zero gradient](bugs/pytorch/x6a-unused-parameter-gets-zero-gradient.md)
 - [torch-1: a paused task process on the leader stalled the job](bugs/pytorch/torch-1-paused-task-process-stalls-job.md)
-- [U1: an upgrade kept the old code](bugs/jobs/u1-pip-keeps-old-code.md)
-- [U2: a running job cost the night](bugs/operations/u2-night-lost-to-running-job.md)
 - [U5: a factory that enumerates a set failed replay and resume](bugs/pytorch/u5-hash-seed.md)
-- [U7: train never exited under a low ulimit](bugs/jobs/u7-train-hangs-under-ulimit.md)
-- [U8: three errors did not name their cause](bugs/jobs/u8-useless-errors.md)
-- [U9: a container's limits were ignored](bugs/jobs/u9-container-limits.md)
 - [U10: plan priced a PatchTST as the built-in model](bugs/pytorch/u10-plan-misprices-pytorch.md)
-- [V1: replacing the disks one at a time lost a job's final model](bugs/storage/v1-replacement-loses-final-model.md)
-- [V2: deleting a job removed equal payloads of the running job](bugs/storage/v2-deletion-removes-live-payloads.md)
-- [V3: two coordinators elected no leader after one had missed a deleted job](bugs/storage/v3-deleted-job-blocks-election.md)
-- [V4: bit flips in snapshots were never repaired](bugs/storage/v4-snapshots-are-not-scrubbed.md)
-- [V5: one flipped bit shortened an offline history](bugs/storage/v5-corrupt-entry-shortens-history.md)
-- [V6: a read-only data directory looked empty](bugs/storage/v6-read-only-directory-looks-empty.md)
-- [V9: a resume reset omitted keys](bugs/storage/v9-resume-resets-omitted-keys.md)
-- [V10: one diverged disk halted all three coordinators](bugs/storage/v10-diverged-disk-halts-all.md)
-- [V11: another operator's job deleted acknowledged uploads](bugs/storage/v11-retention-deletes-uploads.md)
-- [V12: a refused upload got every later job refused](bugs/storage/v12-refused-upload-stays.md)
-- [V13: a recovery filled a smaller disk and never ended](bugs/storage/v13-recovery-fills-smaller-disk.md)
-- [V14: running workers ignored a restored cluster](bugs/protocol/v14-workers-ignore-restored-cluster.md)
-- [V15: a pruned job of at most 8 versions never resumed](bugs/storage/v15-short-pruned-job-cannot-resume.md)
-- [V16: a replica that had caught up misreported what it kept](bugs/storage/v16-stale-snapshot-fails-replay.md)
-- [V17: `replay` reported a false violation after a coordinator had died](bugs/storage/v17-replay-starts-at-dead-replica.md)
-- [V19: an earlier job was unreadable after many control entries](bugs/storage/v19-earlier-job-times-out.md)
-- [V20: a rebooted coordinator restored a deleted job's inputs](bugs/storage/v20-deleted-inputs-return.md)
-- [W2: an accepted job could not send its messages](bugs/protocol/w2-padding-exceeds-budget.md)
-- [W3: two hung workers stalled a small group](bugs/protocol/w3-stall-beside-probation.md)
-- [W4: each attempt at a version had a new bit budget](bugs/protocol/w4-attempts-renew-budget.md)
-- [W5: two slow workers of twelve delayed every step](bugs/protocol/w5-slow-signers.md)
-- [W6: the join test failed a valid job](bugs/protocol/w6-join-test-overflow.md)
-- [wal-1: a truncated WAL shortened an offline history](bugs/jobs/wal-1-truncated-wal-shortens-history.md)
-- [X1: a secret in a file that the factory opened was shipped to every worker](bugs/security/x1-opened-files-leak-secrets.md)
-- [X2: deleted blobs were reported as lost, or stayed on disk](bugs/tests/x2-retention-test-fails.md)
-- [X3: an attack made simulated steps 1.67 times as long](bugs/jobs/x3-groups-take-turns.md)
-- [X4: a negative control failed and was changed without an independent check](bugs/tests/x4-negative-control.md)
-- [X5: five adversary seeds never ended](bugs/tests/x5-endless-adversary-seeds.md)
-- [X6b: a node gained 2 MiB about every 10,000 versions](bugs/numerics/x6b-interned-strings-grow-the-heap.md)
-- [X7: the test of merged routing's traffic failed on a loaded machine](bugs/tests/x7-merged-traffic-test.md)
-- [X8: a step of the wall clock failed the history check](bugs/storage/x8-wall-clock-reorders-history.md)
+- [X6a: a parameter whose grad is None got a zero gradient](bugs/pytorch/x6a-unused-parameter-gets-zero-gradient.md)
 - [Y1: nodes kept the modules and settings of an earlier job](bugs/pytorch/y1-nodes-keep-modules-of-earlier-jobs.md)
 - [Y2: a retried read changed a gradient, and honest workers were excluded](bugs/pytorch/y2-store-retry-changes-random-stream.md)
 - [Y3: sys.exit in a loss ended coordinators and workers](bugs/pytorch/y3-sys-exit-ends-nodes.md)
@@ -643,6 +579,7 @@ Some of these are fixed in part.
 - [Y9: parameters that share storage lost updates](bugs/pytorch/y9-shared-storage-loses-updates.md)
 - [Y10: batch normalization that the trial skipped kept its initial statistics](bugs/pytorch/y10-trial-misses-batch-normalization.md)
 - [Y11: class weights were normalized for each shard](bugs/pytorch/y11-class-weights-per-shard.md)
+- [Y12: a resume accepted a changed data file](bugs/pytorch/y12-resume-accepts-changed-data.md)
 - [Y13: a warm start from a copied safetensors file gave series the rows of others](bugs/pytorch/y13-copied-file-misaligns-series.md)
 - [Y14: predict checked no digest of a PyTorch export](bugs/pytorch/y14-predict-accepts-corrupt-export.md)
 - [Y15: batch normalization on windows depended on how the ids sort](bugs/pytorch/y15-batch-normalization-sees-one-range.md)
@@ -655,3 +592,102 @@ Some of these are fixed in part.
 - [S5: a replaced site stayed in the groups of other sites](bugs/protocol/s5-replaced-site-stays-remote.md)
 - [S14: a worker that never finished a shard was shown as active](bugs/monitoring/s14-abandoned-shards-hide-slow-worker.md)
 - [stall-1: an attempt waited for workers that had all left](bugs/protocol/stall-1-attempt-waits-for-departed-workers.md)
+
+#### Security
+
+- [B3: a revoked worker stopped all saves](bugs/security/b3-revoked-worker-floods.md)
+- [B8: one default token gave enough votes to forge a step](bugs/security/b8-default-token-gives-eleven-votes.md)
+- [B9: a worker got the dataset's password before its join test](bugs/security/b9-password-before-join-test.md)
+- [B10: a store's password was logged](bugs/security/b10-password-in-retry-log.md)
+- [C2: train deleted an existing credentials directory](bugs/security/c2-train-deletes-credentials.md)
+- [C2b: `init` and `enroll` overwrote another identity's key](bugs/security/c2b-init-overwrites-credentials.md)
+- [core4-4: a revoked worker got blobs just after a restore of all disks](bugs/security/core4-4-revoked-worker-served-after-restore.md)
+- [core5-1: a revoked worker got every input blob after a recovery with data loss](bugs/security/core5-1-revoked-worker-served-after-data-loss.md)
+- [data4-12: a file that a token or an only link's query selects counts as an earlier one](bugs/security/data4-12-token-or-only-link-selects-a-file.md)
+- [data4-13: the digest of a query could confirm a guess of a password](bugs/security/data4-13-query-digest-confirms-a-secret.md)
+- [data4-14: a redirect dropped the password of a URL that names its default port](bugs/security/data4-14-default-port-drops-the-password.md)
+- [K1: a revoked operator started a job](bugs/security/k1-revoked-operator-starts-job.md)
+- [K2: a stale follower served a revoked operator](bugs/security/k2-stale-follower-serves-revoked-operator.md)
+- [K3: a restored data directory lifted a revocation](bugs/security/k3-data-restore-lifts-revocation.md)
+- [K4: a restored authority lifted the revocation of a coordinator](bugs/security/k4-authority-restore-lifts-revocation.md)
+- [K5: a host that was barred as `NAME/relay` enrolled again](bugs/security/k5-barred-relay-enrolls-again.md)
+- [K7: a URL was taken for a local path, and its password printed](bugs/security/k7-url-as-local-path.md)
+- [K10: `revoke operator` stopped all enrollment](bugs/security/k10-revoking-operator-stops-enrollment.md)
+- [K11: one failed write barred an address from enrollment](bugs/security/k11-failed-write-bars-address.md)
+- [L3: renewed storage credentials were not used](bugs/security/l3-expired-credentials.md)
+- [ops2-1: a restored authority forgot the votes of tokens](bugs/security/ops2-1-authority-restore-resets-vote-limits.md)
+- [ops2-5: a backup of `authority/` could not replace a lost coordinator](bugs/security/ops2-5-authority-backup-cannot-replace-coordinator.md)
+- [ops2-6: a restored authority gave workers a coordinator's old address](bugs/security/ops2-6-restored-authority-reverts-address.md)
+- [ops3-1: over 1 MiB of enrolled names ended every leader's term](bugs/security/ops3-1-enrolled-names-overflow-key-entry.md)
+- [ops3-3: a refused enrollment invalidated the valid key](bugs/security/ops3-3-refused-enrollment-invalidates-key.md)
+- [ops3-5: `revoke` with a restored authority did not reach a leader that had moved](bugs/security/ops3-5-revoke-misses-moved-leader.md)
+- [ops4-1: an enrollment in progress undid the withdrawal of its token](bugs/security/ops4-1-enrollment-restores-withdrawn-token.md)
+- [ops4-5: after a restore of the authority, a revoked fixed machine enrolled with a token](bugs/security/ops4-5-restored-authority-admits-revoked-address.md)
+- [ops-4: a revoked operator's queued job ran](bugs/security/ops-4-revoked-operator-queued-job-runs.md)
+- [ops-6: a restored authority issued keys that the cluster refused](bugs/security/ops-6-restored-authority-issues-dead-keys.md)
+- [ops-10: the upgrade reset the limit of tokens without `--network`](bugs/security/ops-10-upgrade-resets-token-limit.md)
+- [recheck-core-9: a resumed train rewrote another cluster's credentials](bugs/security/recheck-core-9-resume-changes-foreign-credentials.md)
+- [recheck-ops-6: after `revoke operator`, a recovery locked every operator out](bugs/security/recheck-ops-6-revoked-operator-locks-recovery.md)
+- [recheck-ops-10: a failed `enroll` ended the running worker](bugs/security/recheck-ops-10-failed-enroll-ends-worker.md)
+- [security2-1: a restored authority did not reach a leader that had moved](bugs/security/security2-1-restored-authority-misses-moved-leader.md)
+- [security2-2: a replacement revoked an earlier certificate](bugs/security/security2-2-replacement-revokes-stale-certificate.md)
+- [security2-3: a resume built on a result that the leader could not repeat](bugs/security/security2-3-irreproducible-version-stays-valid.md)
+- [security2-4: a restored authority lacked the names of the last `enroll`](bugs/security/security2-4-restored-authority-lacks-last-fixed-name.md)
+- [security2-5: after a restore, all workers of an address stayed idle](bugs/security/security2-5-restored-ranks-idle-honest-workers.md)
+- [security2-6: a restore revives a replaced worker key](bugs/security/security2-6-data-restore-revives-replaced-key.md)
+- [security2-7: stragglers put a site's only relay on probation](bugs/security/security2-7-stragglers-put-only-relay-on-probation.md)
+- [security4-3: a restored authority gave a used-up token of 0.2.0 its `--count` again](bugs/security/security4-3-restore-resets-count-of-old-token.md)
+- [X1: a secret in a file that the factory opened was shipped to every worker](bugs/security/x1-opened-files-leak-secrets.md)
+
+#### Storage
+
+- [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
+- [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
+- [C9: a coordinator without a quorum denied a stored blob](bugs/storage/c9-minority-denies-blob.md)
+- [C10: one coordinator's disk decided for all three](bugs/storage/c10-one-disk-decides.md)
+- [clients-3: replaced best weights blocked an election](bugs/storage/clients-3-pruned-best-weights-block-election.md)
+- [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
+- [H2: a stalled reply held a recovery for 900 s](bugs/storage/h2-stalled-download.md)
+- [L1: a later job shortened the retention of an earlier one](bugs/storage/l1-later-job-shortens-retention.md)
+- [L5: etcd releases that can lose transactions were accepted](bugs/storage/l5-inconsistent-etcd-releases.md)
+- [recheck-core-3: after one deletion, no input was deleted any more](bugs/storage/recheck-core-3-deletion-disables-input-retention.md)
+- [recheck-core-7: a pruned dataset blocked the compaction of its job](bugs/storage/recheck-core-7-pruned-dataset-blocks-compaction.md)
+- [V1: replacing the disks one at a time lost a job's final model](bugs/storage/v1-replacement-loses-final-model.md)
+- [V2: deleting a job removed equal payloads of the running job](bugs/storage/v2-deletion-removes-live-payloads.md)
+- [V3: two coordinators elected no leader after one had missed a deleted job](bugs/storage/v3-deleted-job-blocks-election.md)
+- [V4: bit flips in snapshots were never repaired](bugs/storage/v4-snapshots-are-not-scrubbed.md)
+- [V5: one flipped bit shortened an offline history](bugs/storage/v5-corrupt-entry-shortens-history.md)
+- [V6: a read-only data directory looked empty](bugs/storage/v6-read-only-directory-looks-empty.md)
+- [V7: a stopped run showed a version that was on one disk](bugs/storage/v7-offline-read-shows-unsaved-version.md)
+- [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
+- [V9: a resume reset omitted keys](bugs/storage/v9-resume-resets-omitted-keys.md)
+- [V10: one diverged disk halted all three coordinators](bugs/storage/v10-diverged-disk-halts-all.md)
+- [V11: another operator's job deleted acknowledged uploads](bugs/storage/v11-retention-deletes-uploads.md)
+- [V12: a refused upload got every later job refused](bugs/storage/v12-refused-upload-stays.md)
+- [V13: a recovery filled a smaller disk and never ended](bugs/storage/v13-recovery-fills-smaller-disk.md)
+- [V15: a pruned job of at most 8 versions never resumed](bugs/storage/v15-short-pruned-job-cannot-resume.md)
+- [V16: a replica that had caught up misreported what it kept](bugs/storage/v16-stale-snapshot-fails-replay.md)
+- [V17: `replay` reported a false violation after a coordinator had died](bugs/storage/v17-replay-starts-at-dead-replica.md)
+- [V19: an earlier job was unreadable after many control entries](bugs/storage/v19-earlier-job-times-out.md)
+- [V20: a rebooted coordinator restored a deleted job's inputs](bugs/storage/v20-deleted-inputs-return.md)
+- [X8: a step of the wall clock failed the history check](bugs/storage/x8-wall-clock-reorders-history.md)
+
+#### Tests
+
+- [CI: an append to a sum dataset raised `OverflowError` with NumPy 2.0.0](bugs/tests/ci-append-overflows-in-oldest-numpy.md)
+- [ci-1: a planted bug sometimes broke a second promise](bugs/tests/ci-1-planted-bug-breaks-two-promises.md)
+- [ci-3: a follower that joined late got slices that it could not build, and then probation](bugs/tests/ci-3-late-follower-gets-probation.md)
+- [ci-4: a report omitted a worker that had died with the leader](bugs/tests/ci-4-report-omits-a-worker-that-died-with-the-leader.md)
+- [ci-5: tests depended on a race or on an unreserved port](bugs/tests/ci-5-tests-that-hoped-for-a-race.md)
+- [ci-7: a worker was called slow before it could report the store](bugs/tests/ci-7-worker-called-slow-before-its-store-report.md)
+- [ci-8: the leader corrected an attempt whose parent was wrong](bugs/tests/ci-8-correction-on-a-wrong-parent.md)
+- [ci-9: the retention test waited for the deletion of a running job's input](bugs/tests/ci-9-retention-test-shared-input.md)
+- [ci-10: the peers' test expected torchrun to name the killed rank](bugs/tests/ci-10-torchrun-names-another-rank.md)
+- [ci-11: a fault test expected a saved version to count a correction](bugs/tests/ci-11-correction-count-lost-with-the-leader.md)
+- [ci-12: the fault injector restarted a node of a closed cluster](bugs/tests/ci-12-restart-overlaps-the-end-of-a-run.md)
+- [ci-13: a test read a snapshot that the repair had just deleted](bugs/tests/ci-13-test-reads-a-snapshot-that-a-repair-deletes.md)
+- [T: tests that were weaker than they looked](bugs/tests/t-weak-tests.md)
+- [X2: deleted blobs were reported as lost, or stayed on disk](bugs/tests/x2-retention-test-fails.md)
+- [X4: a negative control failed and was changed without an independent check](bugs/tests/x4-negative-control.md)
+- [X5: five adversary seeds never ended](bugs/tests/x5-endless-adversary-seeds.md)
+- [X7: the test of merged routing's traffic failed on a loaded machine](bugs/tests/x7-merged-traffic-test.md)
