@@ -79,6 +79,10 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     cases = {*options.cases, *(["slow_compute"] if "preemption" in options.cases else [])}
     options.cases = [case for case in STRAGGLER_KIND_BY_CASE if case in cases]
+    for name in sorted(set(options.systems) - GRADCODE_SETTINGS.keys()):
+        if "autocast" in parse_variant(name).options and not has_bfloat16_kernels():
+            print(f"skipping {name}: this CPU has no bfloat16 kernels")
+            options.systems.remove(name)
     return options
 
 

@@ -196,3 +196,11 @@ def test_variants_of_one_invocation_each_follow_the_reference(spec_path, workloa
     for result in results:
         if "autocast" not in result["system"] or "skipped" not in result:
             assert result["last_loss"] == pytest.approx(expected, rel=tolerances[result["system"]])
+
+
+def test_autocast_peers_are_skipped_without_bfloat16(import_benchmark, monkeypatch, capsys):
+    compare_peers = import_benchmark("compare_peers")
+    monkeypatch.setattr(compare_peers, "has_bfloat16_kernels", lambda: False)
+    monkeypatch.setattr(sys, "argv", ["", "--systems", "gradcode", "ddp-autocast-bf16", "ddp"])
+    assert compare_peers.parse_options().systems == ["gradcode", "ddp"]
+    assert "skipping ddp-autocast-bf16" in capsys.readouterr().out
