@@ -407,7 +407,8 @@ class Preparation:
             (self.old_pointer.encoding if self.base else None) or encoding,
             self._get_last_converted_time(),
             self.old_pointer.prune_id,
-            has_checked_gaps=checks_gaps,
+            has_checked_gaps=checks_gaps
+            or (self.old_pointer.has_checked_gaps and self.old_pointer.manifest == dataset.digest),
             # In a directory, the lock shows that no prune is running.
             pending_deletions=self.old_pointer.pending_deletions
             if is_remote_location(self.location)
