@@ -498,6 +498,7 @@ the manual that it concerns.
 - [review2-2: a liar was not excluded if its attempt was refused during the trace](bugs/protocol/review2-2-refusal-ends-trace.md)
 - [S4: an old join test set the timeouts of a new leader](bugs/protocol/s4-old-join-test-delays-failover.md)
 - [S5: a replaced site stayed in the groups of other sites](bugs/protocol/s5-replaced-site-stays-remote.md)
+- [stall-1: an attempt waited for workers that had all left](bugs/protocol/stall-1-attempt-waits-for-departed-workers.md)
 - [V14: running workers ignored a restored cluster](bugs/protocol/v14-workers-ignore-restored-cluster.md)
 - [W1: saved gradients exceeded their bound](bugs/protocol/w1-gradient-exceeds-bound.md)
 - [W2: an accepted job could not send its messages](bugs/protocol/w2-padding-exceeds-budget.md)
@@ -585,13 +586,6 @@ the manual that it concerns.
 - [Y15: batch normalization on windows depended on how the ids sort](bugs/pytorch/y15-batch-normalization-sees-one-range.md)
 - [Y16: one absent target failed a job with a percentage loss](bugs/pytorch/y16-mask-loss-nan-gradient.md)
 - [Y17: a renamed factory file could not resume, and train missed a relative path](bugs/pytorch/y17-renamed-file-and-relative-path.md)
-- [Z2: a direct submit during a store outage fails the previous job's validation](bugs/jobs/z2-direct-submit-fails-previous-verdict.md)
-- [Z3: an error of one leader's machine fails a queued job](bugs/jobs/z3-leader-error-fails-queued-job.md)
-- [Z5: a resume's disk check asks for up to two snapshots too much](bugs/jobs/z5-resume-counts-snapshots-twice.md)
-- [S4: an old join test set the timeouts of a new leader](bugs/protocol/s4-old-join-test-delays-failover.md)
-- [S5: a replaced site stayed in the groups of other sites](bugs/protocol/s5-replaced-site-stays-remote.md)
-- [S14: a worker that never finished a shard was shown as active](bugs/monitoring/s14-abandoned-shards-hide-slow-worker.md)
-- [stall-1: an attempt waited for workers that had all left](bugs/protocol/stall-1-attempt-waits-for-departed-workers.md)
 
 #### Security
 
@@ -642,6 +636,7 @@ the manual that it concerns.
 #### Storage
 
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
+- [A burst of API reads made every coordinator unavailable](bugs/storage/read-burst-overloads-etcd.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
 - [C9: a coordinator without a quorum denied a stored blob](bugs/storage/c9-minority-denies-blob.md)
 - [C10: one coordinator's disk decided for all three](bugs/storage/c10-one-disk-decides.md)

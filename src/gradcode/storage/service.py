@@ -6,7 +6,9 @@ import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
@@ -15,6 +17,7 @@ from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
 from gradcode.storage.entry import DivergedLog, Entry, Expiry, Unavailable, get_index
 from gradcode.storage.health import SAMPLE_INTERVAL_S, STEAL_SAMPLE_INTERVAL_S, HealthMonitor
+from gradcode.storage.ledger import Ledger
 from gradcode.storage.link import LINK_SAMPLE_INTERVAL_S, LinkMonitor
 from gradcode.storage.majority import BlobData, MajorityWriter, hash_blob, list_buffers
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
@@ -26,6 +29,7 @@ from gradcode.storage.retention import StreamUsage
 from gradcode.storage.rules import RetentionRules
 from gradcode.storage.scrubber import ORPHAN_AGE_S, SCRUB_INTERVAL_S, Scrubber
 from gradcode.storage.server import StorageServer
+from gradcode.storage.shared_reads import SharedReader
 from gradcode.storage.store import LocalStore
 from gradcode.storage.term import STAGING_ENTRY_COUNT
 
@@ -56,6 +60,7 @@ class StorageService:
     ) -> None:
         name, cluster = credentials.identity.name, credentials.cluster
         self._credentials = credentials
+        self._head_readers = WeakValueDictionary[tuple[Ledger, str], SharedReader[Entry | None]]()
         self._listen_ip = str(socket.getaddrinfo(options.listen_host, None)[0][4][0])
         owner = f"{name} of cluster {cluster.cluster_id}"
         self.store = store = LocalStore(options.data_directory, owner, options.mark_directory)
@@ -177,16 +182,19 @@ class StorageService:
         try:
             async with asyncio.timeout(READ_TIMEOUT_S):
                 ledger = self.membership.get_ready_ledger()
-                await ledger.refresh()
-                # The local log is ahead of a new etcd cluster until a leader has taken over.
-                heads = ledger.heads.get(stream), self.store.database.heads.get(stream)
-                head = max(heads, key=get_index)
-                if head and (further_head := await self._writer.write_entry(ledger.fence, head)):
-                    await self.copier.advance_log(ledger.fence, further_head)
-                    return further_head
-                return head
+                reader = SharedReader(partial(self._read_saved_head, ledger, stream))
+                return await self._head_readers.setdefault((ledger, stream), reader).read_value()
         except OSError as error:
             raise Unavailable(f"cannot read the head of {stream!r}: {error!r}") from error
+
+    async def _read_saved_head(self, ledger: Ledger, stream: str) -> Entry | None:
+        await ledger.refresh()
+        # The local log is ahead of a new etcd cluster until a leader has taken over.
+        head = max(ledger.heads.get(stream), self.store.database.heads.get(stream), key=get_index)
+        if head and (further_head := await self._writer.write_entry(ledger.fence, head)):
+            await self.copier.advance_log(ledger.fence, further_head)
+            return further_head
+        return head
 
     async def wait_for_entry(self, stream: str, index: int) -> Entry:
         while get_index(head := self.store.database.heads.get(stream)) < index:
