@@ -20,6 +20,7 @@ def skip_payload_fsync():
 
 def skip_record_fsync():
     wrap_function(Database, "_load", lambda database: database._query("PRAGMA synchronous = OFF"))
+    os.fdatasync = lambda descriptor: None  # Of the commit count, which would report the loss.
 
 
 def read_local_head():
