@@ -124,6 +124,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Append latency](design/append-latency.md)
 - [The leader lease](design/leader-lease.md)
 - [The best-placed coordinator leads](design/leader-handover.md)
+- [Leadership follows progress](design/leadership-follows-progress.md)
 - [Replica recovery](design/replica-recovery.md)
 - [A synced commit count](design/commit-count.md)
 - [A resume reads the job's stored manifest](design/resume-from-manifest.md)
@@ -206,6 +207,12 @@ the manual that it concerns.
 - [S13: the status page does not name a late relay (open)](bugs/monitoring/s13-late-relay-is-not-named.md)
 - [S16: a save came 22 s after an election (open)](bugs/storage/s16-late-save-after-power-loss.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
+- [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
+- [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
+- [A partial fault of the leader's links stopped all saves](bugs/storage/partial-fault-of-the-leader-stops-saves.md)
+- [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
+- [V7: a stopped run showed a version that was on one disk](bugs/storage/v7-offline-read-shows-unsaved-version.md)
+- [V8: a saved model could not be exported without its dataset (open in part)](bugs/storage/v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)

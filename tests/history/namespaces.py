@@ -46,6 +46,33 @@ def can_create_namespaces():
         return False
 
 
+@contextmanager
+def enter_router_namespace():
+    with _enter_new_namespace():
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        _run_ip_commands(["link set lo up"])
+        yield
+
+
+def create_machine(index, exit_stack, mtu=65000):
+    """Call this in the router's namespace. Return the machine's address and namespace path."""
+    subnet, port = f"10.0.{index}", f"port{index}"
+    with _enter_new_namespace() as router:
+        descriptor = os.open(OWN_NAMESPACE, os.O_RDONLY)
+        exit_stack.callback(os.close, descriptor)
+        _run_ip_commands(
+            [
+                "link set lo up",
+                f"link add name eth0 mtu {mtu} type veth peer name {port} netns {router}",
+                f"address add {subnet}.2/24 dev eth0",
+                "link set eth0 up",
+                f"route add default via {subnet}.1",
+            ]
+        )
+    _run_ip_commands([f"address add {subnet}.1/24 dev {port}", f"link set {port} mtu {mtu} up"])
+    return f"{subnet}.2", f"/proc/{os.getpid()}/fd/{descriptor}"
+
+
 def enter_node_namespace(role, credentials_directory, *_):
     """Call this in a node's process, whose working directory is the run directory."""
     if (path := Path(NAMESPACE_DIRECTORY, credentials_directory.name)).exists():
@@ -55,11 +82,9 @@ def enter_node_namespace(role, credentials_directory, *_):
 
 class PartitionableCluster(LocalCluster):
     def __enter__(self):
-        self._subnets, self._rules = {}, []
+        self._hosts, self._rules = {}, []
         with ExitStack() as stack:
-            stack.enter_context(_enter_new_namespace())
-            Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-            _run_ip_commands(["link set lo up"])
+            stack.enter_context(enter_router_namespace())
             (self.directory / NAMESPACE_DIRECTORY).mkdir(parents=True)
             stack.callback(shutil.rmtree, self.directory / NAMESPACE_DIRECTORY)
             self._network_stack = stack
@@ -95,25 +120,10 @@ class PartitionableCluster(LocalCluster):
         self._rules = []
 
     def _get_host(self, name):
-        if name not in self._subnets:
+        if name not in self._hosts:
             self._create_machine(name)
-        return f"{self._subnets[name]}.2"
+        return self._hosts[name]
 
     def _create_machine(self, name):
-        index = len(self._subnets)
-        subnet, port = self._subnets.setdefault(name, f"10.0.{index}"), f"port{index}"
-        with _enter_new_namespace() as router:
-            descriptor = os.open(OWN_NAMESPACE, os.O_RDONLY)
-            self._network_stack.callback(os.close, descriptor)
-            _run_ip_commands(
-                [
-                    "link set lo up",
-                    f"link add name eth0 mtu 65000 type veth peer name {port} netns {router}",
-                    f"address add {subnet}.2/24 dev eth0",
-                    "link set eth0 up",
-                    f"route add default via {subnet}.1",
-                ]
-            )
-        _run_ip_commands([f"address add {subnet}.1/24 dev {port}", f"link set {port} mtu 65000 up"])
-        link = self.directory / NAMESPACE_DIRECTORY / name
-        link.symlink_to(f"/proc/{os.getpid()}/fd/{descriptor}")
+        self._hosts[name], namespace_path = create_machine(len(self._hosts), self._network_stack)
+        (self.directory / NAMESPACE_DIRECTORY / name).symlink_to(namespace_path)

@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
-from storage.replica_cluster import ALL, LISTEN_HOST, STREAM, wait_until
+from storage.replica_cluster import ALL, STREAM, wait_until
 
 from gradcode.storage.offline import OfflineLog
 
@@ -30,12 +30,13 @@ class ProcessHistory:
         for index in indices:
             with (cluster.directory / f"replica-{index}.log").open("a") as log_file:
                 cluster.processes[index] = await asyncio.create_subprocess_exec(
+                    *cluster.get_command_prefix(index),
                     sys.executable,
                     Path(__file__).with_name("replica_process.py"),
                     cluster.get_credentials_directory(index),
                     cluster.get_data_directory(index),
                     cluster.get_mark_directory(index),
-                    LISTEN_HOST,
+                    cluster.get_listen_host(index),
                     *map(str, self._blob_sizes),
                     stdout=asyncio.subprocess.PIPE,
                     stderr=log_file,

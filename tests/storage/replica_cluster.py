@@ -33,7 +33,7 @@ def flip_byte(path, offset=10):
 
 
 class ReplicaCluster:
-    def __init__(self, directory, advertised_host=LISTEN_HOST):
+    def __init__(self, directory, advertised_host=None):
         self.directory = directory
         self.replicas = {}
         self.processes = {}
@@ -43,7 +43,10 @@ class ReplicaCluster:
         ports = self._exit_stack.enter_context(reserve_ports())  # Also while a replica is down.
         self.addresses = [
             CoordinatorAddress(
-                f"coordinator-{i}", f"site-{i}", advertised_host, *ports[6 * i : 6 * i + 6]
+                f"coordinator-{i}",
+                f"site-{i}",
+                advertised_host or self.get_listen_host(i),
+                *ports[6 * i : 6 * i + 6],
             )
             for i in ALL
         ]
@@ -51,6 +54,12 @@ class ReplicaCluster:
 
     def __getitem__(self, index):
         return self.replicas[index]
+
+    def get_listen_host(self, index):
+        return LISTEN_HOST
+
+    def get_command_prefix(self, index):
+        return []
 
     def get_credentials_directory(self, index):
         return self.directory / "credentials" / f"coordinator-{index}"

@@ -110,7 +110,7 @@ def test_monitor_reports_the_steal_time_of_the_last_window(monkeypatch):
 
 def test_leader_with_a_slow_link_hands_over_to_the_follower_with_a_fast_probe():
     healths = create_link_healths(SLOW_LINK, first=replace(FAST_LINK, probe_rate=70e6))
-    assert decide_handover("a", *healths) == ("c", "a sends 100 MB/s, not 600 MB/s")
+    assert decide_handover("a", *healths) == Handover("c", "a sends 100 MB/s, not 600 MB/s")
 
 
 @pytest.mark.parametrize(

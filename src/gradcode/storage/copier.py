@@ -63,6 +63,7 @@ class Copier:
             peer: (
                 peer.silent_s > SILENT_SOURCE_S or peer.has_stalled_recently,
                 not status.generation,  # Its log has not been compared with the committed entries.
+                not peer.is_linked,
                 peer.name == self.leader_name,
             )
             for peer in self._peers

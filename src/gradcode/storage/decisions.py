@@ -9,7 +9,7 @@ from gradcode.storage.mark import Mark
 from gradcode.storage.messages import Status
 
 MAJORITY = 2
-# A member that reaches both peers, but not an etcd quorum, is replaced after this time.
+# A member that is linked to both peers, but has no etcd quorum, is replaced after this time.
 STUCK_MEMBER_TIMEOUT_S = 30.0
 LEASE_DURATION_S = 3.0
 # Of the lease duration, etcd must have had a quorum for this long: the leader could renew.
@@ -102,7 +102,7 @@ def decide_founding(statuses: Sequence[Status]) -> Decision:
 def decide_recovery(own: Status, peers: Sequence[Status], stuck_s: float = 0.0) -> Decision:
     """Decide the next action from the statuses of the reachable peers.
 
-    stuck_s is the time for which both peers have been reachable and etcd has had no quorum.
+    stuck_s is the time for which etcd has had no quorum, and no faulty link has explained that.
     """
     if own.generation and own.has_quorum:
         return Decision(Action.SERVE, "Serving as a voting member.")

@@ -10,7 +10,6 @@ from gradcode.storage.copier import Copier
 from gradcode.storage.decisions import decide_takeover
 from gradcode.storage.entry import LeadershipLost, Unavailable
 from gradcode.storage.handover import (
-    HANDOVER_DELAY_S,
     Handover,
     compute_cooldown,
     decide_handover,
@@ -24,6 +23,7 @@ from gradcode.storage.majority import MajorityWriter
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
 from gradcode.storage.messages import Health
 from gradcode.storage.peers import Peer
+from gradcode.storage.progress import compute_cut_off_delay
 from gradcode.storage.store import LocalStore
 from gradcode.storage.term import Term
 
@@ -105,7 +105,9 @@ class Election:
         """Move Raft leadership to the leader's member, so that no follower can delay a commit."""
         ledger = await self._wait_for_refresh()
         peer = self._peers.get(ledger.leader.name)
-        if peer and ledger.has_quorum and peer.silent_s < RECENT_ANSWER_S:
+        if not (peer and peer.status and peer.status.has_quorum and peer.is_linked):
+            return
+        if ledger.has_quorum and peer.silent_s < RECENT_ANSWER_S:
             try:
                 await self._transfer_raft_leadership(ledger, ledger.leader.member_id)
             except Unavailable:
@@ -142,7 +144,8 @@ class Election:
         )
         has_peer = any(peer.status for peer in self._peers.values())
         is_writable = time.monotonic() - self._store.failed_write_at > FAILED_WRITE_BACKOFF_S
-        return has_peer and is_writable and lag <= MAX_CANDIDATE_LAG
+        is_connected = has_peer and not self._membership.is_cut_off(ledger.name)
+        return is_connected and is_writable and lag <= MAX_CANDIDATE_LAG
 
     def get_health(self) -> Health | None:
         workload, ledger, now = self.workload, self._membership.ledger, time.monotonic()
@@ -175,9 +178,17 @@ class Election:
         # Such a holder still renews its lease in etcd, but can write to no majority.
         if holder and holder.is_incompatible and self._is_eligible(ledger):
             return Handover(ledger.name, f"{holder.name} runs another release")
-        if (leader := self._get_leader_health(ledger)) is None:
-            return None
-        return decide_handover(ledger.leader.name, leader, self._collect_follower_healths(ledger))
+        name, health = ledger.leader.name, self._get_leader_health(ledger)
+        followers = self._collect_follower_healths(ledger)
+        if health and (handover := decide_handover(name, health, followers)):
+            return handover
+        if self._membership.is_cut_off(name) and self._is_eligible(ledger):
+            reason = f"{name} exchanges large messages with neither peer's storage port"
+            return Handover(ledger.name, reason, compute_cut_off_delay(len(self._list_term_ends())))
+        return None
+
+    def _list_term_ends(self) -> list[float]:
+        return [end for end in self._term_end_times if time.monotonic() - end < TERM_HISTORY_S]
 
     async def probe_follower_link(self) -> None:
         """Measure the rate to the other follower if the leader waits for its own link."""
@@ -189,6 +200,9 @@ class Election:
             await self._link_monitor.probe_if_due(self._peers[name], plan)
 
     def _has_better_candidate(self, ledger: Ledger) -> bool:
+        # No probe shows whether the fault that stalled its etcd member is over.
+        if time.monotonic() - self._membership.suspended_at < TERM_HISTORY_S:
+            return True
         healths = self._collect_follower_healths(ledger)
         own = healths.get(ledger.name)
         return own is not None and any(
@@ -210,7 +224,7 @@ class Election:
             held_at = held_at if is_vacant else now
             # The delay starts at the first evidence: a stall of the leader also stalls this loop.
             justified_at = min(justified_at, now) if handover else inf
-            if handover and now - justified_at >= HANDOVER_DELAY_S:
+            if handover and now - justified_at >= handover.delay_s:
                 if handover.successor == ledger.name:
                     return ledger, handover.reason, True
             elif is_vacant and self._is_eligible(ledger):
@@ -242,9 +256,7 @@ class Election:
     async def campaign(self) -> Term:
         async with self._campaign_lock:
             if self.term is not None:
-                now = time.monotonic()
-                recent = (end for end in self._term_end_times if now - end < TERM_HISTORY_S)
-                self._term_end_times = [*recent, now]
+                self._term_end_times = [*self._list_term_ends(), time.monotonic()]
             while True:
                 ledger, reason, is_handover = await self._wait_for_claim()
                 try:

@@ -37,6 +37,7 @@ MIN_COOLDOWN_S, MAX_COOLDOWN_S = 15.0, 900.0
 class Handover(NamedTuple):
     successor: str
     reason: str
+    delay_s: float = HANDOVER_DELAY_S  # For which a handover must have been justified.
 
 
 class ProbePlan(NamedTuple):

@@ -7,6 +7,8 @@ digest/STREAM    its digest
 """
 
 import asyncio
+import math
+import time
 from base64 import b64decode
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -60,6 +62,7 @@ class Ledger:
         self.incarnation = incarnation
         self.member_id = ""  # Empty until the first transaction.
         self.has_quorum = False
+        self.renewed_at = -math.inf
         self.is_closed = False
         self.leader = LeaderRecord()
         self.heads: dict[str, Entry] = {}
@@ -129,6 +132,7 @@ class Ledger:
     async def refresh(self) -> None:
         """Register this incarnation, which renews its lease, and update the mirror."""
         await self._transact([], [build_put(f"replica/{self.name}", self.incarnation)])
+        self.renewed_at = time.monotonic()
 
     async def acquire_lease(self, record: LeaderRecord, ignore_renewals: bool = False) -> None:
         """Write record unless the lease has changed since the mirror was updated."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from collections.abc import Iterable
@@ -34,6 +35,8 @@ from gradcode.storage.ledger import Ledger
 from gradcode.storage.messages import Fence, Inventory, Status
 from gradcode.storage.peers import Peer
 from gradcode.storage.pins import PinReplicator
+from gradcode.storage.progress import MIN_RAFT_STALL_S, decide_suspension, is_cut_off
+from gradcode.storage.raft_monitor import RaftMonitor
 from gradcode.storage.repair import StreamRepairer
 from gradcode.storage.store import LocalStore
 
@@ -44,6 +47,7 @@ CYCLE_INTERVAL_S = 0.1
 PROMOTION_TIMEOUT_S = 30.0
 # New members that start together each wait 1 s for the other's reply to a probe.
 FOUNDING_STAGGER_S = 0.2
+SUSPENSION_S = 5.0  # For the peers to elect a Raft leader, and then to take the lease.
 MAX_RESTART_COUNT = 3
 STABLE_UPTIME_S = 60.0
 _LOOPBACK_ADDRESSES = {"0.0.0.0": "127.0.0.1", "::": "::1"}
@@ -67,6 +71,7 @@ class Membership:
         self.reason = "Starting."
         self.fatal_error: str | None = None
         self.ledger: Ledger | None = None  # Present while this replica is a voting member.
+        self.suspended_at = -math.inf
         self._name = credentials.identity.name
         self._credentials = credentials
         self._store = store
@@ -77,6 +82,7 @@ class Membership:
         self._process = EtcdProcess(executable, credentials, store.directory, listen_ip)
         self._local_ip = _LOOPBACK_ADDRESSES.get(listen_ip, listen_ip)
         self._renewal_task: asyncio.Task[None] | None = None
+        self._raft_monitor = RaftMonitor()
         self._is_joining = False
         self._stuck_s = 0.0
         self._restart_count = 0
@@ -111,7 +117,24 @@ class Membership:
             bootstrap=self.bootstrap,
             accept_data_loss=self.accept_data_loss,
             free_bytes=self._store.get_free_bytes(),
+            linked_names=self._list_linked_names(),
         )
+
+    def record_probe(self, sender_name: str) -> None:
+        for peer in self._peers:
+            if peer.name == sender_name:
+                peer.probe_received_at = time.monotonic()
+
+    def _list_linked_names(self) -> tuple[str, ...]:
+        return tuple(peer.name for peer in self._peers if peer.is_linked)
+
+    def is_cut_off(self, name: str) -> bool:
+        """See progress.is_cut_off."""
+        linked_names = {peer.name: peer.status.linked_names for peer in self._peers if peer.status}
+        return is_cut_off(name, linked_names | {self._name: self._list_linked_names()})
+
+    async def sample_raft_status(self) -> None:
+        await self._raft_monitor.add_sample(self.ledger)
 
     def get_inventory(self) -> Inventory:
         # The status comes first, so the heads and notes are at least as new.
@@ -160,7 +183,11 @@ class Membership:
                 await self._restart_member()
         own = self.get_status()
         statuses = [peer.status for peer in self._peers if peer.status]
-        is_stuck = own.generation and not own.has_quorum and len(statuses) == len(self._peers)
+        stall, link_count = self._raft_monitor.stall, len(own.linked_names)
+        if own.generation and (cause := decide_suspension(stall, own.has_quorum, link_count)):
+            return await self._suspend_member(cause)
+        has_faulty_link = link_count < len(self._peers) or stall.duration_s >= MIN_RAFT_STALL_S
+        is_stuck = own.generation and not own.has_quorum and not has_faulty_link
         self._stuck_s = self._stuck_s + CYCLE_INTERVAL_S if is_stuck else 0.0
         action, reason = decide_recovery(own, statuses, self._stuck_s)
         self._set_reason(reason)
@@ -216,6 +243,14 @@ class Membership:
         await self._store.update_state(generation="", incarnation=secrets.token_hex(16))
         self._pins.reset()
         self._stuck_s = self._restart_count = 0
+
+    async def _suspend_member(self, cause: str) -> None:
+        """Stop the etcd member for SUSPENSION_S. It keeps its data and its vote."""
+        self._set_reason(f"The etcd member is stopped for {SUSPENSION_S:.0f} s: {cause}.")
+        self.suspended_at = time.monotonic()
+        await self.stop_member()
+        await asyncio.sleep(SUSPENSION_S)
+        await self.start()
 
     async def _restart_member(self) -> None:
         if time.monotonic() - self._restarted_at > STABLE_UPTIME_S:

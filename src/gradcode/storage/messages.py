@@ -8,6 +8,8 @@ from gradcode.storage.entry import DIGEST_PATTERN, MAX_BLOB_SIZE, Entry, Expiry,
 
 # A replica of 0.2.0 uses /v1/. As the leader, it would drop the control state's newer fields.
 PATH_PREFIX = "/v2/"
+PROBE_PATH = "probe"
+PROBE_SIZE = 10_000  # More than a jumbo frame, and less than TCP's initial window.
 
 
 class LinkHealth(Struct, frozen=True):
@@ -54,6 +56,7 @@ class Status(Struct, frozen=True):
     accept_data_loss: bool = False
     health: Health | None = None  # None unless a job is running.
     free_bytes: int | None = None
+    linked_names: tuple[str, ...] = ()  # See progress.py.
 
 
 class Inventory(Struct, frozen=True):

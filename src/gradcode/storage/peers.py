@@ -17,7 +17,15 @@ from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.entry import Expiry, LeadershipLost, Unavailable
 from gradcode.storage.etcd_process import format_url
-from gradcode.storage.messages import PATH_PREFIX, BlobUpload, Health, Status
+from gradcode.storage.messages import (
+    PATH_PREFIX,
+    PROBE_PATH,
+    PROBE_SIZE,
+    BlobUpload,
+    Health,
+    Status,
+)
+from gradcode.storage.progress import LINK_TIMEOUT_S
 from gradcode.storage.upload import Uploader
 
 T = TypeVar("T")
@@ -25,6 +33,7 @@ T = TypeVar("T")
 READ_BUFFER_SIZE = 1 << 20
 MAX_UNCHUNKED_SIZE = 1 << 20  # aiohttp warns of a larger bytes body.
 POLL_TIMEOUT_S = 2.0
+PROBE_INTERVAL_S, PROBE_RETRY_INTERVAL_S = 0.5, 0.1
 REQUEST_TIMEOUT_S = 900.0
 # A read that receives no byte for this long goes to the other peer. A write may take longer.
 READ_IDLE_TIMEOUT_S = 20.0
@@ -36,7 +45,7 @@ MAX_STRAGGLER_COUNT = 8
 
 @dataclass
 class Traffic:
-    """Bytes in the bodies of requests and replies between replicas."""
+    """Bytes in the bodies of requests and replies between replicas, except for link probes."""
 
     sent_bytes: int = 0
     received_bytes: int = 0
@@ -58,6 +67,9 @@ class Peer:
         self.refused_at = -math.inf  # Start of the last poll that found the port closed.
         self.is_incompatible = False  # As of the last poll.
         self.stragglers: set[asyncio.Task[Any]] = set()
+        self.probe_received_at = -math.inf
+        self._probe_delivered_at = -math.inf
+        self._own_name = credentials.identity.name
         self._stalled_at = -math.inf
         self._traffic = traffic
         self._request_timeouts: set[asyncio.Timeout] = set()
@@ -79,6 +91,22 @@ class Peer:
     @property
     def has_stalled_recently(self) -> bool:
         return time.monotonic() - self._stalled_at < REQUEST_TIMEOUT_S
+
+    @property
+    def is_linked(self) -> bool:
+        """Whether large messages have recently passed in both directions."""
+        probed_at = min(self.probe_received_at, self._probe_delivered_at)
+        return time.monotonic() - probed_at < LINK_TIMEOUT_S
+
+    async def send_probe(self) -> None:
+        try:
+            async with asyncio.timeout(LINK_TIMEOUT_S):
+                await self.call(PROBE_PATH, (self._own_name, bytes(PROBE_SIZE)), object)
+        except (Unavailable, TimeoutError):
+            await asyncio.sleep(PROBE_RETRY_INTERVAL_S)
+        else:
+            self._probe_delivered_at = time.monotonic()
+            await asyncio.sleep(PROBE_INTERVAL_S)
 
     async def close(self) -> None:
         self._uploader.close_idle_streams()
@@ -121,7 +149,8 @@ class Peer:
 
     async def request(self, method: str, path: str, body: bytes = b"") -> bytes:
         """Return the reply's body. Raise KeyError if the peer lacks the resource."""
-        self._traffic.sent_bytes += len(body)
+        traffic = Traffic() if path == PROBE_PATH else self._traffic
+        traffic.sent_bytes += len(body)
         idle_timeout_s = READ_IDLE_TIMEOUT_S if method == "GET" or path in READ_CALLS else None
         try:
             async with (
@@ -139,7 +168,7 @@ class Peer:
             if isinstance(error, aiohttp.ServerTimeoutError):
                 self._stalled_at = time.monotonic()
             raise Unavailable(f"{self.name}: {path}: {error!r}") from error
-        self._traffic.received_bytes += len(reply)
+        traffic.received_bytes += len(reply)
         if response.status == HTTPStatus.OK:
             return reply
         message = f"{self.name}: {path}: {reply[:300].decode(errors='replace')}"

@@ -416,5 +416,7 @@ class Replica:
                 item.state, item.free_bytes = "recovering", status.free_bytes
                 if status.generation and status.has_quorum:
                     item.state = "leader" if address.name == self.leader_name else "follower"
+                    if self._get_service().membership.is_cut_off(address.name):
+                        item.state = "unreachable"
             coordinators.append(item)
         return coordinators

@@ -27,6 +27,7 @@ from gradcode.storage.link import LinkMonitor, write_probe_blob
 from gradcode.storage.membership import Membership
 from gradcode.storage.messages import (
     PATH_PREFIX,
+    PROBE_PATH,
     BlobUpload,
     EntryRange,
     EntryWrite,
@@ -86,6 +87,7 @@ class StorageServer:
         router = application.router
         for name, (argument_type, function) in calls.items():
             router.add_post(PATH_PREFIX + name, self._create_handler(argument_type, function))
+        router.add_post(PATH_PREFIX + PROBE_PATH, self._receive_probe)
         digest = f"{{digest:{DIGEST_PATTERN}}}"
         router.add_get(f"{PATH_PREFIX}blobs/{digest}", self._send_blob)
         router.add_get(
@@ -113,7 +115,6 @@ class StorageServer:
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        self._traffic.received_bytes += request.content_length or 0
         try:
             return await handler(request)
         except (msgspec.DecodeError, ValueError) as error:
@@ -134,9 +135,15 @@ class StorageServer:
         decoder = msgspec.msgpack.Decoder(argument_type)
 
         async def handle(request: web.Request) -> web.Response:
+            self._traffic.received_bytes += request.content_length or 0
             return self._create_reply(await function(decoder.decode(await request.read())))
 
         return handle
+
+    async def _receive_probe(self, request: web.Request) -> web.Response:
+        sender_name, _ = msgspec.msgpack.decode(await request.read(), type=tuple[str, bytes])
+        self._membership.record_probe(sender_name)
+        return web.Response(body=msgspec.msgpack.encode(None))
 
     async def _get_status(self, _: None) -> Status:
         return msgspec.structs.replace(self._membership.get_status(), health=self._get_health())

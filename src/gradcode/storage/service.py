@@ -24,6 +24,7 @@ from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Me
 from gradcode.storage.messages import Status
 from gradcode.storage.peers import POLL_TIMEOUT_S, Peer, Traffic
 from gradcode.storage.pins import PinReplicator
+from gradcode.storage.raft_monitor import RAFT_SAMPLE_INTERVAL_S
 from gradcode.storage.repair import StreamRepairer
 from gradcode.storage.retention import StreamUsage
 from gradcode.storage.rules import RetentionRules
@@ -100,7 +101,9 @@ class StorageService:
             stack.push_async_callback(self.election.resign)
             for function, interval_s in [
                 *((peer.poll_status, 0.0) for peer in self._peers),
+                *((peer.send_probe, 0.0) for peer in self._peers),
                 (self.membership.run_cycle, CYCLE_INTERVAL_S),
+                (self.membership.sample_raft_status, RAFT_SAMPLE_INTERVAL_S),
                 (self._monitor.add_sample, SAMPLE_INTERVAL_S),
                 (self._monitor.add_steal_sample, STEAL_SAMPLE_INTERVAL_S),
                 (self._link_monitor.add_sample, LINK_SAMPLE_INTERVAL_S),
