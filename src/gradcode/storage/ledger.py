@@ -12,6 +12,7 @@ import time
 from base64 import b64decode
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 
@@ -27,9 +28,8 @@ from gradcode.storage.etcd_client import (
 from gradcode.storage.messages import Fence
 
 Holder = tuple[str, str]  # A replica's name and incarnation.
-# etcd's gateway refuses a reply above 4 MiB, and a head can have 1 MiB. The changed digests sort
-# before their heads, so this many keys include at most three heads.
-MAX_TRANSACTION_KEY_COUNT = 7
+# etcd's gateway refuses a reply above 4 MiB, and a head can have 1 MiB.
+RECENT_STREAM_COUNT = 3
 MAX_PAGE_KEY_COUNT = 4096
 
 
@@ -38,6 +38,21 @@ class LeaderRecord(msgspec.Struct, frozen=True):
     name: str = ""  # Empty after a resignation.
     incarnation: str = ""
     member_id: str = ""  # In etcd.
+
+
+class _Item(NamedTuple):
+    value: bytes
+    revision: int  # Of the key's last write.
+    write_count: int
+
+
+def _decode_items(items: Iterable[Json]) -> dict[str, _Item]:
+    return {
+        b64decode(item["key"]).decode(): _Item(
+            b64decode(item["value"]), int(item["mod_revision"]), int(item["version"])
+        )
+        for item in items
+    }
 
 
 def _check_heads(values: Mapping[str, bytes]) -> None:
@@ -68,7 +83,9 @@ class Ledger:
         self.heads: dict[str, Entry] = {}
         self.incarnations: dict[str, str] = {}
         self.refreshed = asyncio.Event()  # Set and cleared at once, after each renewal attempt.
-        self._etcd_revision = 0
+        self._etcd_revision = 0  # The mirror holds every key as of this revision.
+        self._recent_streams: list[str] = []
+        self._write_counts: dict[str, int] = {}
         self._mod_revisions: dict[str, int] = {}
 
     async def close(self) -> None:
@@ -86,39 +103,65 @@ class Ledger:
         """Apply writes if all comparisons hold. Update the mirror in either case.
 
         The read is part of a write transaction: it is linearizable, and unlike a plain read it
-        does not hang after an election in etcd 3.4.
+        does not hang after an election in etcd 3.4. etcd loads every value of a range before it
+        applies min_mod_revision, so the transaction reads only the recently changed streams.
         """
-        everything = {"key": encode_text("\0"), "range_end": encode_text("\0")}
-        changes: Json = everything | {"min_mod_revision": str(self._etcd_revision + 1)}
-        read = {"request_range": changes | {"limit": MAX_TRANSACTION_KEY_COUNT}}
+        changes = {"min_mod_revision": str(self._etcd_revision + 1)}
+        ranges = [{"key": encode_text("leader"), "range_end": encode_text("\0")}]
+        for stream in self._recent_streams:
+            ranges += [{"key": encode_text(f"{kind}/{stream}")} for kind in ("digest", "head")]
+        reads = [{"request_range": key_range | changes} for key_range in ranges]
         reply = await self.client.run_transaction(
-            {"compare": comparisons, "success": [*writes, read], "failure": [read]}
+            {
+                "compare": comparisons,
+                "success": [*writes, *reads],
+                "failure": reads if comparisons else [],
+            }
         )
-        self.member_id = reply["header"]["member_id"]
-        changes |= {"revision": reply["header"]["revision"], "serializable": True}
-        items = await self._read_all_pages(changes, reply["responses"][-1]["response_range"])
-        values = {b64decode(item["key"]).decode(): b64decode(item["value"]) for item in items}
-        _check_heads(values)
-        for (key, value), item in zip(values.items(), items, strict=True):
-            revision = int(item["mod_revision"])
-            if revision > self._mod_revisions.get(key, 0):
-                self._mod_revisions[key] = revision
-                self._apply(key, value)
-            self._etcd_revision = max(self._etcd_revision, revision)
+        self.member_id, revision = reply["header"]["member_id"], int(reply["header"]["revision"])
+        pages = [response["response_range"] for response in reply["responses"][-len(reads) :]]
+        items = _decode_items(item for page in pages for item in page.get("kvs", []))
+        if revision - self._etcd_revision > max(self._count_writes(items), 0):
+            items = await self._read_all_keys(changes | {"revision": str(revision)})
+        if (
+            revision > self._etcd_revision
+        ):  # Else a concurrent transaction has returned a later state.
+            _check_heads({key: item.value for key, item in items.items()})
+            for key, item in sorted(items.items(), key=lambda pair: pair[1].revision):
+                self._apply(key, item.value)
+                self._mod_revisions[key], self._write_counts[key] = item.revision, item.write_count
+            self._etcd_revision = revision
 
-    async def _read_all_pages(self, request: Json, page: Json) -> list[Json]:
-        """Return the items of the range request, given its first page."""
-        items, limit = list(page.get("kvs", [])), MAX_PAGE_KEY_COUNT
-        while page.get("more"):
-            key = encode_text(b64decode(items[-1]["key"]) + b"\0")
+    def _count_writes(self, items: Mapping[str, _Item]) -> int:
+        """Return how many revisions after the mirror's are due to items.
+
+        Each revision writes exactly one key that is not a head.
+        """
+        return sum(
+            item.write_count - self._write_counts.get(key, 0)
+            for key, item in items.items()
+            if not key.startswith("head/")
+        )
+
+    async def _read_all_keys(self, filters: Json) -> dict[str, _Item]:
+        request = filters | {"range_end": encode_text("\0"), "serializable": True}
+        items: dict[str, _Item] = {}
+        has_more, limit = True, MAX_PAGE_KEY_COUNT
+        while has_more:
+            key = encode_text(next(reversed(items), "") + "\0")
             try:
                 page = await self.client.call("kv/range", request | {"key": key, "limit": limit})
-                items += page["kvs"]
+                items |= _decode_items(page.get("kvs", []))
+                has_more = page.get("more", False)
             except Unavailable as error:
                 if limit == 1 or "larger than max" not in str(error):
                     raise
                 limit //= 4
         return items
+
+    def _mark_recent(self, stream: str) -> None:
+        other_streams = [other for other in self._recent_streams if other != stream]
+        self._recent_streams = [stream, *other_streams][:RECENT_STREAM_COUNT]
 
     def _apply(self, key: str, value: bytes) -> None:
         kind, _, name = key.partition("/")
@@ -128,6 +171,7 @@ class Ledger:
             self.incarnations[name] = value.decode()
         elif kind == "head":
             self.heads[name] = msgspec.msgpack.decode(value, type=Entry)
+            self._mark_recent(name)
 
     async def refresh(self) -> None:
         """Register this incarnation, which renews its lease, and update the mirror."""
@@ -153,6 +197,7 @@ class Ledger:
     ) -> None:
         """Make entry the head if the lease, the previous head and the holders are unchanged."""
         digest_key = f"digest/{entry.stream}"
+        self._mark_recent(entry.stream)
         await self._transact(
             [
                 build_value_comparison("leader", msgspec.json.encode(record)),
