@@ -2,13 +2,17 @@
 
 import asyncio
 import shutil
+import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, aclosing
 
 import pytest
 from history.namespaces import can_create_namespaces
 from storage.namespace_cluster import NamespaceCluster
 from storage.process_history import ProcessHistory, list_others
+
+from gradcode.pki.credentials import Credentials
+from gradcode.storage.etcd_client import EtcdClient
 
 pytestmark = [
     pytest.mark.long,
@@ -33,13 +37,24 @@ def cluster(tmp_path):
         yield NamespaceCluster(tmp_path, exit_stack)
 
 
-@pytest.mark.parametrize("fault", FAULTS)
-async def test_leader_with_a_partial_fault_is_replaced_once(cluster, fault):
+async def start_replicas(cluster):
+    """Return the history and the leader's index, once the leader's etcd member leads Raft."""
     history = ProcessHistory(cluster)
     await history.start(0, 1, 2)
     leader = await history.wait_until_healthy()
-    for _ in range(20):  # Raft leadership follows the lease meanwhile.
-        await history.wait_for_event("save")
+    credentials = Credentials.load(cluster.get_credentials_directory(leader))
+    address, status = cluster.addresses[leader], None
+    async with aclosing(EtcdClient(credentials, address.name, address.host)) as client:
+        while not status or status.get("leader") != status["header"]["member_id"]:
+            await history.wait_for_event("save")
+            status = await client.call("maintenance/status", {})
+    await history.wait_until_healthy()
+    return history, leader
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+async def test_leader_with_a_partial_fault_is_replaced_once(cluster, fault):
+    history, leader = await start_replicas(cluster)
     cluster.drop_packets(leader, FAULTS[fault])
     failed_at = time.monotonic()
     async with asyncio.timeout(RECOVERY_TIMEOUT_S):
@@ -52,4 +67,34 @@ async def test_leader_with_a_partial_fault_is_replaced_once(cluster, fault):
     print(f"first save after {save['end'] - failed_at:.1f} s: {lead['reason']}")
     cluster.drop_packets(leader, [])
     await history.start(leader)
+    await history.check_history()
+
+
+def read_queued_bytes(cluster, sender, receiver):
+    """Return the unacknowledged bytes of each Raft stream, by the receiver's port."""
+    command = [*cluster.get_command_prefix(sender), "ss", "-tnH"]
+    command += ["sport", "=", str(cluster.addresses[sender].etcd_peer_port)]
+    command += ["dst", cluster.get_listen_host(receiver)]
+    rows = map(str.split, subprocess.check_output(command, text=True).splitlines())
+    return {int(remote.partition(":")[2]): int(size) for _, _, size, _, remote in rows}
+
+
+async def test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term(cluster):
+    history, leader = await start_replicas(cluster)
+    follower = list_others(leader)[0]
+    cluster.drop_packets(follower, ["ip saddr {host}", "ip daddr {host}"])
+    await history.kill(follower)
+    cluster.reboot_hosts(follower)
+    await history.start(follower)
+    term_count, sizes = len(history.list_events("lead")), [0]
+    while sizes[-1] < 20_000 or sizes[-1] != sizes[-2]:  # Until a send buffer is full.
+        for _ in range(5):
+            await history.wait_for_event("save")
+        queued_bytes = read_queued_bytes(cluster, leader, follower)
+        sizes.append(max(queued_bytes.values()))
+
+    # The rebooted host would reset these connections only at their next retransmission.
+    cluster.drop_packets(follower, [f"ip daddr {{host}} tcp dport {port}" for port in queued_bytes])
+    assert await history.wait_until_healthy() == leader
+    assert len(history.list_events("lead")) == term_count
     await history.check_history()

@@ -45,6 +45,7 @@ logger = logging.getLogger(__name__)
 RENEWAL_INTERVAL_S = 0.2
 CYCLE_INTERVAL_S = 0.1
 PROMOTION_TIMEOUT_S = 30.0
+BLOCKED_STREAM_TIMEOUT_S = 30.0  # For both streams to a member; see etcd_streams.py.
 # New members that start together each wait 1 s for the other's reply to a probe.
 FOUNDING_STAGGER_S = 0.2
 SUSPENSION_S = 5.0  # For the peers to elect a Raft leader, and then to take the lease.
@@ -351,11 +352,23 @@ class Membership:
         await self._store.update_state(generation=target.generation)
         self._open_ledger()
 
+    async def _wait_for_unblocked_streams(self) -> None:
+        deadline = time.monotonic() + BLOCKED_STREAM_TIMEOUT_S
+        while time.monotonic() < deadline:
+            replies = await run_all(
+                peer.call("blocked-stream", peer.address.etcd_peer_port, bool)
+                for peer in self._peers
+            )
+            if not any(replies):
+                return
+            self._set_reason("Waiting for a peer's etcd to close its streams to the former member.")
+
     async def _replace_member(self, client: EtcdClient) -> str:
         url = get_peer_url(self._credentials.cluster.get_coordinator(self._name))
         peer_urls = {get_peer_url(peer.address) for peer in self._peers}
         for member in (await client.call("cluster/member/list", {}))["members"]:
             if peer_urls.isdisjoint(member["peerURLs"]):  # This replica, at any earlier address.
+                await self._wait_for_unblocked_streams()
                 await client.call("cluster/member/remove", {"ID": member["ID"]})
         reply = await client.call("cluster/member/add", {"peerURLs": [url], "isLearner": True})
         return reply["member"]["ID"]
