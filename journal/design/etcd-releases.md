@@ -20,5 +20,8 @@ compaction removes. Tombstones come from deletions and expired etcd leases. The 
 and attaches no etcd lease, so the newest revision is always a live value. This is by reading; the
 failpoint was not run. A change that deletes keys, such as the heads of old jobs, must refuse those releases.
 
+The mirror also counts on one written key, other than a head, for each revision. Anything else costs it a
+read of all keys.
+
 etcd recommends 3.4.22 or later. conda-forge's newest build is 3.4.16, and refusing it would leave
 `train` without an etcd that it can install. The deployment page recommends 3.5.
