@@ -4,7 +4,12 @@ from contextlib import asynccontextmanager
 
 import aiohttp
 import pytest
-from monitoring.monitoring_fixtures import FakeCoordinator, create_records, create_status
+from monitoring.monitoring_fixtures import (
+    FakeCoordinator,
+    create_coordinators,
+    create_records,
+    create_status,
+)
 from prometheus_client.parser import text_string_to_metric_families
 
 from gradcode.monitoring import server
@@ -94,6 +99,14 @@ def test_endpoints_without_a_leader(coordinator):
         assert code == 503 and "the election is in progress" in text
     metrics = parse_metrics(fetch_path(coordinator, "/metrics")[1])
     assert metrics["has_leader",] == 0 and ("saved_version",) not in metrics
+
+
+def test_page_of_a_leader_without_followers_shows_that_the_majority_is_lost(coordinator):
+    coordinator.status, states = None, ("unreachable", "leader", "unreachable")
+    coordinator.replica.list_coordinators = lambda: create_coordinators(*states)
+    _, text = fetch_path(coordinator, "/")
+    assert "The majority is lost: coordinator-0 and coordinator-2 do not answer" in text
+    assert "<dd>leaderless<" in text and "<dd>leader<" not in text
 
 
 def test_unresponsive_leader_times_out(coordinator, monkeypatch):

@@ -17,7 +17,7 @@ from gradcode.monitoring.metrics import render_metrics
 from gradcode.monitoring.report import render_page
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.schema.records import VersionRecord
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus, CoordinatorStatus
 from gradcode.transport.http import serve_http
 
 if TYPE_CHECKING:
@@ -90,6 +90,13 @@ class StatusEndpoints:
             if address.name != credentials.identity.name
         }
 
+    def _list_coordinators(self) -> list[CoordinatorStatus]:
+        """A coordinator that reaches no peer has no role, even before it notices that."""
+        coordinators = self._coordinator.replica.list_coordinators()
+        if len(reachable := [item for item in coordinators if item.state != "unreachable"]) == 1:
+            reachable[0].state = "leaderless"
+        return coordinators
+
     async def handle_readers(self, request: web.Request) -> web.Response:
         """`train` keeps its cluster up until an open page has shown the verdict."""
         return web.json_response(time.monotonic() - self._refreshed_at < READER_TIMEOUT_SECONDS)
@@ -109,9 +116,7 @@ class StatusEndpoints:
                     error=self._error,
                     status_urls=self._list_status_urls(),
                     last_status=self._last_status,
-                    coordinators=(
-                        () if self._status else self._coordinator.replica.list_coordinators()
-                    ),
+                    coordinators=() if self._status else self._list_coordinators(),
                 )
         return web.Response(
             text=self._page,

@@ -38,7 +38,7 @@ class Event(Struct):
 class CoordinatorStatus(Struct):
     name: str
     site: str
-    # Only a client reports "leaderless", and only a stored run "stopped".
+    # No leader reports "leaderless", and only a stored run "stopped".
     state: Literal["leader", "follower", "recovering", "unreachable", "leaderless", "stopped"]
     free_bytes: int | None = None  # On the file system of its data directory.
 
