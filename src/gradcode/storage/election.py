@@ -25,7 +25,7 @@ from gradcode.storage.messages import Health
 from gradcode.storage.peers import Peer
 from gradcode.storage.progress import compute_cut_off_delay
 from gradcode.storage.store import LocalStore
-from gradcode.storage.term import Term
+from gradcode.storage.term import LeaderTerm
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +54,7 @@ class Election:
         monitor: HealthMonitor,
         link_monitor: LinkMonitor,
     ) -> None:
-        self.term: Term | None = None
+        self.term: LeaderTerm | None = None
         self.application_ran_at = time.monotonic()  # Updated from the caller's event loop.
         self.workload: Workload | None = None  # Likewise.
         self._store = store
@@ -77,7 +77,7 @@ class Election:
         await ledger.refreshed.wait()
         return ledger
 
-    def _get_active_term(self) -> Term | None:
+    def _get_active_term(self) -> LeaderTerm | None:
         return self.term if self.term and self.term.end_reason is None else None
 
     async def watch_term(self) -> None:
@@ -232,7 +232,9 @@ class Election:
                 if not is_deferred:
                     return ledger, reason, False
 
-    async def _start_term(self, ledger: Ledger, reason: str, is_handover: bool) -> Term | None:
+    async def _start_term(
+        self, ledger: Ledger, reason: str, is_handover: bool
+    ) -> LeaderTerm | None:
         known_terms = [peer.status.term for peer in self._peers.values() if peer.status]
         number = max(ledger.leader.term, self._store.state.term, *known_terms) + 1
         record = self._claim = LeaderRecord(
@@ -244,7 +246,7 @@ class Election:
             self._claim = None
         if ledger.leader != record or ledger.is_closed:
             return None
-        term = self.term = Term(record, ledger, self._store, self._copier, self._writer)
+        term = self.term = LeaderTerm(record, ledger, self._store, self._copier, self._writer)
         term.start_reason = reason
         try:
             await term.run(term.take_over())
@@ -253,7 +255,7 @@ class Election:
             raise
         return term
 
-    async def campaign(self) -> Term:
+    async def campaign(self) -> LeaderTerm:
         async with self._campaign_lock:
             if self.term is not None:
                 self._term_end_times = [*self._list_term_ends(), time.monotonic()]

@@ -42,7 +42,7 @@ from gradcode.storage.peers import Traffic
 from gradcode.storage.pins import PinPolicy
 from gradcode.storage.rules import RetentionRules
 from gradcode.storage.service import ServiceOptions, StorageService
-from gradcode.storage.term import Term
+from gradcode.storage.term import LeaderTerm
 
 __all__ = ["BlobUnavailable", "Entry", "Leadership", "LeadershipLost", "Replica", "Unavailable"]
 
@@ -87,7 +87,7 @@ class _LoopBridge:
 class Leadership:
     """The right to write during one term. A buffer must not change after it is passed in."""
 
-    def __init__(self, term: Term, bridge: _LoopBridge, lost: asyncio.Event) -> None:
+    def __init__(self, term: LeaderTerm, bridge: _LoopBridge, lost: asyncio.Event) -> None:
         self.term = term.record.term
         self.start_reason = term.start_reason  # Why this replica took the lease.
         self.lost = lost
@@ -285,13 +285,13 @@ class Replica:
         """Return once this replica leads and holds every committed entry, each one saved."""
         caller_loop, lost = asyncio.get_running_loop(), asyncio.Event()
         election = self._get_service().election
-        won: concurrent.futures.Future[Term] = concurrent.futures.Future()
+        won: concurrent.futures.Future[LeaderTerm] = concurrent.futures.Future()
 
         def notify_loss() -> None:
             with suppress(RuntimeError):  # The caller's loop is closed.
                 caller_loop.call_soon_threadsafe(lost.set)
 
-        async def win_term() -> Term:
+        async def win_term() -> LeaderTerm:
             term = await election.campaign()
             term.on_end = notify_loss
             if term.end_reason is not None:

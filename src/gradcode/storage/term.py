@@ -44,7 +44,7 @@ class Staging(NamedTuple):
     expiry: Expiry | None
 
 
-class Term:
+class LeaderTerm:
     def __init__(
         self,
         record: LeaderRecord,

@@ -22,7 +22,7 @@ from gradcode.training.update_format import create_update_formats
 
 Update = list[memoryview]
 # A partial sum of a range of segments: int32 values, or bytes in the format of pack_integers.
-Term = NDArray[np.int32] | Buffer
+Summand = NDArray[np.int32] | Buffer
 
 MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
@@ -45,7 +45,7 @@ class UndoRecord(NamedTuple):
 class TermReader:
     """The terms of a range of length values, and how far the kernel has read each."""
 
-    def __init__(self, terms: Sequence[Term], length: int) -> None:
+    def __init__(self, terms: Sequence[Summand], length: int) -> None:
         self.length = length
         self.buffers = tuple(
             require_vector("term", term, np.int32, length) if isinstance(term, np.ndarray) else term

@@ -21,7 +21,7 @@ from gradcode.compression.axes import add_rows
 from gradcode.compression.packing import locate_segments
 from gradcode.schema.task import FloatArray
 from gradcode.training.numerics import Numerics, TrainingState
-from gradcode.training.optimizer import EMPTY, TILE_SEGMENT_COUNT, Term, TermReader, Update
+from gradcode.training.optimizer import EMPTY, TILE_SEGMENT_COUNT, Summand, TermReader, Update
 
 MIN_TILES_PER_THREAD = 8  # Fewer take less time to fingerprint than handing them to another thread.
 COARSE_NOISE_THRESHOLD = 7.5  # In standard deviations, like that which first opens a gate.
@@ -130,7 +130,9 @@ class StepBuilder:
         self._packed_total: list[PackedRange] = []
         self._free_space: list[memoryview] = []  # The unused ends of pages of the packed total.
 
-    def apply_range(self, segments: range, terms: Sequence[Term]) -> list[tuple[int, memoryview]]:
+    def apply_range(
+        self, segments: range, terms: Sequence[Summand]
+    ) -> list[tuple[int, memoryview]]:
         """Apply the sum of terms. Return the index and data of each update chunk that it completes.
 
         Each term holds exactly the given segments. If one does not, raise ValueError and count the
@@ -152,7 +154,7 @@ class StepBuilder:
             self._step.energies[segments.start : segments.stop],
         )
 
-    def _add_range(self, segments: range, terms: Sequence[Term]) -> list[int]:
+    def _add_range(self, segments: range, terms: Sequence[Summand]) -> list[int]:
         """Return the indexes of the chunks that this range was the last to be needed for."""
         if not (terms and 0 <= segments.start < segments.stop <= len(self._is_applied)):
             raise ValueError(f"cannot apply {len(terms)} terms to segments {segments}")
@@ -190,7 +192,7 @@ class StepBuilder:
             self._chunk_digests[index] = compute_digest(self._chunks[index])
         return [(index, self._chunks[index]) for index in completed]
 
-    def apply_total(self, total: Term) -> None:
+    def apply_total(self, total: Summand) -> None:
         """Apply all segments, in parallel."""
         layout = self._numerics.layout
         offsets = (
