@@ -25,3 +25,6 @@ read of all keys.
 
 etcd recommends 3.4.22 or later. conda-forge's newest build is 3.4.16, and refusing it would leave
 `train` without an etcd that it can install. The deployment page recommends 3.5.
+
+3.6 stays refused until the recovery tests have run with it: it renames options that a member needs, and
+neither conda-forge nor Debian 12 has a build. `test_current_release_series_is_accepted` is the expected failure.

@@ -25,6 +25,11 @@ def test_unsupported_version_is_refused(tmp_path, version):
         find_etcd(write_fake_etcd(tmp_path / "etcd", f"etcd Version: {version}"))
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="no test has run with etcd 3.6")
+def test_current_release_series_is_accepted(tmp_path):
+    assert find_etcd(write_fake_etcd(tmp_path / "etcd", "etcd Version: 3.6.15")).name == "etcd"
+
+
 def test_only_a_supported_version_on_path_is_preferred_to_the_cache(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(tmp_path))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "etcd"))  # Not a directory.
