@@ -45,7 +45,8 @@ logger = logging.getLogger(__name__)
 RENEWAL_INTERVAL_S = 0.2
 CYCLE_INTERVAL_S = 0.1
 PROMOTION_TIMEOUT_S = 30.0
-BLOCKED_STREAM_TIMEOUT_S = 30.0  # For both streams to a member; see etcd_streams.py.
+BLOCKED_STREAM_TIMEOUT_S = 60.0  # For both streams to a member; see etcd_streams.py.
+BACKLOG_POLL_INTERVAL_S = 0.5
 # New members that start together each wait 1 s for the other's reply to a probe.
 FOUNDING_STAGGER_S = 0.2
 SUSPENSION_S = 5.0  # For the peers to elect a Raft leader, and then to take the lease.
@@ -356,12 +357,13 @@ class Membership:
         deadline = time.monotonic() + BLOCKED_STREAM_TIMEOUT_S
         while time.monotonic() < deadline:
             replies = await run_all(
-                peer.call("blocked-stream", peer.address.etcd_peer_port, bool)
+                peer.call("stream-backlog", peer.address.etcd_peer_port, bool)
                 for peer in self._peers
             )
             if not any(replies):
                 return
             self._set_reason("Waiting for a peer's etcd to close its streams to the former member.")
+            await asyncio.sleep(BACKLOG_POLL_INTERVAL_S)
 
     async def _replace_member(self, client: EtcdClient) -> str:
         url = get_peer_url(self._credentials.cluster.get_coordinator(self._name))

@@ -22,7 +22,7 @@ from gradcode.storage.entry import (
     LeadershipLost,
     Unavailable,
 )
-from gradcode.storage.etcd_streams import has_blocked_stream
+from gradcode.storage.etcd_streams import has_stream_backlog
 from gradcode.storage.files import check_chunks
 from gradcode.storage.link import LinkMonitor, write_probe_blob
 from gradcode.storage.membership import Membership
@@ -72,7 +72,7 @@ class StorageServer:
         calls: dict[str, tuple[Any, Callable[[Any], Awaitable[object]]]] = {
             "status": (None, self._get_status),
             "inventory": (None, self._get_inventory),
-            "blocked-stream": (int, has_blocked_stream),
+            "stream-backlog": (int, lambda port: asyncio.to_thread(has_stream_backlog, port)),
             "entries": (EntryRange, self._read_entries),
             "stream": (str, copier.list_local_stream),
             "usages": (None, lambda _: inspect_store(store)),
