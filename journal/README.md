@@ -210,7 +210,7 @@ the manual that it concerns.
 - [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
 - [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
 - [A partial fault of the leader's links stopped all saves](bugs/storage/partial-fault-of-the-leader-stops-saves.md)
-- [A coordinator that rejoined after a power loss ended the leader's term](bugs/storage/rejoin-ends-the-term.md)
+- [A coordinator that rejoined after a power loss ended the leader's term (open in part)](bugs/storage/rejoin-ends-the-term.md)
 - [With both followers paused, the page showed a leader](bugs/storage/page-shows-a-leader-without-a-majority.md)
 - [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
 - [V7: a stopped run showed a version that was on one disk](bugs/storage/v7-offline-read-shows-unsaved-version.md)
