@@ -184,6 +184,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 The [known issues](../docs/known-issues.md) describe these for users. An inherent limit is instead on the page of
 the manual that it concerns.
 
+- [A coordinator that rejoined after a power loss ended the leader's term (open in part)](bugs/storage/rejoin-ends-the-term.md)
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
 - [clients4-8: one slow validation batch makes the leader resign (open)](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
@@ -207,14 +208,6 @@ the manual that it concerns.
 - [S13: the status page does not name a late relay (open)](bugs/monitoring/s13-late-relay-is-not-named.md)
 - [S16: a save came 22 s after an election (open)](bugs/storage/s16-late-save-after-power-loss.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
-- [V7: a stopped run showed a version that was on one disk (open in part)](bugs/storage/v7-offline-read-shows-unsaved-version.md)
-- [V8: a saved model could not be exported without its dataset](bugs/storage/v8-export-needs-dataset.md)
-- [A partial fault of the leader's links stopped all saves](bugs/storage/partial-fault-of-the-leader-stops-saves.md)
-- [A coordinator that rejoined after a power loss ended the leader's term (open in part)](bugs/storage/rejoin-ends-the-term.md)
-- [With both followers paused, the page showed a leader](bugs/storage/page-shows-a-leader-without-a-majority.md)
-- [control5-1: a replica with a damaged WAL counted as complete after a reboot](bugs/storage/control5-1-damaged-wal-counts-as-complete.md)
-- [V7: a stopped run showed a version that was on one disk](bugs/storage/v7-offline-read-shows-unsaved-version.md)
-- [V8: a saved model could not be exported without its dataset (open in part)](bugs/storage/v8-export-needs-dataset.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
@@ -647,6 +640,7 @@ the manual that it concerns.
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [A burst of API reads made every coordinator unavailable](bugs/storage/read-burst-overloads-etcd.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
+- [A partial fault of the leader's links stopped all saves](bugs/storage/partial-fault-of-the-leader-stops-saves.md)
 - [C9: a coordinator without a quorum denied a stored blob](bugs/storage/c9-minority-denies-blob.md)
 - [C10: one coordinator's disk decided for all three](bugs/storage/c10-one-disk-decides.md)
 - [clients-3: replaced best weights blocked an election](bugs/storage/clients-3-pruned-best-weights-block-election.md)
@@ -674,6 +668,7 @@ the manual that it concerns.
 - [V17: `replay` reported a false violation after a coordinator had died](bugs/storage/v17-replay-starts-at-dead-replica.md)
 - [V19: an earlier job was unreadable after many control entries](bugs/storage/v19-earlier-job-times-out.md)
 - [V20: a rebooted coordinator restored a deleted job's inputs](bugs/storage/v20-deleted-inputs-return.md)
+- [With both followers paused, the page showed a leader](bugs/storage/page-shows-a-leader-without-a-majority.md)
 - [X8: a step of the wall clock failed the history check](bugs/storage/x8-wall-clock-reorders-history.md)
 
 #### Tests
