@@ -1,6 +1,6 @@
 # Changed tests and weaker promises
 
-The last commit reviewed is 0b3cc0c. The verdicts are those of a model that wrote none of the changes. They come from
+The last commit reviewed is 403f8ba. The verdicts are those of a model that wrote none of the changes. They come from
 reading the diffs, except where a row gives a measurement.
 
 ## Tests changed from 17e14fc to 47cc9fb
@@ -189,7 +189,7 @@ if its input is now tested as refused, and as correct with the declaration.
 ### Weaker, and not restored
 
 - `test_series_that_was_never_open_has_no_level` expects 0 on open days. 0.3.0 forecast about 100, the
-  level at which other series had reopened. `docs/covariates.md` states the new rule.
+  level at which other series had reopened, for a true 1,000. `docs/covariates.md` states the new rule.
 - `deploy/night_sequence.py` has the same nights, faults and seeds. In the last night, late rows arrive
   with a sliding window, and both are now rejected, because a night has one `data.overlap` rule. Two
   other nights still add late rows while a process is killed.
@@ -206,6 +206,8 @@ No limit, timing or seed was relaxed.
 | `deploy/test_maintenance.py`, `compatibility/test_stored_state.py` | A resumed `mixed` job has the released digests up to its switch to float32, and the whole job replays. Float32 jobs still compare every digest. |
 | `storage/test_control_log.py` | A limit of 70 bytes per enrollment became one of two records. The typed records take 94 bytes without signatures; the growth is still linear. |
 | `protocol/test_control_size.py` | Revoked names no longer count toward the entry's limit. `storage/test_control_log.py` stores 17,000 and recovers them on an empty disk. |
+| `cli/test_deployment.py`, corrupt copies | The test raced with the scrubber. `storage/test_missing_blobs.py` has the same assertions without it, and two more cases. |
+| `history/planted_bugs.py`, `skip_record_fsync` | The planted bug must also skip the new sync of the commit count, the only call of `os.fdatasync`, which detects the loss. The checker is unchanged. |
 | `simulation/` | Gradient metadata uses new seeds, from 1,000,000 on. CI runs 30 of them, and 10 with the adversary. |
 
 ### Guesses that became declarations
