@@ -111,3 +111,9 @@ def test_discontinued_series_is_forecast_as_zero_in_a_table_of_offsets(tmp_path)
     spec = create_spec(tmp_path, table, shard_count=2, future_columns=("x",), horizon=6)
     assert open_task(spec).features.covariate_effects.form == "offset"
     assert compute_mean_forecasts(spec, tmp_path)[7] < 0.05 * 800
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one week shows no weekday twice")
+def test_default_hourly_context_starts_at_a_discontinuation():
+    history = np.float32([[100] * 24 + [0] * 144])
+    assert np.isnan(mask_earlier_levels(history, NAMED_FREQUENCIES["hour"], 24)[0, :24]).all()

@@ -3,6 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
+import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     count_recoveries,
@@ -57,6 +58,17 @@ def test_relays_behind_a_firewall_lose_their_duty_and_no_worker_is_blamed():
         simulation.clients[name].send = partial(send_to_leader, simulation.clients[name].send)
     names = list_probation_names(finish_simulation(simulation))
     assert set(names) == set(schedule.relay_names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="senders are replaced before relays")
+def test_a_firewall_from_the_start_puts_no_worker_on_probation():
+    sites = {"group_count": 3, "group_size": 8, "site_count": 3}
+    schedule = replace(ONE_GROUP, has_hosted_relays=True, segment_count=4, step_count=10, **sites)
+    simulation = Simulation(schedule)
+    for name in schedule.worker_names:
+        simulation.clients[name].send = partial(send_to_leader, simulation.clients[name].send)
+    names = list_probation_names(finish_simulation(simulation))
+    assert not set(names) & set(schedule.worker_names)
 
 
 def send_to_leader(send, name, *frame):
