@@ -115,6 +115,7 @@ def test_cancellation_skips_the_remaining_chunks():
         (224, "CC", 1, -np.inf, False),
         (224, "CF", 1, np.nan, False),
         (224, "CC", -1e-40, 1e-10, False),
+        (224, "CC", -1e-10, 1e-40, False),
     ],
 )
 def test_adaptive_product_has_the_bits_of_the_dense_one(
@@ -124,8 +125,8 @@ def test_adaptive_product_has_the_bits_of_the_dense_one(
     a[3] = 0
     a[3, 5], b[5, 7] = a_value, b_value
     a, b = a.copy(orders[0]), b.copy(orders[1])
-    monkeypatch.setattr(adaptive, "multiply_sparse", spy := Mock(wraps=multiply_sparse))
+    monkeypatch.setattr(adaptive, "multiply_matrices", spy := Mock(wraps=multiply_matrices))
     for bias in None, state[0]:
         output = adaptive.multiply_adaptively(a, b, np.full_like(state, np.nan), bias)
         assert output.tobytes() == multiply_matrices(a, b, bias=bias).tobytes()
-    assert spy.called == is_sparse
+    assert spy.called != is_sparse

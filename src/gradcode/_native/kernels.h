@@ -207,7 +207,7 @@ typedef struct {
   int (*multiply_int16)(const Int16Product *product);
   int (*multiply_masked)(const MaskedProduct *product);
   void (*pack_sparse_tiles)(Matrix a, const SparseMatrix *packed, long start, long stop);
-  void (*multiply_sparse)(const SparseProduct *product);
+  int (*multiply_sparse)(const SparseProduct *product);
   void (*pack_panels)(Matrix b, const FactoredMatrix *matrix, long start, long stop);
   void (*expand_bands)(const FactoredMatrix *matrix, float *output, long start, long stop);
   void (*pack_rows)(Matrix a, const PackedRows *packed, long start, long stop);

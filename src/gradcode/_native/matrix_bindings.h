@@ -165,8 +165,9 @@ BINDING(multiply_sparse) {
   product.a.data = views[0].buf;
   product.a.row_count = product.output.row_count, product.a.depth = product.b.row_count;
   REQUIRE(has_valid_shape(&product.a) && views[0].len == get_sparse_size(&product.a));
-  WITHOUT_GIL(kernels->multiply_sparse(&product));
-  Py_RETURN_NONE;
+  int has_dense_bits;
+  WITHOUT_GIL(has_dense_bits = kernels->multiply_sparse(&product));
+  return PyBool_FromLong(has_dense_bits);
 }
 
 /* Convert a FactoredMatrix of sparse.py. view holds its tiles and then its panels. */

@@ -20,6 +20,13 @@ SIZE_UNIT = 32  # Divides the sizes of a weight matrix.
 COLUMN_UNIT = 128  # The widest panel.
 # Fewer tiles or panels take less time to pack than a thread takes to wake.
 MIN_PACKED_COUNT = 16
+SAMPLED_ROW_COUNT = 16
+
+
+def estimate_density(a: FloatArray) -> float:
+    """Return the fraction of values other than +0 in a sample of the rows of a."""
+    sample = a[:: max(len(a) // SAMPLED_ROW_COUNT, 1)]
+    return int(np.count_nonzero(sample.view(np.uint32))) / max(sample.size, 1)
 
 
 def _get_columns(start: int, stop: int) -> tuple[slice, slice]:
@@ -44,8 +51,31 @@ def multiply_sparse(
 
     b has contiguous rows or columns. With "float32", a has contiguous rows.
     """
+    _run_sparse_product(a, b, out, addend, precision == "int16", workspace, other_chunks)
+    return out
+
+
+def try_multiply_sparse(
+    a: FloatArray, b: FloatArray, out: FloatArray, addend: FloatArray, workspace: Workspace
+) -> bool:
+    """Run multiply_sparse in float32, and return whether out has the bits of compute_layer.
+
+    The result is False if b is not finite, or if out holds -0 or NaN.
+    """
+    return _run_sparse_product(a, b, out, addend, False, workspace, ())
+
+
+def _run_sparse_product(
+    a: FloatArray,
+    b: FloatArray,
+    out: FloatArray,
+    addend: FloatArray,
+    is_int16: bool,
+    workspace: Workspace,
+    other_chunks: Sequence[Chunk],
+) -> bool:
     _check_left_operand(a, b, out)
-    is_int16, column_count = precision == "int16", b.shape[1]
+    column_count, results = b.shape[1], []
     tile_count, size, _ = kernels.get_packed_sizes(len(a), len(b), is_int16, column_count)
     tiles = workspace.get_array("sparse tiles", (size,), np.uint8)
     run_in_chunks(
@@ -54,10 +84,11 @@ def multiply_sparse(
 
     def multiply_columns(start: int, stop: int) -> None:
         columns = _get_columns(start, stop)
-        kernels.multiply_sparse(tiles, is_int16, b[columns], out[columns], addend[columns])
+        operands = b[columns], out[columns], addend[columns]
+        results.append(kernels.multiply_sparse(tiles, is_int16, *operands))
 
     run_chunks([*split_chunks(multiply_columns, -(-column_count // COLUMN_UNIT)), *other_chunks])
-    return out
+    return all(results)
 
 
 def multiply_masked(

@@ -81,6 +81,7 @@ INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long 
     i32v offsets = all_offsets;
     i32v values = is_int16 ? load_halves((const uint16_t*)source + k)
                            : AT(const i32v, (const float*)source + k);
+    if (!is_int16) values &= values != INT32_MIN; /* -0 is skipped too. */
     int nonzero_count = compress_lanes(&values, &offsets);
     store_halves(tile.offsets + end, offsets);
     if (is_int16)
@@ -142,14 +143,26 @@ INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const f
   }
 }
 
-/* Copy depth rows from k and count columns of b, which has contiguous rows or columns. */
-static void pack_float_panel(Matrix b, long k, long depth, long column, long count,
+/* Return the largest lane of magnitudes from load_magnitudes, or NaN if there is one. */
+INLINE float reduce_magnitudes(i32v magnitudes) {
+  int32_t peak = 0;
+  for (int lane = 0; lane < LANES; lane++) peak = MAX(peak, magnitudes[lane]);
+  return get_float(peak);
+}
+
+/* Copy depth rows from k and count columns of b, which has contiguous rows or columns. Return the
+   largest magnitude in each lane. */
+static i32v pack_float_panel(Matrix b, long k, long depth, long column, long count,
                              float (*panel)[FLOAT_PANEL_COLUMNS]) {
+  i32v peaks = {0};
   if (b.column_stride == 1) {
     for (long i = 0; i < depth; i++)
-      for (long j = 0; j < count; j += SPARSE_UNIT)
-        memcpy(panel[i] + j, get_element(b, k + i, column + j), 4 * SPARSE_UNIT);
-    return;
+      for (long j = 0; j < count; j += LANES) {
+        const float* values = b.data + (k + i) * b.row_stride + column + j;
+        peaks = get_maximum(peaks, load_magnitudes(values));
+        AT(f32v, panel[i] + j) = AT(const f32v, values);
+      }
+    return peaks;
   }
   for (long j = 0; j < count; j += LANES)
     for (long i = 0; i < depth; i += LANES) {
@@ -157,18 +170,22 @@ static void pack_float_panel(Matrix b, long k, long depth, long column, long cou
       const float* values = get_column(b, k + i, column + j);
       UNROLL for (int n = 0; n < LANES; n++) square[n] = AT(f32v, values + n * b.column_stride);
       transpose_vectors(square);
-      UNROLL for (int n = 0; n < LANES; n++) AT(f32v, panel[i + n] + j) = square[n];
+      UNROLL for (int n = 0; n < LANES; n++) {
+        AT(f32v, panel[i + n] + j) = square[n];
+        peaks = get_maximum(peaks, (i32v)square[n] & INT32_MAX);
+      }
     }
+  return peaks;
 }
 
-/* Continue the sums of count columns with one block of depth. */
-static void multiply_float_panel(const SparseProduct* product, long block, long column, long count,
+/* Continue the sums of count columns with one block of depth. Return as pack_float_panel. */
+static i32v multiply_float_panel(const SparseProduct* product, long block, long column, long count,
                                  Prefetcher* shared_cursor) {
   float panel[SPARSE_FLOAT_DEPTH][FLOAT_PANEL_COLUMNS] ALIGNED;
   Matrix b = product->b, output = product->output, addend = product->addend;
   Prefetcher cursor = *shared_cursor;
   long k = block * SPARSE_FLOAT_DEPTH, depth = MIN(SPARSE_FLOAT_DEPTH, b.row_count - k);
-  pack_float_panel(b, k, depth, column, count, panel);
+  i32v peaks = pack_float_panel(b, k, depth, column, count, panel);
   for (long row = 0; row < output.row_count; row += SPARSE_TILE_ROWS) {
 #define FLOAT_CASE(vectors)                                                               \
   if (vectors * LANES % SPARSE_UNIT == 0 && count == vectors * LANES)                     \
@@ -182,10 +199,27 @@ static void multiply_float_panel(const SparseProduct* product, long block, long 
     FLOAT_CASE(2);
   }
   *shared_cursor = cursor;
+  return peaks;
 }
 
-static void multiply_sparse_float(const SparseProduct* product) {
+/* Return whether the columns from first to stop of a hold -0 or NaN. */
+static int has_negative_zero_or_nan(Matrix a, long first, long stop) {
+  int is_found = 0;
+  for (long i = 0; i < a.row_count; i++)
+    for (long j = first; j < stop; j++) {
+      float value = a.data[i * a.row_stride + j];
+      is_found |= (get_bits(value) == 1u << 31) | (value != value);
+    }
+  return is_found;
+}
+
+/* Return whether the output certainly has the bits of the dense product. A zero times a finite
+   value can change only a sum of -0, to +0, and the two sums then differ only while this one is -0.
+   The bits of a NaN depend on the order of the instruction's operands. */
+static int multiply_sparse_float(const SparseProduct* product) {
   Matrix b = product->b;
+  i32v peaks = {0};
+  int has_dense_bits = 1;
   long row_count = product->a.row_count, block_count = count_sparse_blocks(&product->a);
   long strip_limit = MAX(FLOAT_STRIP_AREA / row_count, FLOAT_PANEL_COLUMNS);
   long strip_size = choose_block_size(b.column_count, strip_limit, FLOAT_PANEL_COLUMNS);
@@ -195,9 +229,13 @@ static void multiply_sparse_float(const SparseProduct* product) {
       Prefetcher cursor = create_prefetcher(
           b, is_last ? 0 : (block + 1) * SPARSE_FLOAT_DEPTH, is_last ? stop : first,
           SPARSE_FLOAT_DEPTH, strip_size, row_count * divide_up(stop - first, FLOAT_PANEL_COLUMNS));
-      for (long j = first; j < stop; j += FLOAT_PANEL_COLUMNS)
-        multiply_float_panel(product, block, j, MIN(FLOAT_PANEL_COLUMNS, stop - j), &cursor);
+      for (long j = first; j < stop; j += FLOAT_PANEL_COLUMNS) {
+        long count = MIN(FLOAT_PANEL_COLUMNS, stop - j);
+        peaks = get_maximum(peaks, multiply_float_panel(product, block, j, count, &cursor));
+      }
+      if (is_last) has_dense_bits &= !has_negative_zero_or_nan(product->output, first, stop);
     }
+  return has_dense_bits && isfinite(reduce_magnitudes(peaks));
 }
 
 /* Write tile times panel, plus addend if it is not NULL, to column_count columns of output. */
@@ -260,6 +298,8 @@ static void multiply_sparse_int16(const SparseProduct* product) {
     }
 }
 
-static void multiply_sparse(const SparseProduct* product) {
-  (product->a.is_int16 ? multiply_sparse_int16 : multiply_sparse_float)(product);
+static int multiply_sparse(const SparseProduct* product) {
+  if (!product->a.is_int16) return multiply_sparse_float(product);
+  multiply_sparse_int16(product);
+  return 0;
 }

@@ -8,11 +8,17 @@ from numpy.typing import NDArray
 
 from gradcode._native import ProductPrecision, compute_layer
 from gradcode._native.arrays import Workspace
-from gradcode._native.sparse import multiply_masked, multiply_sparse, prepare_factors
+from gradcode._native.sparse import (
+    multiply_masked,
+    multiply_sparse,
+    prepare_factors,
+    try_multiply_sparse,
+)
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray, GradientPart
 from gradcode.tasks.forecaster.branches import BranchResolver
 from gradcode.tasks.forecaster.cancellation import CancellationMeter
+from gradcode.tasks.forecaster.sparsity import select_sparse_kernels
 
 NamedParts = Iterator[tuple[str, GradientPart]]
 
@@ -88,7 +94,13 @@ class BackwardPass:
             self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
             resolve_ties()
             yield up, self._compute_matrix_gradient(up, state, hidden_gradient)
-            self._state_gradient = self._multiply(*up_operands, state, addend=state_gradient)
+            if not (
+                self._precision == "float32"
+                and select_sparse_kernels(hidden).uses_product
+                and try_multiply_sparse(*up_operands, state, state_gradient, workspace)
+            ):
+                self._multiply(*up_operands, state, addend=state_gradient)
+            self._state_gradient = state
 
     def propagate_input(self) -> NamedParts:
         inputs = self._activations.pop()

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
 from gradcode._native.branches import multiply_float64
-from gradcode._native.sparse import expand_factors, multiply_sparse
+from gradcode._native.sparse import expand_factors, multiply_sparse, try_multiply_sparse
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import run_in_chunks
 from gradcode.schema.config import QUANTILES, Precision
@@ -26,6 +26,7 @@ from gradcode.tasks.forecaster.backward import BackwardPass, get_dense_precision
 from gradcode.tasks.forecaster.branches import BranchResolver
 from gradcode.tasks.forecaster.cancellation import CancellationMeter
 from gradcode.tasks.forecaster.features import FeatureSpec, ForecastBatch
+from gradcode.tasks.forecaster.sparsity import select_sparse_kernels
 
 WIDTH_MULTIPLE = 32
 MAX_EMBEDDING_WIDTH = 16
@@ -180,6 +181,12 @@ class Network:
             operands = hidden, matrices[down], get_output(down)
             if precision == "mixed":
                 state = multiply_sparse(*operands, state, "float32", self._workspace)
+            elif (
+                precision == "float32"
+                and select_sparse_kernels(hidden).uses_product
+                and try_multiply_sparse(*operands, state, self._workspace)
+            ):
+                state = operands[-1]
             else:
                 state = multiply(*operands, addend=state)
         activations.append(state)
