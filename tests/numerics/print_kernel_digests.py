@@ -11,8 +11,9 @@ from gradcode._native import compute_layer, kernels, multiply_matrices
 from gradcode._native.arrays import Workspace
 from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
 from gradcode._native.depthwise import DepthwiseLayer
+from gradcode._native.sparse import expand_factors, prepare_factors, try_multiply_sparse
 from gradcode.common.hashing import compute_digest
-from gradcode.common.parallel import set_thread_count
+from gradcode.common.parallel import run_chunks, set_thread_count
 from gradcode.schema.job import Region
 from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training import chain
@@ -40,6 +41,18 @@ a = rng.standard_normal((900, 992), np.float32)
 print_digest("float64 product", multiply_float64(rng.standard_normal((3, 900)).clip(0), a).data)
 ties = rectify_rows(a, 1e-3, Workspace())
 print_digest("rectified rows", b"".join(array.tobytes() for array in (a, *ties)))
+
+hidden, state = (a[:205, :544] - 1).clip(0), rng.standard_normal((205, 416), np.float32)
+down, output = rng.standard_normal((544, 416), np.float32), np.empty_like(state)
+for order in "CF":
+    assert try_multiply_sparse(hidden, down.copy(order), output, state, Workspace())
+    assert output.tobytes() == (multiply_matrices(hidden, down) + state).tobytes()
+for is_transposed, operands in (False, (hidden.T, state)), (True, (state.T, hidden)):
+    factors, packing = prepare_factors(hidden.T, state, is_transposed, Workspace(), "", "float32")
+    run_chunks(packing)
+    expected = multiply_matrices(*operands)
+    expand_factors(factors, output := np.empty_like(expected))
+    assert output.tobytes() == expected.tobytes()
 
 layer = DepthwiseLayer(a[:3, :6].reshape(3, 1, 2, 3), [5, 37], [1, 2], [1, 2])
 inputs, outputs = a[:6, :185].reshape(2, 3, 5, 37).copy(), np.empty((2, 3, 6, 37), np.float32)

@@ -56,6 +56,16 @@ def test_sparse_products_equal_the_dense_ones(case):
         assert np.array_equal(output, expected)
 
 
+@pytest.mark.parametrize("case", CASES, ids=str)
+def test_float32_factors_expand_to_the_bits_of_the_dense_product(case):
+    state, hidden, _ = create_layer(*case)
+    for is_transposed, (a, b) in (False, (hidden, state)), (True, (state, hidden)):
+        expected = multiply_matrices(a.T, b)
+        factors = pack_factors(hidden.T, state, is_transposed, Workspace(), "factors", "float32")
+        expand_factors(factors, output := np.full_like(expected, np.nan))
+        assert np.array_equal(output.view(np.uint32), expected.view(np.uint32))
+
+
 def create_parts(state, hidden):
     parts = [pack_factors(hidden.T, state, flag, Workspace(), "factors") for flag in (False, True)]
     plain = np.linspace(-1, 1, 5001, dtype=np.float32)

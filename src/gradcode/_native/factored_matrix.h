@@ -12,8 +12,39 @@ INLINE PackedLines get_panel(const FactoredMatrix* matrix, long block, long colu
                        get_sparse_block_depth(&matrix->a) / 2};
 }
 
+/* A float32 panel has no scales, so its rows start at their address. */
+INLINE float* get_float_panel(const FactoredMatrix* matrix, long block, long column) {
+  return get_panel(matrix, block, column).scales;
+}
+
+/* min_nonzero is infinite if a is zero, and max is NaN if a value is. */
+static MagnitudeRange measure_magnitudes(Matrix a) {
+  uint32_t minimum = get_bits(INFINITY) - 1, maximum = 0;
+  for (long i = 0; i < a.row_count; i++)
+    for (long j = 0; j < a.column_count; j++) {
+      uint32_t magnitude = get_bits(*get_element(a, i, j)) & INT32_MAX;
+      minimum = MIN(minimum, magnitude - 1), maximum = MAX(maximum, magnitude);
+    }
+  return (MagnitudeRange){get_float(minimum + 1), get_float(maximum)};
+}
+
+/* Pack the columns of b from first to stop. */
+static void pack_float_panels(Matrix b, const FactoredMatrix* matrix, long first, long stop) {
+  long block_depth = get_sparse_block_depth(&matrix->a);
+  for (long k = 0; k < b.row_count; k += 16)
+    for (long j = first; j < stop; j += SPARSE_UNIT) {
+      float* rows = get_float_panel(matrix, k / block_depth, j);
+      rows += k % block_depth * SPARSE_PANEL_COLUMNS + j % SPARSE_PANEL_COLUMNS;
+      for (long i = 0; i < MIN(16, b.row_count - k); i++)
+        memcpy(rows + i * SPARSE_PANEL_COLUMNS, get_element(b, k + i, j), 4 * SPARSE_UNIT);
+    }
+}
+
 /* Pack the panels of b from start to stop. */
 static void pack_panels(Matrix b, const FactoredMatrix* matrix, long start, long stop) {
+  if (matrix->a.format == SPARSE_FLOAT_FACTOR)
+    return pack_float_panels(b, matrix, start * SPARSE_PANEL_COLUMNS,
+                             MIN(stop * SPARSE_PANEL_COLUMNS, b.column_count));
   long block_depth = get_sparse_block_depth(&matrix->a);
   for (long j = start * SPARSE_PANEL_COLUMNS; j < stop * SPARSE_PANEL_COLUMNS;
        j += SPARSE_PANEL_COLUMNS)
@@ -21,9 +52,31 @@ static void pack_panels(Matrix b, const FactoredMatrix* matrix, long start, long
       pack_panel(b, k, MIN(block_depth, b.row_count - k), j, get_panel(matrix, k / block_depth, j));
 }
 
+static void multiply_float_factors(const FactoredMatrix* matrix, long row, long column,
+                                   float* output, long output_stride, Prefetcher cursor) {
+  enum { WIDTH = MIN((int)SPARSE_PANEL_COLUMNS, (int)FLOAT_PANEL_COLUMNS) };
+  long count = MIN(SPARSE_PANEL_COLUMNS, matrix->column_count - column);
+  long block_count = count_sparse_blocks(&matrix->a);
+  for (long block = 0; block < block_count; block++) {
+    SparseTile tile = get_sparse_tile(&matrix->a, block, row);
+    const float* panel = get_float_panel(matrix, block, column);
+    for (long j = 0; j < count; j += WIDTH) {
+#define MULTIPLY_COLUMNS(width)                                                                   \
+  multiply_float_tile(width / LANES, tile, panel + j, output + j, output_stride, block > 0, NULL, \
+                      0, &cursor)
+      if (count - j >= WIDTH)
+        MULTIPLY_COLUMNS(WIDTH);
+      else
+        MULTIPLY_COLUMNS(SPARSE_UNIT);
+    }
+  }
+}
+
 /* Write the tile of a times b that starts at row and column. */
 INLINE void multiply_factors(const FactoredMatrix* matrix, long row, long column, float* output,
                              long output_stride, Prefetcher* cursor) {
+  if (matrix->a.format == SPARSE_FLOAT_FACTOR)
+    return multiply_float_factors(matrix, row, column, output, output_stride, *cursor);
   for (long block = 0; block < count_sparse_blocks(&matrix->a); block++)
     multiply_int16_tile(get_sparse_tile(&matrix->a, block, row), get_panel(matrix, block, column),
                         matrix->column_count - column, output, output_stride, block ? output : NULL,

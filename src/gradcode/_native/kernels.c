@@ -22,5 +22,5 @@ const KernelTable KERNEL_TABLE = {
     unpack_integers,   compute_fingerprint, measure_energy,  quantize_segments, dequantize_segment,
     optimize_segment,  skip_values,         add_terms,       update_segment,    multiply_int16,
     multiply_masked,   pack_sparse_tiles,   multiply_sparse, pack_panels,       expand_bands,
-    pack_rows,         revert_segment,
+    pack_rows,         revert_segment,      measure_magnitudes,
 };

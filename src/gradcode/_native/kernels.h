@@ -47,11 +47,14 @@ typedef struct {
   float multiplier;
 } MaskedProduct;
 
+/* SPARSE_FLOAT_FACTOR is SPARSE_FLOAT with the blocks and panels of a FactoredMatrix. */
+enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR };
+
 /* A left operand without its zeros, in the format of sparse_matrix.h. */
 typedef struct {
   uint8_t *data;
   long row_count, depth;
-  int is_int16;
+  int format;
 } SparseMatrix;
 
 typedef struct {
@@ -59,13 +62,17 @@ typedef struct {
   Matrix b, output, addend;
 } SparseProduct;
 
-/* The int16 product of a and a packed matrix of column_count columns, or its transpose. */
+/* The product of a and a packed matrix of column_count columns, or its transpose. */
 typedef struct {
   SparseMatrix a;
   uint8_t *panels;
   long column_count;
   int is_transposed;
 } FactoredMatrix;
+
+typedef struct {
+  float min_nonzero, max;
+} MagnitudeRange;
 
 /* Consecutive values of the flat gradient: those of factored if values is NULL. */
 typedef struct {
@@ -214,6 +221,7 @@ typedef struct {
   const uint16_t *(*revert_segment)(const Segment *segment, UpdateFormat format,
                                     const uint8_t *blocks, const float *new_weights, float *weights,
                                     const uint16_t *residuals, const uint16_t *end);
+  MagnitudeRange (*measure_magnitudes)(Matrix a);
 } KernelTable;
 
 /* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */

@@ -21,6 +21,9 @@ KEY_COUNT: int
 KEY_LENGTH: int
 MULTIPLIER_COUNT: int
 SPARSE_TILE_ROWS: int
+SPARSE_FLOAT: int
+SPARSE_INT16: int
+SPARSE_FLOAT_FACTOR: int
 
 def get_instruction_set() -> str: ...
 def multiply_batches(a: NDArray, b: NDArray, out: NDArray, accumulate: bool, /) -> None: ...
@@ -107,17 +110,20 @@ def multiply_masked(
     rows: NDArray, b: NDArray, out: NDArray, multiplier: float, mask: NDArray, /
 ) -> None: ...
 def get_packed_sizes(
-    row_count: int, depth: int, is_int16: bool, column_count: int, /
+    row_count: int, depth: int, sparse_format: int, column_count: int, /
 ) -> tuple[int, int, int]:
     """Return the left operand's tile count and bytes, and the bytes of the right one's panels."""
 
 def pack_sparse_tiles(
-    a: NDArray, is_int16: bool, tiles: NDArray, start: int, stop: int, /
+    a: NDArray, sparse_format: int, tiles: NDArray, start: int, stop: int, /
 ) -> None: ...
 def multiply_sparse(
-    tiles: NDArray, is_int16: bool, b: NDArray, out: NDArray, addend: NDArray, /
+    tiles: NDArray, sparse_format: int, b: NDArray, out: NDArray, addend: NDArray, /
 ) -> bool:
     """Return whether out certainly has the bits of the dense float32 product."""
+
+def measure_magnitudes(a: NDArray, /) -> tuple[float, float]:
+    """Return the least nonzero magnitude (or infinity) and the largest one (NaN if a has one)."""
 
 def pack_panels(b: NDArray, matrix: FactoredMatrix, start: int, stop: int, /) -> None: ...
 def expand_bands(matrix: FactoredMatrix, out: NDArray, start: int, stop: int, /) -> None: ...

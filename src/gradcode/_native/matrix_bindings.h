@@ -112,7 +112,8 @@ BINDING(multiply_masked) {
 
 static int has_valid_shape(const SparseMatrix* a) {
   return 0 < a->row_count && a->row_count < 1 << 30 && 0 < a->depth && a->depth < 1 << 30 &&
-         (a->is_int16 || is_sparse_size(a->depth));
+         (a->format == SPARSE_INT16 || (a->format == SPARSE_FLOAT && is_sparse_size(a->depth)) ||
+          (a->format == SPARSE_FLOAT_FACTOR && is_sparse_size(a->row_count)));
 }
 
 static long get_sparse_size(const SparseMatrix* a) {
@@ -130,7 +131,7 @@ static long get_panels_size(const SparseMatrix* a, long column_count) {
 BINDING(get_packed_sizes) {
   SparseMatrix a;
   long column_count;
-  if (!PyArg_ParseTuple(arguments, "llpl", &a.row_count, &a.depth, &a.is_int16, &column_count))
+  if (!PyArg_ParseTuple(arguments, "llil", &a.row_count, &a.depth, &a.format, &column_count))
     return NULL;
   REQUIRE(has_valid_shape(&a) && is_sparse_size(column_count));
   return Py_BuildValue("lll", count_sparse_tiles(&a), get_sparse_size(&a),
@@ -142,8 +143,10 @@ BINDING(pack_sparse_tiles) {
   Matrix a;
   SparseMatrix packed;
   long start, stop;
-  PARSE("Opw*ll", &source, &packed.is_int16, &views[0], &start, &stop);
-  REQUIRE(get_matrix(source, 0, &views[1], &a) && (packed.is_int16 || a.column_stride == 1));
+  PARSE("Oiw*ll", &source, &packed.format, &views[0], &start, &stop);
+  REQUIRE(get_matrix(source, 0, &views[1], &a));
+  REQUIRE(packed.format != SPARSE_FLOAT || a.column_stride == 1);
+  REQUIRE(packed.format != SPARSE_FLOAT_FACTOR || a.row_stride == 1);
   packed.data = views[0].buf, packed.row_count = a.row_count, packed.depth = a.column_count;
   REQUIRE(has_valid_shape(&packed) && views[0].len == get_sparse_size(&packed));
   REQUIRE(0 <= start && stop <= count_sparse_tiles(&packed));
@@ -154,7 +157,8 @@ BINDING(pack_sparse_tiles) {
 BINDING(multiply_sparse) {
   PyObject *b, *output, *addend;
   SparseProduct product;
-  PARSE("y*pOOO", &views[0], &product.a.is_int16, &b, &output, &addend);
+  PARSE("y*iOOO", &views[0], &product.a.format, &b, &output, &addend);
+  REQUIRE(product.a.format != SPARSE_FLOAT_FACTOR);
   REQUIRE(get_matrix(b, 0, &views[1], &product.b) && is_sparse_size(product.b.column_count));
   REQUIRE(is_sparse_size(product.b.row_count));
   REQUIRE(product.b.row_stride == 1 || product.b.column_stride == 1);
@@ -174,15 +178,24 @@ BINDING(multiply_sparse) {
 static int get_factored_matrix(PyObject* object, Py_buffer* view, FactoredMatrix* matrix) {
   SparseMatrix* a = &matrix->a;
   PyObject* data;
-  a->is_int16 = 1;
-  if (!PyArg_ParseTuple(object, "Olllp", &data, &a->row_count, &a->depth, &matrix->column_count,
-                        &matrix->is_transposed) ||
-      PyObject_GetBuffer(data, view, PyBUF_WRITABLE) < 0)
+  if (!PyArg_ParseTuple(object, "Olllpi", &data, &a->row_count, &a->depth, &matrix->column_count,
+                        &matrix->is_transposed, &a->format) ||
+      a->format == SPARSE_FLOAT || PyObject_GetBuffer(data, view, PyBUF_WRITABLE) < 0)
     return 0;
   if (!has_valid_shape(a) || !is_sparse_size(a->row_count) || !is_sparse_size(matrix->column_count))
     return 0;
   a->data = view->buf, matrix->panels = a->data + get_sparse_size(a);
   return view->len == get_sparse_size(a) + get_panels_size(a, matrix->column_count);
+}
+
+BINDING(measure_magnitudes) {
+  PyObject* source;
+  Matrix a;
+  MagnitudeRange range;
+  PARSE("O", &source);
+  REQUIRE(get_matrix(source, 0, &views[0], &a) && a.column_stride == 1);
+  WITHOUT_GIL(range = kernels->measure_magnitudes(a));
+  return Py_BuildValue("ff", range.min_nonzero, range.max);
 }
 
 BINDING(pack_panels) {

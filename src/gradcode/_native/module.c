@@ -425,6 +425,7 @@ static PyMethodDef methods[] = {
     METHOD(expand_bands),
     METHOD(get_packed_rows_size),
     METHOD(pack_rows),
+    METHOD(measure_magnitudes),
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
@@ -436,6 +437,7 @@ PyMODINIT_FUNC PyInit_kernels(void) {
                  EXPORT(SIGN_TABLE_SIZE) || EXPORT(PRECISE_UPDATE_BITS) ||
                  EXPORT(MAX_PACKED_BLOCK_SIZE) || EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) ||
                  EXPORT(MULTIPLIER_COUNT) || EXPORT(SPARSE_TILE_ROWS) ||
+                 EXPORT(SPARSE_FLOAT) || EXPORT(SPARSE_INT16) || EXPORT(SPARSE_FLOAT_FACTOR) ||
                  EXPORT(MAX_BLOCK_RESIDUAL_LENGTH)))
     Py_CLEAR(module);
   return module;

@@ -13,6 +13,7 @@ enum {
   SPARSE_TILE_ROWS = 64,
   SPARSE_PANEL_COLUMNS = 64,
   SPARSE_FLOAT_DEPTH = 96, /* A float32 panel of this depth fits in the first-level cache. */
+  FLOAT_FACTOR_DEPTH = 160, /* The same for a panel of SPARSE_PANEL_COLUMNS columns. */
 };
 
 static inline long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }
@@ -35,7 +36,8 @@ static inline long get_int16_block_depth(long depth) {
 }
 
 static inline long get_sparse_block_depth(const SparseMatrix *a) {
-  return a->is_int16 ? get_int16_block_depth(a->depth) : SPARSE_FLOAT_DEPTH;
+  if (a->format == SPARSE_FLOAT_FACTOR) return choose_block_size(a->depth, FLOAT_FACTOR_DEPTH, 16);
+  return a->format == SPARSE_INT16 ? get_int16_block_depth(a->depth) : SPARSE_FLOAT_DEPTH;
 }
 
 static inline long count_sparse_blocks(const SparseMatrix *a) {
@@ -53,11 +55,12 @@ static inline long get_sparse_tile_capacity(const SparseMatrix *a) {
 
 /* In bytes: a scale and an end per row, and a value and an offset per entry. */
 static inline long get_sparse_tile_size(const SparseMatrix *a) {
-  return 6 * SPARSE_TILE_ROWS + (a->is_int16 ? 4 : 6) * get_sparse_tile_capacity(a);
+  return 6 * SPARSE_TILE_ROWS + (a->format == SPARSE_INT16 ? 4 : 6) * get_sparse_tile_capacity(a);
 }
 
-/* In bytes: the scales and words of one block of depth of the factor that a multiplies. */
+/* In bytes: one block of depth of the factor that a multiplies, with its scales if it is int16. */
 static inline long get_panel_size(const SparseMatrix *a) {
+  if (a->format != SPARSE_INT16) return SPARSE_PANEL_COLUMNS * 4 * get_sparse_block_depth(a);
   return SPARSE_PANEL_COLUMNS * (4 + 2 * get_sparse_block_depth(a));
 }
 

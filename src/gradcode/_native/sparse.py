@@ -7,12 +7,18 @@ threads that finish it first.
 
 from collections.abc import Sequence
 from functools import partial
+from math import isfinite
 
 import numpy as np
 
 from gradcode._native import ProductPrecision, kernels
 from gradcode._native.arrays import Workspace
-from gradcode._native.kernels import SPARSE_TILE_ROWS
+from gradcode._native.kernels import (
+    SPARSE_FLOAT,
+    SPARSE_FLOAT_FACTOR,
+    SPARSE_INT16,
+    SPARSE_TILE_ROWS,
+)
 from gradcode.common.parallel import Chunk, run_chunks, run_in_chunks, split_chunks
 from gradcode.schema.task import FactoredMatrix, FloatArray
 
@@ -21,6 +27,8 @@ COLUMN_UNIT = 128  # The widest panel.
 # Fewer tiles or panels take less time to pack than a thread takes to wake.
 MIN_PACKED_COUNT = 16
 SAMPLED_ROW_COUNT = 16
+# A larger product of two float32 values is a multiple of 2^-149, so no sum underflows to -0.
+MIN_TERM_MAGNITUDE = 2.0**-100
 
 
 def estimate_density(a: FloatArray) -> float:
@@ -51,7 +59,8 @@ def multiply_sparse(
 
     b has contiguous rows or columns. With "float32", a has contiguous rows.
     """
-    _run_sparse_product(a, b, out, addend, precision == "int16", workspace, other_chunks)
+    sparse_format = SPARSE_INT16 if precision == "int16" else SPARSE_FLOAT
+    _run_sparse_product(a, b, out, addend, sparse_format, workspace, other_chunks)
     return out
 
 
@@ -62,7 +71,7 @@ def try_multiply_sparse(
 
     The result is False if b is not finite, or if out holds -0 or NaN.
     """
-    return _run_sparse_product(a, b, out, addend, False, workspace, ())
+    return _run_sparse_product(a, b, out, addend, SPARSE_FLOAT, workspace, ())
 
 
 def _run_sparse_product(
@@ -70,22 +79,22 @@ def _run_sparse_product(
     b: FloatArray,
     out: FloatArray,
     addend: FloatArray,
-    is_int16: bool,
+    sparse_format: int,
     workspace: Workspace,
     other_chunks: Sequence[Chunk],
 ) -> bool:
     _check_left_operand(a, b, out)
     column_count, results = b.shape[1], []
-    tile_count, size, _ = kernels.get_packed_sizes(len(a), len(b), is_int16, column_count)
+    tile_count, size, _ = kernels.get_packed_sizes(len(a), len(b), sparse_format, column_count)
     tiles = workspace.get_array("sparse tiles", (size,), np.uint8)
     run_in_chunks(
-        partial(kernels.pack_sparse_tiles, a, is_int16, tiles), tile_count, MIN_PACKED_COUNT
+        partial(kernels.pack_sparse_tiles, a, sparse_format, tiles), tile_count, MIN_PACKED_COUNT
     )
 
     def multiply_columns(start: int, stop: int) -> None:
         columns = _get_columns(start, stop)
         operands = b[columns], out[columns], addend[columns]
-        results.append(kernels.multiply_sparse(tiles, is_int16, *operands))
+        results.append(kernels.multiply_sparse(tiles, sparse_format, *operands))
 
     run_chunks([*split_chunks(multiply_columns, -(-column_count // COLUMN_UNIT)), *other_chunks])
     return all(results)
@@ -117,22 +126,35 @@ def multiply_masked(
     return out
 
 
+def are_zero_terms_neutral(a: FloatArray, b: FloatArray) -> bool:
+    """Return whether skipping zeros certainly changes no bit of the float32 product a.T @ b."""
+    (a_min, a_max), (b_min, b_max) = kernels.measure_magnitudes(a), kernels.measure_magnitudes(b)
+    return isfinite(a_max + b_max) and a_min * b_min >= MIN_TERM_MAGNITUDE
+
+
 def prepare_factors(
-    a: FloatArray, b: FloatArray, is_transposed: bool, workspace: Workspace, name: str
+    a: FloatArray,
+    b: FloatArray,
+    is_transposed: bool,
+    workspace: Workspace,
+    name: str,
+    precision: ProductPrecision = "int16",
 ) -> tuple[FactoredMatrix, list[Chunk]]:
-    """Return the int16 product a @ b of a sparse a, or its transpose, in workspace's array name.
+    """Return the product a @ b of a sparse a, or its transpose, in workspace's array name.
 
     It is valid once the returned chunks, which pack a and b, have run. b has contiguous rows.
+    With "float32", a has contiguous columns.
     """
+    sparse_format = SPARSE_INT16 if precision == "int16" else SPARSE_FLOAT_FACTOR
     (row_count, depth), column_count = a.shape, b.shape[1]
     tile_count, tiles_size, panels_size = kernels.get_packed_sizes(
-        row_count, depth, True, column_count
+        row_count, depth, sparse_format, column_count
     )
     data = workspace.get_array(name, (tiles_size + panels_size,), np.uint8)
-    matrix = FactoredMatrix(data, row_count, depth, column_count, is_transposed)
+    matrix = FactoredMatrix(data, row_count, depth, column_count, is_transposed, sparse_format)
 
     def pack_range(start: int, stop: int) -> None:
-        kernels.pack_sparse_tiles(a, True, data[:tiles_size], start, min(stop, tile_count))
+        kernels.pack_sparse_tiles(a, sparse_format, data[:tiles_size], start, min(stop, tile_count))
         kernels.pack_panels(b, matrix, max(start - tile_count, 0), stop - tile_count)
 
     panel_count = -(-column_count // SPARSE_TILE_ROWS)

@@ -74,8 +74,10 @@ INLINE int compress_lanes(i32v* values, i32v* offsets) {
 /* Append the nonzero values to tile at index end, and return the new end. count is a multiple of
    LANES. Up to LANES entries after the end are overwritten. */
 INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long count,
-                            const int is_int16) {
-  const int panel_row_size = is_int16 ? 2 * SPARSE_PANEL_COLUMNS : 4 * FLOAT_PANEL_COLUMNS;
+                            const int format) {
+  const int is_int16 = format == SPARSE_INT16;
+  const int panel_row_size =
+      (is_int16 ? 2 : 4) * (format == SPARSE_FLOAT ? FLOAT_PANEL_COLUMNS : SPARSE_PANEL_COLUMNS);
   i32v all_offsets = (i32v){EACH_LANE(LANE_INDEX, 0)} * panel_row_size;
   for (long k = 0; k < count; k += LANES, all_offsets += LANES * panel_row_size) {
     i32v offsets = all_offsets;
@@ -93,6 +95,25 @@ INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long 
   return end;
 }
 
+/* Pack depth columns from k of rows, which has contiguous columns, as SPARSE_FLOAT_FACTOR. */
+static void pack_factor_tile(Matrix rows, long k, long depth, SparseTile tile) {
+  float lines[LANES][FLOAT_FACTOR_DEPTH] ALIGNED;
+  for (long i = 0, end = 0; i < tile.row_count; i += LANES) {
+    for (long j = 0; j < depth; j += LANES) {
+      f32v square[LANES];
+      UNROLL for (int n = 0; n < LANES; n++) {
+        square[n] = j + n < depth ? AT(f32v, get_column(rows, i, k + j + n)) : (f32v){0};
+      }
+      transpose_vectors(square);
+      UNROLL for (int n = 0; n < LANES; n++) AT(f32v, lines[n] + j) = square[n];
+    }
+    for (int n = 0; n < LANES; n++) {
+      end = append_nonzeros(tile, end, lines[n], round_up(depth, LANES), SPARSE_FLOAT_FACTOR);
+      tile.ends[i + n] = end;
+    }
+  }
+}
+
 /* Pack the tiles from start to stop, numbered along the depth first. */
 static void pack_sparse_tiles(Matrix a, const SparseMatrix* packed, long start, long stop) {
   int32_t pairs[SPARSE_TILE_ROWS * MAX_PAIR_COUNT] ALIGNED;
@@ -103,17 +124,22 @@ static void pack_sparse_tiles(Matrix a, const SparseMatrix* packed, long start, 
     SparseTile tile = get_sparse_tile(packed, block, row);
     Matrix rows = a;
     rows.data += row * a.row_stride, rows.row_count = tile.row_count;
-    if (packed->is_int16)
+    if (packed->format == SPARSE_FLOAT_FACTOR) {
+      pack_factor_tile(rows, k, depth, tile);
+      continue;
+    }
+    if (packed->format == SPARSE_INT16)
       pack_int16_rows(rows, k, depth, (PackedLines){pairs, tile.scales, block_depth / 2});
     for (long i = 0; i < tile.row_count; i++) {
-      if (packed->is_int16) {
-        end = append_nonzeros(tile, end, pairs + i * block_depth / 2, round_up(depth, LANES), 1);
+      if (packed->format == SPARSE_INT16) {
+        const int32_t* values = pairs + i * block_depth / 2;
+        end = append_nonzeros(tile, end, values, round_up(depth, LANES), SPARSE_INT16);
         for (; end % (2 * SUM_SET_COUNT); end++)
           tile.offsets[end] = ((uint16_t*)tile.values)[end] = 0;
       } else {
         const float* values = get_element(rows, i, k);
         prefetch_range(values, 4 * block_depth, 4 * block_depth);
-        end = append_nonzeros(tile, end, values, depth, 0);
+        end = append_nonzeros(tile, end, values, depth, SPARSE_FLOAT);
       }
       tile.ends[i] = end;
     }
@@ -299,7 +325,7 @@ static void multiply_sparse_int16(const SparseProduct* product) {
 }
 
 static int multiply_sparse(const SparseProduct* product) {
-  if (!product->a.is_int16) return multiply_sparse_float(product);
+  if (product->a.format == SPARSE_FLOAT) return multiply_sparse_float(product);
   multiply_sparse_int16(product);
   return 0;
 }

@@ -23,6 +23,7 @@ class FactoredMatrix(NamedTuple):
     depth: int
     column_count: int
     is_transposed: bool
+    sparse_format: int
 
     @property
     def size(self) -> int:

@@ -9,13 +9,15 @@ from numpy.typing import NDArray
 from gradcode._native import ProductPrecision, compute_layer
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import (
+    are_zero_terms_neutral,
     multiply_masked,
     multiply_sparse,
     prepare_factors,
     try_multiply_sparse,
 )
+from gradcode.common.parallel import run_chunks
 from gradcode.schema.config import Precision
-from gradcode.schema.task import FloatArray, GradientPart
+from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
 from gradcode.tasks.forecaster.branches import BranchResolver
 from gradcode.tasks.forecaster.cancellation import CancellationMeter
 from gradcode.tasks.forecaster.sparsity import select_sparse_kernels
@@ -56,6 +58,21 @@ class BackwardPass:
             self._meter.measure_product(inputs, slopes)
         return self._multiply(inputs.T, slopes, self._get_gradient(name))
 
+    def _try_factor_gradient(
+        self, name: str, inputs: FloatArray, slopes: FloatArray, has_sparse_slopes: bool
+    ) -> FactoredMatrix | None:
+        """Return the factors of _compute_matrix_gradient's result, or None if a bit may differ."""
+        if not are_zero_terms_neutral(inputs, slopes):
+            return None
+        if self._meter:
+            self._meter.measure_product(inputs, slopes)
+        sparse, dense = (slopes, inputs) if has_sparse_slopes else (inputs, slopes)
+        factors, packing = prepare_factors(
+            sparse.T, dense, has_sparse_slopes, self._workspace, name, "float32"
+        )
+        run_chunks(packing)
+        return factors
+
     def propagate_output(self, slopes: FloatArray) -> NamedParts:
         state = self._activations.pop()
         gradient = self._multiply(state.T, slopes, self._get_gradient("output"))
@@ -90,13 +107,17 @@ class BackwardPass:
             )
             yield up, factors
         else:
-            yield down, self._compute_matrix_gradient(down, hidden, state_gradient)
+            selection = select_sparse_kernels(hidden, self._precision)
+            operands = down, hidden, state_gradient
+            part = selection.uses_factors and self._try_factor_gradient(*operands, False)
+            yield down, part or self._compute_matrix_gradient(*operands)
             self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
             resolve_ties()
-            yield up, self._compute_matrix_gradient(up, state, hidden_gradient)
+            operands = up, state, hidden_gradient
+            part = selection.uses_factors and self._try_factor_gradient(*operands, True)
+            yield up, part or self._compute_matrix_gradient(*operands)
             if not (
-                self._precision == "float32"
-                and select_sparse_kernels(hidden).uses_product
+                selection.uses_product
                 and try_multiply_sparse(*up_operands, state, state_gradient, workspace)
             ):
                 self._multiply(*up_operands, state, addend=state_gradient)

@@ -181,10 +181,8 @@ class Network:
             operands = hidden, matrices[down], get_output(down)
             if precision == "mixed":
                 state = multiply_sparse(*operands, state, "float32", self._workspace)
-            elif (
-                precision == "float32"
-                and select_sparse_kernels(hidden).uses_product
-                and try_multiply_sparse(*operands, state, self._workspace)
+            elif select_sparse_kernels(hidden, precision).uses_product and try_multiply_sparse(
+                *operands, state, self._workspace
             ):
                 state = operands[-1]
             else:
