@@ -11,7 +11,12 @@ from gradcode._native import compute_layer, kernels, multiply_matrices
 from gradcode._native.arrays import Workspace
 from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
 from gradcode._native.depthwise import DepthwiseLayer
-from gradcode._native.sparse import expand_factors, prepare_factors, try_multiply_sparse
+from gradcode._native.sparse import (
+    expand_factors,
+    prepare_factors,
+    try_multiply_masked,
+    try_multiply_sparse,
+)
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import run_chunks, set_thread_count
 from gradcode.schema.job import Region
@@ -47,6 +52,8 @@ down, output = rng.standard_normal((544, 416), np.float32), np.empty_like(state)
 for order in "CF":
     assert try_multiply_sparse(hidden, down.copy(order), output, state, Workspace())
     assert output.tobytes() == (multiply_matrices(hidden, down) + state).tobytes()
+assert try_multiply_masked(state, down.T, output := np.empty_like(hidden), 1, hidden, Workspace())
+assert output.tobytes() == np.where(hidden, multiply_matrices(state, down.T), 0).tobytes()
 for is_transposed, operands in (False, (hidden.T, state)), (True, (state.T, hidden)):
     factors, packing = prepare_factors(hidden.T, state, is_transposed, Workspace(), "", "float32")
     run_chunks(packing)

@@ -14,6 +14,7 @@ from gradcode._native.sparse import (
     multiply_masked,
     multiply_sparse,
     prepare_factors,
+    try_multiply_masked,
 )
 from gradcode.common.parallel import ComputationCancelled, cancel_on, run_chunks, run_in_chunks
 from gradcode.compression.quantizer import NonFiniteGradient, Quantizer
@@ -64,6 +65,18 @@ def test_float32_factors_expand_to_the_bits_of_the_dense_product(case):
         factors = pack_factors(hidden.T, state, is_transposed, Workspace(), "factors", "float32")
         expand_factors(factors, output := np.full_like(expected, np.nan))
         assert np.array_equal(output.view(np.uint32), expected.view(np.uint32))
+
+
+@pytest.mark.parametrize("case", CASES, ids=str)
+def test_masked_float32_product_has_the_bits_of_the_dense_one(case):
+    state, hidden, weights = create_layer(*case)
+    operands = state, weights.T, (output := np.full_like(hidden, np.nan)), 0.3, hidden, Workspace()
+    assert try_multiply_masked(*operands)
+    expected = np.where(hidden > 0, multiply_matrices(state, weights.T, multiplier=0.3), 0)
+    assert np.array_equal(output.view(np.uint32), expected.view(np.uint32))
+    for value in np.nan, -np.inf, 1e38:
+        weights[-1, -1] = value
+        assert not try_multiply_masked(*operands)
 
 
 def create_parts(state, hidden):

@@ -8,6 +8,7 @@
 #include "gru.h"
 #include "int16_matrix.h"
 #include "lstm.h"
+#include "masked_float.h"
 #include "masked_matrix.h"
 #include "matrix.h"
 #include "optimizer.h"
@@ -23,4 +24,5 @@ const KernelTable KERNEL_TABLE = {
     optimize_segment,  skip_values,         add_terms,       update_segment,    multiply_int16,
     multiply_masked,   pack_sparse_tiles,   multiply_sparse, pack_panels,       expand_bands,
     pack_rows,         revert_segment,      measure_magnitudes,
+    pack_mask,         pack_sample_groups,  multiply_masked_float,
 };

@@ -47,6 +47,16 @@ typedef struct {
   float multiplier;
 } MaskedProduct;
 
+/* a and mask_bits have the formats of masked_float.h. units are indices of columns of b. */
+typedef struct {
+  const float *a;
+  Matrix b, output;
+  const uint32_t *mask_bits;
+  const int64_t *units;
+  long unit_count;
+  float multiplier;
+} MaskedFloatProduct;
+
 /* SPARSE_FLOAT_FACTOR is SPARSE_FLOAT with the blocks and panels of a FactoredMatrix. */
 enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR };
 
@@ -222,6 +232,9 @@ typedef struct {
                                     const uint8_t *blocks, const float *new_weights, float *weights,
                                     const uint16_t *residuals, const uint16_t *end);
   MagnitudeRange (*measure_magnitudes)(Matrix a);
+  void (*pack_mask)(Matrix mask, uint32_t *bits, int32_t *counts);
+  void (*pack_sample_groups)(Matrix a, float *packed, long start, long stop);
+  int (*multiply_masked_float)(const MaskedFloatProduct *product, float *peak);
 } KernelTable;
 
 /* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */

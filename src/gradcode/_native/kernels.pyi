@@ -21,6 +21,7 @@ KEY_COUNT: int
 KEY_LENGTH: int
 MULTIPLIER_COUNT: int
 SPARSE_TILE_ROWS: int
+MASKED_FLOAT_DEPTH: int
 SPARSE_FLOAT: int
 SPARSE_INT16: int
 SPARSE_FLOAT_FACTOR: int
@@ -124,6 +125,13 @@ def multiply_sparse(
 
 def measure_magnitudes(a: NDArray, /) -> tuple[float, float]:
     """Return the least nonzero magnitude (or infinity) and the largest one (NaN if a has one)."""
+
+def pack_mask(mask: NDArray, bits: NDArray, counts: NDArray, /) -> None: ...
+def pack_sample_groups(a: NDArray, groups: NDArray, start: int, stop: int, /) -> None: ...
+def multiply_masked_float(
+    groups: NDArray, b: NDArray, out: NDArray, multiplier: float, bits: NDArray, units: NDArray, /
+) -> float:
+    """Write the active outputs of the int64 columns units, and return their peak magnitude in b."""
 
 def pack_panels(b: NDArray, matrix: FactoredMatrix, start: int, stop: int, /) -> None: ...
 def expand_bands(matrix: FactoredMatrix, out: NDArray, start: int, stop: int, /) -> None: ...

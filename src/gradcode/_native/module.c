@@ -4,6 +4,7 @@
 #include "branch_bindings.h"
 #include "layer_bindings.h"
 #include "level_bindings.h"
+#include "masked_float_bindings.h"
 #include "matrix_bindings.h"
 
 static const char* instruction_set;
@@ -426,6 +427,9 @@ static PyMethodDef methods[] = {
     METHOD(get_packed_rows_size),
     METHOD(pack_rows),
     METHOD(measure_magnitudes),
+    METHOD(pack_mask),
+    METHOD(pack_sample_groups),
+    METHOD(multiply_masked_float),
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
@@ -438,7 +442,7 @@ PyMODINIT_FUNC PyInit_kernels(void) {
                  EXPORT(MAX_PACKED_BLOCK_SIZE) || EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) ||
                  EXPORT(MULTIPLIER_COUNT) || EXPORT(SPARSE_TILE_ROWS) ||
                  EXPORT(SPARSE_FLOAT) || EXPORT(SPARSE_INT16) || EXPORT(SPARSE_FLOAT_FACTOR) ||
-                 EXPORT(MAX_BLOCK_RESIDUAL_LENGTH)))
+                 EXPORT(MASKED_FLOAT_DEPTH) || EXPORT(MAX_BLOCK_RESIDUAL_LENGTH)))
     Py_CLEAR(module);
   return module;
 }

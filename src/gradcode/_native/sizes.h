@@ -14,6 +14,7 @@ enum {
   SPARSE_PANEL_COLUMNS = 64,
   SPARSE_FLOAT_DEPTH = 96, /* A float32 panel of this depth fits in the first-level cache. */
   FLOAT_FACTOR_DEPTH = 160, /* The same for a panel of SPARSE_PANEL_COLUMNS columns. */
+  MASKED_FLOAT_DEPTH = 128,
 };
 
 static inline long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }

@@ -14,6 +14,7 @@ import numpy as np
 from gradcode._native import ProductPrecision, kernels
 from gradcode._native.arrays import Workspace
 from gradcode._native.kernels import (
+    MASKED_FLOAT_DEPTH,
     SPARSE_FLOAT,
     SPARSE_FLOAT_FACTOR,
     SPARSE_INT16,
@@ -29,6 +30,8 @@ MIN_PACKED_COUNT = 16
 SAMPLED_ROW_COUNT = 16
 # A larger product of two float32 values is a multiple of 2^-149, so no sum underflows to -0.
 MIN_TERM_MAGNITUDE = 2.0**-100
+MAX_SUM_MAGNITUDE = 2.0**100  # No sum below this overflows through its rounding errors.
+MASKED_UNIT_COUNT = 256  # The packed columns of this many units stay in the second-level cache.
 
 
 def estimate_density(a: FloatArray) -> float:
@@ -124,6 +127,37 @@ def multiply_masked(
 
     run_chunks([*split_chunks(multiply_columns, -(-b.shape[1] // COLUMN_UNIT)), *other_chunks])
     return out
+
+
+def try_multiply_masked(
+    a: FloatArray,
+    b: FloatArray,
+    out: FloatArray,
+    multiplier: float,
+    mask: FloatArray,
+    workspace: Workspace,
+) -> bool:
+    """Write the float32 multiplier * a @ b to out where mask > 0, and +0 elsewhere.
+
+    Return whether the whole product is certainly finite. If so, out differs from the result of
+    compute_layer only in the signs of the masked zeros. b has contiguous columns.
+    """
+    _check_left_operand(a, b, out)
+    word_count, block_count = -(-len(a) // 32), -(-len(b) // MASKED_FLOAT_DEPTH)
+    bits, counts = np.zeros((word_count, b.shape[1]), np.uint32), np.zeros(b.shape[1], np.int32)
+    groups = workspace.get_array("sample groups", (block_count, word_count, MASKED_FLOAT_DEPTH, 32))
+    packing = split_chunks(partial(kernels.pack_sample_groups, a, groups), block_count)
+    run_chunks([partial(kernels.pack_mask, mask, bits, counts), partial(out.fill, 0), *packing])
+    # Units with similar counts share a vector, which leaves few lanes unused.
+    units, peaks = np.argsort(-counts, kind="stable"), []
+
+    def multiply_units(start: int, stop: int) -> None:
+        operands = groups, b, out, multiplier, bits, units[start:stop]
+        peaks.append(kernels.multiply_masked_float(*operands))
+
+    run_in_chunks(multiply_units, len(units), MASKED_UNIT_COUNT // 2, MASKED_UNIT_COUNT)
+    max_term = kernels.measure_magnitudes(a)[1] * float(np.max(peaks))
+    return len(b) * max_term * max(abs(multiplier), 1) < MAX_SUM_MAGNITUDE
 
 
 def are_zero_terms_neutral(a: FloatArray, b: FloatArray) -> bool:

@@ -13,6 +13,7 @@ from gradcode._native.sparse import (
     multiply_masked,
     multiply_sparse,
     prepare_factors,
+    try_multiply_masked,
     try_multiply_sparse,
 )
 from gradcode.common.parallel import run_chunks
@@ -106,22 +107,28 @@ class BackwardPass:
                 *up_operands, state_gradient, state_gradient, "int16", workspace, packing
             )
             yield up, factors
-        else:
-            selection = select_sparse_kernels(hidden, self._precision)
-            operands = down, hidden, state_gradient
-            part = selection.uses_factors and self._try_factor_gradient(*operands, False)
-            yield down, part or self._compute_matrix_gradient(*operands)
-            self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
+            return
+        uses_product, uses_factors, uses_mask = select_sparse_kernels(hidden, self._precision)
+        part = uses_factors and self._try_factor_gradient(down, hidden, state_gradient, False)
+        yield down, part or self._compute_matrix_gradient(down, hidden, state_gradient)
+        # A dense product could depend on the signs of the masked zeros, so only sparse ones follow.
+        if uses_mask and try_multiply_masked(*down_operands, multiplier, hidden, workspace):
             resolve_ties()
-            operands = up, state, hidden_gradient
-            part = selection.uses_factors and self._try_factor_gradient(*operands, True)
-            yield up, part or self._compute_matrix_gradient(*operands)
-            if not (
-                selection.uses_product
-                and try_multiply_sparse(*up_operands, state, state_gradient, workspace)
-            ):
-                self._multiply(*up_operands, state, addend=state_gradient)
-            self._state_gradient = state
+            output = workspace.get_array(f"state gradient {block % 2}", state.shape)
+            part = self._try_factor_gradient(up, state, hidden_gradient, True)
+            if part and try_multiply_sparse(*up_operands, output, state_gradient, workspace):
+                self._state_gradient = output
+                yield up, part
+                return
+        self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
+        resolve_ties()
+        part = uses_factors and self._try_factor_gradient(up, state, hidden_gradient, True)
+        yield up, part or self._compute_matrix_gradient(up, state, hidden_gradient)
+        if not (
+            uses_product and try_multiply_sparse(*up_operands, state, state_gradient, workspace)
+        ):
+            self._multiply(*up_operands, state, addend=state_gradient)
+        self._state_gradient = state
 
     def propagate_input(self) -> NamedParts:
         inputs = self._activations.pop()

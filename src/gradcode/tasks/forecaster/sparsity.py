@@ -19,17 +19,19 @@ class DensityLimits(NamedTuple):
 
     product: float
     factors: float
+    mask: float
 
 
 class SparseKernels(NamedTuple):
     uses_product: bool = False  # For the forward `down` product and the state gradient.
     uses_factors: bool = False  # For the two weight gradients.
+    uses_mask: bool = False  # For the hidden gradient.
 
 
 def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
     if sample_count < MIN_SAMPLE_COUNT or hidden_width < MIN_HIDDEN_WIDTH:
-        return DensityLimits(-inf, -inf)
-    return DensityLimits(0.4, 0.4)
+        return DensityLimits(-inf, -inf, -inf)
+    return DensityLimits(0.4, 0.4, 0.15)
 
 
 def select_sparse_kernels(hidden: FloatArray, precision: Precision) -> SparseKernels:
