@@ -6,7 +6,7 @@ from data.data_fixtures import create_spec, open_task, run_command
 from msgspec.structs import replace
 
 from gradcode._native.arrays import Workspace
-from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
+from gradcode._native.branches import Ties, multiply_float64, rectify_rows, sum_row_squares
 from gradcode.schema.config import CompressionConfig
 from gradcode.schema.job import choose_code
 from gradcode.tasks.forecaster.network import Network
@@ -61,19 +61,37 @@ def test_tie_is_resolved_only_if_its_jump_exceeds_the_limit(spec, monkeypatch):
     task, resolved_samples = open_task(spec), []
     weights, batch = task.create_weights(), task.load_batch(1, 0)
     create_relu_ties(task.network, task.network.split_weights(weights), batch, 1, 1)
-    compute_layer = Network.compute_float64_layer
+    compute_layers = Network.compute_float64_layers
 
-    def record_samples(network, matrices, batch, samples, block):
-        resolved_samples.extend(samples)
-        return compute_layer(network, matrices, batch, samples, block)
+    def record_samples(network, matrices, batch, ties):
+        resolved_samples.extend(sample for rows, _ in ties.values() for sample in rows)
+        return compute_layers(network, matrices, batch, ties)
 
-    monkeypatch.setattr(Network, "compute_float64_layer", record_samples)
+    monkeypatch.setattr(Network, "compute_float64_layers", record_samples)
     task.compute_gradient(weights, batch, np.empty_like(weights))
     assert resolved_samples.count(0) == (2 if spec.precision == "float32" else 0)
     resolved_samples.clear()
     batch.has_target[1:] = False  # The sample with the ties now gives the whole gradient.
     task.compute_gradient(weights, batch, np.empty_like(weights))
     assert 0 in resolved_samples
+
+
+@pytest.mark.parametrize("spec", [("float32", 4)], ids=str, indirect=True)
+def test_one_float64_pass_gives_the_rows_of_separate_passes(spec):
+    task = open_task(spec)
+    network, batch = task.network, task.load_batch(1, 0)
+    matrices = network.split_weights(task.create_weights())
+    outputs, activations = network.run_forward(matrices, batch, "float32")
+    is_tie = np.random.default_rng(0).random((3, network.architecture.hidden_width)) < 0.1
+    ties = {layer: Ties(np.array([9, layer, 5 + layer]), is_tie) for layer in range(3)}
+    layers = network.compute_float64_layers(matrices, batch, ties)
+    for layer, layer_ties in ties.items():
+        expected = network.compute_float64_layers(matrices, batch, {layer: layer_ties})
+        assert np.array_equal(layers[layer], expected[layer])
+    for block in range(2):
+        hidden = activations[2 + 2 * block][ties[block].rows]
+        np.testing.assert_allclose(layers[block][is_tie].clip(0), hidden[is_tie], atol=1e-4)
+    np.testing.assert_allclose(layers[2], outputs[ties[2].rows].reshape(3, -1), atol=1e-4)
 
 
 def test_bound_holds_for_segments_of_barely_active_units(spec, monkeypatch, weight_factor=1):

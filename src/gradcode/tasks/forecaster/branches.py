@@ -41,21 +41,31 @@ def choose_jump_limit(spec: JobSpec) -> float | None:
 class BranchResolver:
     """Serves one forward pass and its backward pass.
 
-    compute_layer(samples, block) returns the float64 arguments of the block's ReLU, or the
-    outputs if block is None. A block's ties keep their float32 branches if flipping all of them
-    would change the gradient of its `up` matrix by at most jump_limit times its norm.
+    compute_layers is Network.compute_float64_layers for the weights and the batch. A block's ties
+    keep their float32 branches if flipping all of them would change the gradient of its `up` matrix
+    by at most jump_limit times its norm.
     """
 
     def __init__(
         self,
-        compute_layer: Callable[[NDArray[np.intp], int | None], NDArray[np.float64]],
+        compute_layers: Callable[[dict[int, Ties]], dict[int, NDArray[np.float64]]],
         depth: int,
         jump_limit: float,
         workspace: Workspace,
     ) -> None:
-        self._compute_layer, self._workspace = compute_layer, workspace
+        self._compute_layers, self._workspace = compute_layers, workspace
         self._tolerance, self._jump_limit = TIE_TOLERANCE * sqrt(depth), jump_limit
         self._block_ties: list[Ties] = []
+        self._float64_layers: dict[int, NDArray[np.float64]] = {}
+
+    def _resolve_layer(self, layer: int, ties: Ties) -> NDArray[np.float64]:
+        """Return the float64 rows of ties. Layers are resolved from the last to the first."""
+        if layer not in self._float64_layers:
+            # With a jump_limit of zero, the ties of the earlier layers will be needed too.
+            earlier_ties = enumerate([] if self._jump_limit else self._block_ties[:layer])
+            requests = {index: other for index, other in earlier_ties if len(other.rows)}
+            self._float64_layers = self._compute_layers(requests | {layer: ties})
+        return self._float64_layers[layer]
 
     def apply_relu(self, arguments: FloatArray) -> None:
         """Apply the next block's ReLU in place, and record its ties."""
@@ -98,7 +108,8 @@ class BranchResolver:
         limits = (self._tolerance * np.sqrt(energies / matrix.shape[1])).astype(np.float32)
         is_above, is_tie = outputs > targets, np.abs(outputs - targets) < limits[:, None]
         if is_tie.any() and len(samples := np.flatnonzero((is_tie * has_target).any(axis=1))):
-            is_above[samples] = self._compute_layer(samples, None) > targets[samples]
+            rows = self._resolve_layer(len(self._block_ties), Ties(samples, is_tie[samples]))
+            is_above[samples] = rows > targets[samples]
         return is_above
 
     def correct_hidden_gradient(
@@ -129,6 +140,6 @@ class BranchResolver:
             energies = sum_row_squares(state[:count]) * sum_row_squares(hidden_gradient[:count])
             if jump_energy <= self._jump_limit * self._jump_limit * energies.cumsum()[-1]:
                 return
-        arguments = self._compute_layer(samples, block)
+        arguments = self._resolve_layer(block, self._block_ties[block])
         for sample, indices, jump, row in zip(samples, units, jumps, arguments, strict=True):
             hidden_gradient[sample, indices] = np.where(row[indices] > 0, jump, 0)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
-from gradcode._native.branches import multiply_float64
+from gradcode._native.branches import Ties, multiply_float64
 from gradcode._native.sparse import expand_factors, multiply_sparse, try_multiply_sparse
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import run_in_chunks
@@ -191,23 +191,36 @@ class Network:
         outputs = multiply(state, matrices["output"], multiplier=self.output_multiplier)
         return outputs.reshape(len(outputs), -1, len(self._quantiles)), activations
 
-    def compute_float64_layer(
-        self,
-        matrices: dict[str, FloatArray],
-        batch: ForecastBatch,
-        samples: NDArray[np.intp],
-        last_block: int | None,
-    ) -> NDArray[np.float64]:
-        """Return the arguments of the ReLU of last_block, or the outputs if that is None."""
+    def compute_float64_layers(
+        self, matrices: dict[str, FloatArray], batch: ForecastBatch, ties: dict[int, Ties]
+    ) -> dict[int, NDArray[np.float64]]:
+        """Return the rows of each layer of ties, from one pass over the weights.
+
+        Layer block_count has the outputs. A lower layer has the arguments of that block's ReLU,
+        which are valid only at its ties.
+        """
+        samples, layers = np.unique(np.concatenate([rows for rows, _ in ties.values()])), {}
         embeddings = matrices["embedding"][batch.series[samples]].astype(np.float64)
         inputs = np.hstack([batch.features[samples], EMBEDDING_MULTIPLIER * embeddings])
         state = self.input_multiplier * multiply_float64(inputs, matrices["input"])
         for block in range(self.architecture.block_count):
-            hidden = self.block_multiplier * multiply_float64(state, matrices[f"block{block}.up"])
-            if block == last_block:
-                return hidden
+            up = matrices[f"block{block}.up"]
+            if block in ties:
+                rows, is_tie = ties[block]
+                units = np.flatnonzero(is_tie.any(axis=0))
+                products = multiply_float64(state[samples.searchsorted(rows)], up.take(units, 1))
+                layers[block] = np.zeros(is_tie.shape)
+                layers[block][:, units] = self.block_multiplier * products
+            later_rows = [rows for layer, (rows, _) in ties.items() if layer > block]
+            if not later_rows:
+                return layers
+            is_needed = np.isin(samples, np.concatenate(later_rows))
+            samples, state = samples[is_needed], state[is_needed]
+            hidden = self.block_multiplier * multiply_float64(state, up)
             state += multiply_float64(np.maximum(hidden, 0), matrices[f"block{block}.down"])
-        return self.output_multiplier * multiply_float64(state, matrices["output"])
+        state = state[samples.searchsorted(ties[self.architecture.block_count].rows)]
+        outputs = self.output_multiplier * multiply_float64(state, matrices["output"])
+        return layers | {self.architecture.block_count: outputs}
 
     def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
         """Return [sample, horizon, quantile] in the data's units, sorted so that none cross."""
@@ -262,7 +275,7 @@ class Network:
         matrices = self.split_weights(weights)
         resolver = None
         if self._jump_limit is not None:
-            compute = partial(self.compute_float64_layer, matrices, batch)
+            compute = partial(self.compute_float64_layers, matrices, batch)
             depth = sum(self.shapes["input"])  # Of the input layer's sums and of one later layer's.
             resolver = BranchResolver(compute, depth, self._jump_limit, self._workspace)
         outputs, activations = self.run_forward(matrices, batch, precision, resolver)
