@@ -11,7 +11,7 @@ from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray
 
 # Below these sizes, packing costs more than the skipped terms.
-MIN_SAMPLE_COUNT, MIN_HIDDEN_WIDTH = 32, 512
+MIN_SAMPLE_COUNT, MIN_HIDDEN_WIDTH, MIN_MASKED_WIDTH = 64, 512, 896
 
 
 class DensityLimits(NamedTuple):
@@ -31,7 +31,9 @@ class SparseKernels(NamedTuple):
 def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
     if sample_count < MIN_SAMPLE_COUNT or hidden_width < MIN_HIDDEN_WIDTH:
         return DensityLimits(-inf, -inf, -inf)
-    return DensityLimits(0.4, 0.4, 0.15)
+    # The limits hold for uniformly random zeros with AVX-512, whose dense product is the fastest.
+    limit = 0.4 if sample_count >= 2 * MIN_SAMPLE_COUNT else 0.3
+    return DensityLimits(limit, limit, 0.18 if hidden_width >= MIN_MASKED_WIDTH else -inf)
 
 
 def select_sparse_kernels(hidden: FloatArray, precision: Precision) -> SparseKernels:
