@@ -139,6 +139,14 @@ def test_scales_have_no_floor_from_samples_that_do_not_cancel(spec):
     assert task.get_cancelled_term_rms() == 0
 
 
+@pytest.mark.parametrize("shape", [(1, 1, 1), (3, 77, 95), (70, 33, 200)], ids=str)
+def test_float64_product_adds_its_terms_in_order_of_depth(shape):
+    generator = np.random.default_rng(0)
+    a = generator.normal(size=shape[:2]).clip(0)
+    b = generator.standard_normal(shape[1:], np.float32)
+    assert np.array_equal(multiply_float64(a, b), (a[:, :, None] * b).cumsum(axis=1)[:, -1])
+
+
 def test_kernels_agree_with_numpy():
     generator = np.random.default_rng(0)
     a, b = generator.normal(size=(3, 77)).clip(0), generator.standard_normal((77, 96), np.float32)

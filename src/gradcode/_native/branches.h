@@ -5,7 +5,10 @@
 
 enum {
   SQUARE_SUM_COUNT = 64, /* Partial sums, whatever the vector width. */
-  FLOAT64_DEPTH = 8,     /* Rows of b that are read together. */
+  FLOAT64_DEPTH = 32,    /* Rows of b that are converted together. */
+  FLOAT64_ROWS = 64,     /* Rows of a that use one conversion. */
+  FLOAT64_VECTORS = 8,
+  FLOAT64_COLUMNS = FLOAT64_VECTORS * LANES / 2,
 };
 
 INLINE float sum_squares(const float* values, long length) {
@@ -60,25 +63,63 @@ static void rectify_rows(Matrix a, float tolerance, uint8_t* has_tie, uint8_t* i
   }
 }
 
-/* Each output is sum += a * b in order of increasing depth, with two roundings. */
-static void multiply_float64(const double* a, long row_count, Matrix b, double* output) {
-  for (long k = 0; k < b.row_count;) {
-    long indices[FLOAT64_DEPTH] = {0}, count = 0;
-    for (; k < b.row_count && count < FLOAT64_DEPTH; k++) {
-      int is_used = 0;
-      for (long i = 0; i < row_count; i++) is_used |= a[i * b.row_count + k] != 0;
-      if (is_used) indices[count++] = k;
-    }
-    for (long i = 0; i < row_count; i++) {
-      double factors[FLOAT64_DEPTH] = {0}, *restrict sums = output + i * b.column_count;
-      for (long n = 0; n < count; n++) factors[n] = a[i * b.row_count + indices[n]];
-      for (long j = 0; j < b.column_count; j++) {
-        double sum = sums[j];
-        UNROLL for (int n = 0; n < FLOAT64_DEPTH; n++) {
-          sum += factors[n] * b.data[indices[n] * b.row_stride + j];
-        }
-        sums[j] = sum;
-      }
+typedef double f64v VECTOR_OF(4 * LANES);
+
+INLINE f64v load_as_float64(const float* values) {
+#if LANES == 16
+  return _mm512_cvtps_pd(_mm256_loadu_ps(values));
+#elif LANES == 8
+  return _mm256_cvtps_pd(_mm_loadu_ps(values));
+#else
+  return (f64v){values[0], values[1]};
+#endif
+}
+
+/* Add the terms from depth k to FLOAT64_COLUMNS columns. Bit n of masks[i] is set if row i of a is
+   nonzero at depth k + n, and used_mask is the union of masks. */
+INLINE void multiply_float64_panel(const double* a, long row_count, const uint32_t* masks,
+                                   uint32_t used_mask, Matrix b, long k, long column,
+                                   double* output) {
+  f64v panel[FLOAT64_DEPTH][FLOAT64_VECTORS] ALIGNED;
+  for (uint32_t bits = used_mask; bits; bits &= bits - 1) {
+    const float* row = b.data + (k + __builtin_ctz(bits)) * b.row_stride + column;
+    prefetch_range(row, 8 * FLOAT64_COLUMNS, 4 * FLOAT64_COLUMNS);
+    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) {
+      panel[__builtin_ctz(bits)][v] = load_as_float64(row + v * LANES / 2);
     }
   }
+  for (long i = 0; i < row_count; i++) {
+    f64v sums[FLOAT64_VECTORS], *destination = (f64v*)(output + i * b.column_count + column);
+    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) sums[v] = destination[v];
+    for (uint32_t bits = masks[i]; bits; bits &= bits - 1) {
+      double factor = a[i * b.row_count + k + __builtin_ctz(bits)];
+      const f64v* row = panel[__builtin_ctz(bits)];
+      UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) sums[v] += factor * row[v];
+    }
+    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) destination[v] = sums[v];
+  }
+}
+
+/* row_count is at most FLOAT64_ROWS. */
+static void multiply_float64_rows(const double* a, long row_count, Matrix b, double* output) {
+  long full_count = b.column_count / FLOAT64_COLUMNS * FLOAT64_COLUMNS;
+  for (long k = 0; k < b.row_count; k += FLOAT64_DEPTH) {
+    uint32_t masks[FLOAT64_ROWS] = {0}, used_mask = 0;
+    for (long i = 0; i < row_count; used_mask |= masks[i++])
+      for (int n = 0; n < MIN(FLOAT64_DEPTH, b.row_count - k); n++)
+        masks[i] |= (uint32_t)(a[i * b.row_count + k + n] != 0) << n;
+    for (long j = 0; j < full_count; j += FLOAT64_COLUMNS)
+      multiply_float64_panel(a, row_count, masks, used_mask, b, k, j, output);
+    for (long i = 0; i < row_count && full_count < b.column_count; i++)
+      for (uint32_t bits = masks[i]; bits; bits &= bits - 1)
+        for (long j = full_count, n = k + __builtin_ctz(bits); j < b.column_count; j++)
+          output[i * b.column_count + j] += a[i * b.row_count + n] * b.data[n * b.row_stride + j];
+  }
+}
+
+/* Each output is sum += a * b over the nonzero a in order of increasing depth, with two roundings. */
+static void multiply_float64(const double* a, long row_count, Matrix b, double* output) {
+  for (long i = 0; i < row_count; i += FLOAT64_ROWS)
+    multiply_float64_rows(a + i * b.row_count, MIN(FLOAT64_ROWS, row_count - i), b,
+                          output + i * b.column_count);
 }

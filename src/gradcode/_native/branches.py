@@ -6,12 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native import kernels
-from gradcode._native.arrays import Workspace
+from gradcode._native.arrays import Workspace, allocate_array
 from gradcode.common.parallel import run_in_ranges
 from gradcode.schema.task import FloatArray
 
 # Fewer values take less time to read than a thread takes to wake.
 MIN_PARALLEL_VALUES = 1 << 18
+PANEL_COLUMNS = 64  # The widest panel of the float64 product.
 
 
 class Ties(NamedTuple):
@@ -43,9 +44,12 @@ def multiply_float64(a: NDArray[np.float64], b: FloatArray) -> NDArray[np.float6
     a, result = np.ascontiguousarray(a, np.float64), np.empty((len(a), b.shape[1]))
 
     def multiply_columns(start: int, stop: int) -> None:
-        sums = np.zeros((len(a), stop - start))
-        kernels.multiply_float64(a, len(a), b[:, start:stop], sums)
-        result[:, start:stop] = sums
+        columns = slice(start * PANEL_COLUMNS, stop * PANEL_COLUMNS)
+        sums = allocate_array(result[:, columns].shape, np.float64)
+        sums.fill(0)
+        kernels.multiply_float64(a, len(a), b[:, columns], sums)
+        result[:, columns] = sums
 
-    run_in_ranges(multiply_columns, b.shape[1], -(-MIN_PARALLEL_VALUES // len(b)))
+    min_panel_count = -(-MIN_PARALLEL_VALUES // (len(b) * PANEL_COLUMNS))
+    run_in_ranges(multiply_columns, -(-b.shape[1] // PANEL_COLUMNS), min_panel_count)
     return result
