@@ -2,7 +2,11 @@
 #pragma once
 #include "sparse_matrix.h"
 
-enum { BAND_ROWS = SPARSE_TILE_ROWS };
+enum {
+  BAND_ROWS = SPARSE_TILE_ROWS,
+  FLOAT_REUSE_ROWS = 2 * BAND_ROWS,
+  MAX_CACHED_FACTOR_AREA = 256 * 1024, /* Floats that fit in the second-level cache. */
+};
 _Static_assert((int)BAND_ROWS == SPARSE_PANEL_COLUMNS, "a band is one tile or one panel");
 
 INLINE PackedLines get_panel(const FactoredMatrix* matrix, long block, long column) {
@@ -52,57 +56,75 @@ static void pack_panels(Matrix b, const FactoredMatrix* matrix, long start, long
       pack_panel(b, k, MIN(block_depth, b.row_count - k), j, get_panel(matrix, k / block_depth, j));
 }
 
-static void multiply_float_factors(const FactoredMatrix* matrix, long row, long column,
-                                   float* output, long output_stride, Prefetcher cursor) {
+/* Return how many rows of a use a panel while it is in the first-level cache. */
+INLINE long get_panel_reuse_rows(const FactoredMatrix* matrix) {
+  int is_large = matrix->a.depth * matrix->column_count > MAX_CACHED_FACTOR_AREA;
+  return matrix->a.format == SPARSE_FLOAT_FACTOR && is_large ? FLOAT_REUSE_ROWS : BAND_ROWS;
+}
+
+/* Return the most rows that expand_band writes. */
+INLINE long get_max_band_rows(const FactoredMatrix* matrix) {
+  return matrix->is_transposed ? BAND_ROWS : get_panel_reuse_rows(matrix);
+}
+
+static void multiply_float_factors(const FactoredMatrix* matrix, long row, long row_count,
+                                   long column, float* output, long output_stride,
+                                   Prefetcher cursor) {
   enum { WIDTH = MIN((int)SPARSE_PANEL_COLUMNS, (int)FLOAT_PANEL_COLUMNS) };
   long count = MIN(SPARSE_PANEL_COLUMNS, matrix->column_count - column);
   long block_count = count_sparse_blocks(&matrix->a);
+  cursor.lines_per_interval =
+      divide_up(cursor.run_size / 64 * cursor.run_count, block_count * row_count);
   for (long block = 0; block < block_count; block++) {
-    SparseTile tile = get_sparse_tile(&matrix->a, block, row);
     const float* panel = get_float_panel(matrix, block, column);
-    for (long j = 0; j < count; j += WIDTH) {
-#define MULTIPLY_COLUMNS(width)                                                                   \
-  multiply_float_tile(width / LANES, tile, panel + j, output + j, output_stride, block > 0, NULL, \
-                      0, &cursor)
-      if (count - j >= WIDTH)
-        MULTIPLY_COLUMNS(WIDTH);
-      else
-        MULTIPLY_COLUMNS(SPARSE_UNIT);
+    for (long i = 0; i < row_count; i += SPARSE_TILE_ROWS) {
+      SparseTile tile = get_sparse_tile(&matrix->a, block, row + i);
+      for (long j = 0; j < count; j += WIDTH) {
+#define MULTIPLY_COLUMNS(width)                                                       \
+  multiply_float_tile(width / LANES, tile, panel + j, output + i * output_stride + j, \
+                      output_stride, block > 0, NULL, 0, &cursor)
+        if (count - j >= WIDTH)
+          MULTIPLY_COLUMNS(WIDTH);
+        else
+          MULTIPLY_COLUMNS(SPARSE_UNIT);
+      }
     }
   }
 }
 
-/* Write the tile of a times b that starts at row and column. */
-INLINE void multiply_factors(const FactoredMatrix* matrix, long row, long column, float* output,
-                             long output_stride, Prefetcher* cursor) {
+/* Write row_count rows from row of a times the panel at column. With int16, they are one tile. */
+INLINE void multiply_factors(const FactoredMatrix* matrix, long row, long row_count, long column,
+                             float* output, long output_stride, Prefetcher* cursor) {
   if (matrix->a.format == SPARSE_FLOAT_FACTOR)
-    return multiply_float_factors(matrix, row, column, output, output_stride, *cursor);
+    return multiply_float_factors(matrix, row, row_count, column, output, output_stride, *cursor);
   for (long block = 0; block < count_sparse_blocks(&matrix->a); block++)
     multiply_int16_tile(get_sparse_tile(&matrix->a, block, row), get_panel(matrix, block, column),
                         matrix->column_count - column, output, output_stride, block ? output : NULL,
                         output_stride, cursor);
 }
 
-/* Write the band of at most BAND_ROWS rows that starts at row, a multiple of BAND_ROWS. */
-static void expand_band(const FactoredMatrix* matrix, long row, float* output) {
+/* Write the rows from row to stop_row or the matrix's end. Both are multiples of BAND_ROWS. */
+static void expand_band(const FactoredMatrix* matrix, long row, long stop_row, float* output) {
   long row_length = get_factored_row_length(matrix);
-  long row_count = MIN(BAND_ROWS, get_factored_row_count(matrix) - row);
-  float square[BAND_ROWS][BAND_ROWS] ALIGNED;
-  for (long j = 0; j < row_length; j += BAND_ROWS) {
+  long row_count = MIN(stop_row, get_factored_row_count(matrix)) - row;
+  long step = matrix->is_transposed ? get_panel_reuse_rows(matrix) : SPARSE_PANEL_COLUMNS;
+  float tile[FLOAT_REUSE_ROWS][BAND_ROWS] ALIGNED;
+  for (long j = 0; j < row_length; j += step) {
     if (!matrix->is_transposed) {
-      uintptr_t next_panel = (uintptr_t)get_panel(matrix, 0, j + BAND_ROWS).scales;
+      uintptr_t next_panel = (uintptr_t)get_panel(matrix, 0, j + step).scales;
       long size = get_panel_size(&matrix->a);
+      if (matrix->a.format == SPARSE_FLOAT_FACTOR) size *= count_sparse_blocks(&matrix->a);
       Prefetcher cursor = {next_panel, 0, size, 0, 1, divide_up(size / 64, BAND_ROWS)};
-      multiply_factors(matrix, row, j, output + j, row_length, &cursor);
+      multiply_factors(matrix, row, row_count, j, output + j, row_length, &cursor);
       continue;
     }
-    long count = MIN(BAND_ROWS, row_length - j);
+    long count = MIN(step, row_length - j);
     Prefetcher cursor = {(uintptr_t)(output + j), 0, 4 * count, 4 * row_length, row_count, 4};
-    multiply_factors(matrix, j, row, square[0], BAND_ROWS, &cursor);
+    multiply_factors(matrix, j, count, row, tile[0], BAND_ROWS, &cursor);
     for (long i = 0; i < row_count; i += LANES)
       for (long column = 0; column < count; column += LANES) {
         f32v rows[LANES];
-        UNROLL for (int n = 0; n < LANES; n++) rows[n] = AT(f32v, square[column + n] + i);
+        UNROLL for (int n = 0; n < LANES; n++) rows[n] = AT(f32v, tile[column + n] + i);
         transpose_vectors(rows);
         float* destination = output + i * row_length + j + column;
         UNROLL for (int n = 0; n < LANES; n++) AT(f32v, destination + n * row_length) = rows[n];
@@ -111,6 +133,7 @@ static void expand_band(const FactoredMatrix* matrix, long row, float* output) {
 }
 
 static void expand_bands(const FactoredMatrix* matrix, float* output, long start, long stop) {
-  for (long row = start * BAND_ROWS; row < stop * BAND_ROWS; row += BAND_ROWS)
-    expand_band(matrix, row, output + row * get_factored_row_length(matrix));
+  long step = get_max_band_rows(matrix), row_length = get_factored_row_length(matrix);
+  for (long row = start * BAND_ROWS; row < stop * BAND_ROWS; row += step)
+    expand_band(matrix, row, MIN(row + step, stop * BAND_ROWS), output + row * row_length);
 }

@@ -17,6 +17,7 @@ typedef struct {
   float* band;
   const float* values;
   long start, stop;
+  long limit; /* Values from this index are not needed. */
 } GradientWindow;
 
 static void move_window(GradientWindow* window, long index) {
@@ -28,9 +29,11 @@ static void move_window(GradientWindow* window, long index) {
   if (part->values) return;
   long row_length = get_factored_row_length(&part->factored);
   long row = (index - start) / row_length / BAND_ROWS * BAND_ROWS;
-  expand_band(&part->factored, row, window->band);
+  long needed_row_count = divide_up(MAX(window->limit, index + 1) - start, row_length) - row;
+  long row_count = MIN(get_max_band_rows(&part->factored), round_up(needed_row_count, BAND_ROWS));
+  expand_band(&part->factored, row, row + row_count, window->band);
   window->values = window->band, window->start += row * row_length;
-  window->stop = MIN(window->stop, window->start + BAND_ROWS * row_length);
+  window->stop = MIN(window->stop, window->start + row_count * row_length);
 }
 
 /* Return count values from index, padded with zeros to one block. They may be put in buffer. */
@@ -135,11 +138,16 @@ static int quantize_segments(const Quantization* job) {
   long band_length = 0;
   for (const GradientPart* part = job->parts; part < job->parts + job->part_count; part++)
     if (!part->values)
-      band_length = MAX(band_length, BAND_ROWS * get_factored_row_length(&part->factored));
+      band_length = MAX(band_length, get_max_band_rows(&part->factored) *
+                                         get_factored_row_length(&part->factored));
   float* blocks = aligned_alloc(64, 4 * (MAX_BLOCK_COUNT * BLOCK_STRIDE + band_length));
   if (!blocks) return OUT_OF_MEMORY;
   if (!job->signs) __builtin_unreachable();
   GradientWindow window = {job->parts, blocks + MAX_BLOCK_COUNT * BLOCK_STRIDE};
+  if (job->segment_count) {
+    const Segment* last = &job->segments[job->segment_count - 1];
+    window.limit = last->weight_offset + last->weight_count;
+  }
   for (long index = 0; index < job->segment_count; index++) {
     const Segment* segment = &job->segments[index];
     for (long first = 0; first < segment->length; first += MIN_SEGMENT_LENGTH) {
