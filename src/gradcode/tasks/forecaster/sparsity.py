@@ -6,12 +6,14 @@ The selection changes only the time, never a bit (journal/design/sparse-products
 from math import inf
 from typing import NamedTuple
 
+from gradcode._native import get_instruction_set
 from gradcode._native.sparse import estimate_density
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray
 
 # Below these sizes, packing costs more than the skipped terms.
 MIN_SAMPLE_COUNT, MIN_HIDDEN_WIDTH, MIN_MASKED_WIDTH = 64, 512, 896
+WIDE_HIDDEN_WIDTH = 2048  # From this width, listing the active units is a minor cost.
 
 
 class DensityLimits(NamedTuple):
@@ -33,7 +35,11 @@ def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
         return DensityLimits(-inf, -inf, -inf)
     # The limits hold for uniformly random zeros with AVX-512, whose dense product is the fastest.
     limit = 0.4 if sample_count >= 2 * MIN_SAMPLE_COUNT else 0.3
-    return DensityLimits(limit, limit, 0.18 if hidden_width >= MIN_MASKED_WIDTH else -inf)
+    # Without AVX-512, a permutation selects from 8 samples instead of 32, so more lanes are unused.
+    mask_limit = 0.18 if get_instruction_set().startswith("avx512") else 0.1
+    if hidden_width >= WIDE_HIDDEN_WIDTH:
+        mask_limit *= 1.4
+    return DensityLimits(limit, limit, mask_limit if hidden_width >= MIN_MASKED_WIDTH else -inf)
 
 
 def select_sparse_kernels(hidden: FloatArray, precision: Precision) -> SparseKernels:
