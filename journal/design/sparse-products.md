@@ -90,6 +90,80 @@ Encoding reads 17 to 24 GB/s and the fingerprint 14 GB/s, where a plain read get
 - Weights packed once a step. Packing is about 7% of a shard, and a copy would take 400 to 800 MB.
 - An int16 screening of the `up` product, which is the largest part now. The active outputs would
   need float32 sums in another order, and the estimated gain is 5%.
-- Sparse products for `int16` and `float32`. They treat a non-finite weight of an inactive unit
-  differently, and these precisions keep their released behavior.
+- Sparse products for `int16`. They treat a non-finite weight of an inactive unit differently, and
+  this precision keeps its released behavior.
 - Faster batch loading. It takes 1 to 1.7 ms of small NumPy calls, and workers prefetch it.
+
+## Float32 with the same bits
+
+Job revision 4 computes in float32, and dropped the sparse kernels together with int16. A trained
+shard then spent most of its time on zeros. Stored jobs must resume to their digests, and the join
+test hashes the unquantized gradient, so the sparse path may not change even the sign of a zero.
+
+Skipping a zero term changes a chain of FMAs in two cases: the other factor is not finite, or the sum
+has underflowed to -0. Each kernel excludes both, and the dense product runs otherwise:
+
+| Product | Check |
+| --- | --- |
+| Forward `down`, state gradient | Packing finds the weights' peak; the output holds no -0 or NaN. |
+| Weight gradients | Both factors are finite, and their least nonzero magnitudes multiply to 2^-100 or more. |
+| Masked hidden gradient | No skipped sum can overflow, and both products that read it pass their checks. |
+
+The checks need no state per version. `multiply_adaptively` now uses the first one; its own check
+missed a tiny value in `b`, and returned -0 for +0.
+
+### Each change by itself
+
+Core-seconds of a shard of 273 samples at 200M parameters, with 17, 9, 7 and 7% active units. One Zen 5
+thread at a load average of 70 to 120; three alternating runs. Every row has the digest of f0fd671 for
+the gradient and the integers, on a job that f0fd671 stored.
+
+| Cumulative change | Runs | Timed alone |
+| --- | --- | --- |
+| f0fd671 | 2.36, 2.34, 2.30 | |
+| Sparse forward `down` and state gradient | 1.87, 1.80, 2.76 | 0.26 of the dense product at 10% |
+| Sparse weight gradients, expanded into the quantizer | 1.42, 1.32, 1.71 | 0.32, with quantization |
+| Masked hidden gradient | 1.44, 1.28, 1.42 | 0.48 |
+| One float64 pass for all ties | 1.13, 1.37, 1.26 | Not measured |
+| Float64 sums in registers, zeros skipped per row | 1.32, 1.41, 1.27 | 27 rows: 58 to 27 ms; at 10%, 50 to 13 ms |
+| A factor's panel serves 128 rows, not 64 | 1.17, 1.42, 1.32 | Eight `down` gradients: 557 to 416 ms; `up`: no gain |
+
+The noise of whole shards exceeds the last four gains. Untrained weights take the dense products:
+2.56, 2.79 and 2.59 before, and 3.32, 3.22 and 2.51 after; at 4M, 36, 36 and 41 ms against 35, 41 and 40.
+That comparison needs an idle machine.
+
+Not kept: 256 rows a panel (no further gain), chunks of at least 32 segments (3%), wider column chunks
+(0 to 13% of those products) and 512 masked units a chunk (9%). Larger chunks balance threads worse.
+
+### Crossover
+
+Sparse over dense time, for uniformly random zeros, 273 samples and a width of 4,992:
+
+| Active units | 5% | 10% | 20% | 35% | 50% |
+| --- | --- | --- | --- | --- | --- |
+| Forward `down`, AVX-512 | 0.22 | 0.26 | 0.46 | 0.66 | 0.95 |
+| `up` gradient and quantization, AVX-512 | 0.29 | 0.32 | 0.45 | 0.71 | 1.05 |
+| Masked, AVX-512 | 0.51 | 0.48 | 0.86 | 1.10 | 1.45 |
+| Masked, Zen 5 held to AVX2 | 0.37 | 0.56 | 0.76 | 0.99 | 1.25 |
+
+At a width of 960 the masked product breaks even at 20%. With 16 samples or a width of 256, several
+kernels lose. `tasks/forecaster/sparsity.py` has the limits. Its masked limit for AVX2 is lower than
+measured, as a margin for CPUs with slower permutations, which were not available.
+
+### Roofline
+
+A dense product is 427M FMAs of 512 bits and takes 85 ms, or 5.0 billion a second. A sparse one costs
+its share of that, but at least one read of 100 MB, about 5 ms. Core-seconds at step 40 (18% active),
+before the last two changes and with every sparse kernel forced on:
+
+| Phase | Limit | Measured |
+| --- | --- | --- |
+| Forward `up`, dense | 0.34 | 0.34 |
+| Forward `down` and state gradient | 0.12 | 0.28 |
+| Masked hidden gradient | 0.06 | 0.23 |
+| Weight gradients, and 0.12 for rotation and rounding | 0.24 | 0.33 |
+| Ties: search and float64 pass | 0.05 | 0.17 |
+| Total | 0.81 | 1.35 |
+
+The tie rule reads every output of `up`, so that product stays dense until a job revision changes the
+rule. The masked product leaves lanes unused to keep the order of its sums.
