@@ -19,3 +19,8 @@ One call of pip replaces four, each of which compiled the kernels: 89 s in place
 Beside other work that raised the load to 350, `test_slow_disks_show_as_a_save_phase...` failed: the
 profile named both slow disks, but saves were a third of a starved step, not 70%. The tests with
 real timeouts need their cores.
+
+On 32 nearly idle cores, commit 988f451 took 1,144 s. The stages ended at: installation 95 s, `simulate`
+389, `test-compute` 540, `test` 581, `test-minimum` 782, `fuzz` 847, `search-forgery` 1,085 and
+`test-realtime` 1,144. The four cores of the short tests could serve `test-realtime` for its last 300 s;
+that is untried.

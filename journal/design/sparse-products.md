@@ -130,7 +130,9 @@ the gradient and the integers, on a job that f0fd671 stored.
 
 The noise of whole shards exceeds the last four gains. Untrained weights take the dense products:
 2.56, 2.79 and 2.59 before, and 3.32, 3.22 and 2.51 after; at 4M, 36, 36 and 41 ms against 35, 41 and 40.
-That comparison needs an idle machine.
+On an idle machine with AVX2 ([figures](../../docs/performance.md#one-shard)), untrained shards take 0.91 of
+the time at 200M and 1.02 at 4M, and trained ones 0.56, against a goal of 0.4. Those runs compare a job of
+revision 5 with one of revision 4, so their batches and digests differ.
 
 Not kept: 256 rows a panel (no further gain), chunks of at least 32 segments (3%), wider column chunks
 (0 to 13% of those products) and 512 masked units a chunk (9%). Larger chunks balance threads worse.
