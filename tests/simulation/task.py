@@ -71,8 +71,9 @@ class SharedJobResources(JobResources):
         """A scripted batch takes no time to load."""
 
     def compute_shard(
-        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+        self, weights: FloatArray, version: int, shard: int, scales: FloatArray, *_
     ) -> ShardResult | ShardFailure:
+        """A shared result announces no slices."""
         raise_if_cancelled()
         key = (blake3(weights.data.cast("B")).digest(), version, shard, scales.tobytes())
         if key not in self._results:

@@ -1,6 +1,6 @@
 """The integers of one shard, stored in one byte each where they fit."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -46,3 +46,16 @@ class QuantizedShard:
         return np.concatenate(
             [wide[i].values if i in wide else layout.gather_segments(stored, [i]) for i in segments]
         )
+
+
+class SliceStream(NamedTuple):
+    """A request for a shard's slices as soon as their integers are final.
+
+    on_slice(shard, index) is called at most once for each slice, on any thread, roughly in the
+    order of slices, and must not block. It may keep shard, and gather the segments of the slices
+    that were announced with it. A slice that overflows is not announced. The computation can still
+    fail or be cancelled after a call.
+    """
+
+    slices: Sequence[range]  # They partition the segments. A run of adjacent slices is faster.
+    on_slice: Callable[[QuantizedShard, int], object]

@@ -1,7 +1,8 @@
 """Randomized Hadamard rotation and rounding with antithetic dither."""
 
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
+from itertools import pairwise
 from math import sqrt
 from typing import cast
 
@@ -13,10 +14,10 @@ from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
 from gradcode._native.pool import ArrayPool, map_array
 from gradcode.common.hashing import derive_seed
-from gradcode.common.parallel import run_in_chunks, run_in_ranges
+from gradcode.common.parallel import get_thread_count, run_chunks, run_in_chunks, run_in_ranges
 from gradcode.compression.axes import Axes
 from gradcode.compression.layout import Layout
-from gradcode.compression.quantized_shard import QuantizedShard, WideSegment
+from gradcode.compression.quantized_shard import QuantizedShard, SliceStream, WideSegment
 from gradcode.errors import InputError
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray, GradientPart
@@ -34,6 +35,7 @@ MIXED_VALUE_LIMIT = 511
 # Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
 MIN_CHUNK_SEGMENTS = 8
 MAX_CHUNK_SEGMENTS = 256
+STREAMED_CHUNK_SEGMENTS = 48
 # Dither and rounding add at most 1 to a segment's peak.
 MAX_INT8_PEAK = 126
 MAX_IDLE_VECTOR_COUNT = 4  # A worker releases the shards of a step together.
@@ -95,6 +97,16 @@ def measure_energies(layout: Layout, values: NDArray[np.int32]) -> NDArray[np.fl
     return energies
 
 
+def _list_runs(slices: Sequence[range]) -> list[range]:
+    """Return the indexes of each run of adjacent slices that one kernel call quantizes."""
+    max_length = min(STREAMED_CHUNK_SEGMENTS, sum(map(len, slices)) // (4 * get_thread_count()))
+    starts = [0]
+    for index, (previous, segments) in enumerate(pairwise(slices), 1):
+        if segments.start != previous.stop or segments.stop - slices[starts[-1]].start > max_length:
+            starts.append(index)
+    return [range(*bounds) for bounds in pairwise([*starts, len(slices)])]
+
+
 class Quantizer:
     """Maps gradients to integers and back. The rotation is fixed by the job's seed.
 
@@ -148,7 +160,12 @@ class Quantizer:
         return self.quantize_parts([gradient], version, shard, scales)
 
     def quantize_parts(
-        self, parts: Sequence[GradientPart], version: int, shard: int, scales: FloatArray
+        self,
+        parts: Sequence[GradientPart],
+        version: int,
+        shard: int,
+        scales: FloatArray,
+        stream: SliceStream | None = None,
     ) -> QuantizedShard:
         """Quantize the gradient that is the concatenation of the contiguous parts."""
         layout, scales = self.layout, self.check_scales(scales)
@@ -176,38 +193,60 @@ class Quantizer:
                 peaks[rows],
             )
 
-        def quantize_all(values: NDArray) -> NDArray:
+        def quantize_all(values: NDArray) -> None:
             function = partial(quantize_range, values)
             run_in_chunks(function, layout.segment_count, MIN_CHUNK_SEGMENTS, MAX_CHUNK_SEGMENTS)
-            return values
 
-        values = quantize_all(self._value_pool.allocate_array())
+        values, wide_segments = self._value_pool.allocate_array(), dict[int, WideSegment]()
+        result = QuantizedShard(values, energies, wide_segments=wide_segments)
+        get_wide_values = cache(partial(map_array, layout.padded_length, np.int16))
+
+        def find_wide_segments(start: int, stop: int) -> list[int]:
+            is_wide = (peaks[start:stop] > MAX_INT8_PEAK) & (result.stored_values.itemsize == 1)
+            return cast(list[int], (start + np.flatnonzero(is_wide)).tolist())
+
+        def quantize_wide_segments(indexes: Sequence[int]) -> None:
+            wide_values = get_wide_values()
+            for run in np.split(indexes, np.flatnonzero(np.diff(indexes) > 1) + 1):
+                quantize_range(wide_values, run[0], run[-1] + 1)
+            for index in indexes:
+                start, stop = layout.offsets[index : index + 2].tolist()
+                wide_segments[index] = WideSegment(start, wide_values[start:stop])
+
+        def quantize_slices(stream: SliceStream, indexes: range) -> None:
+            start, stop = stream.slices[indexes[0]].start, stream.slices[indexes[-1]].stop
+            quantize_range(result.stored_values, start, stop)
+            for index in indexes:
+                start, stop = stream.slices[index].start, stream.slices[index].stop
+                if (peaks[start:stop] <= self.value_limit - 1).all():
+                    if wide_indexes := find_wide_segments(start, stop):
+                        quantize_wide_segments(wide_indexes)
+                    stream.on_slice(result, index)
+
+        if stream:
+            run_chunks([partial(quantize_slices, stream, run) for run in _list_runs(stream.slices)])
+        else:
+            quantize_all(values)
         if np.isnan(peaks).any():
             raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
         if (overflows := peaks > self.value_limit - 1).any():
             raise QuantizationOverflow(np.flatnonzero(overflows).tolist())
-        wide_indexes = np.flatnonzero(peaks > MAX_INT8_PEAK).tolist()
-        if values.dtype == np.int16 or not wide_indexes:
-            return QuantizedShard(values, energies)
-        wide_values, wide_segments = map_array(layout.padded_length, np.int16), {}
-        # A shard never takes more than two bytes a value.
+        if stream or not (wide_indexes := find_wide_segments(0, layout.segment_count)):
+            return result
+        # Without a stream, a shard never takes more than two bytes a value.
         if 2 * layout.get_length(wide_indexes) > layout.padded_length:
             del values
+            result = QuantizedShard(get_wide_values(), energies)
             self._value_pool.release_surplus_arrays()
-            return QuantizedShard(quantize_all(wide_values), energies)
-
-        def quantize_wide_segments(first: int, last: int) -> None:
-            indexes = np.array(wide_indexes[first:last])
-            for run in np.split(indexes, np.flatnonzero(np.diff(indexes) > 1) + 1):
-                quantize_range(wide_values, run[0], run[-1] + 1)
-
+            quantize_all(result.stored_values)
+            return result
         run_in_chunks(
-            quantize_wide_segments, len(wide_indexes), MIN_CHUNK_SEGMENTS, MAX_CHUNK_SEGMENTS
+            lambda start, stop: quantize_wide_segments(wide_indexes[start:stop]),
+            len(wide_indexes),
+            MIN_CHUNK_SEGMENTS,
+            MAX_CHUNK_SEGMENTS,
         )
-        for index in wide_indexes:
-            start, stop = layout.offsets[index : index + 2].tolist()
-            wide_segments[index] = WideSegment(start, wide_values[start:stop])
-        return QuantizedShard(values, energies, wide_segments=wide_segments)
+        return result
 
     def dequantize(self, total: NDArray[np.int32], version: int, scales: FloatArray) -> FloatArray:
         layout, scales = self.layout, self.check_scales(scales)

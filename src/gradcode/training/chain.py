@@ -10,6 +10,7 @@ from gradcode._native.arrays import allocate_array
 from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.compression.quantizer import measure_energies
 from gradcode.schema.task import CancellationTask, FloatArray, ReferenceTask, Task
+from gradcode.training.backend import read_shard_metadata
 from gradcode.training.numerics import (
     Numerics,
     PackedPayload,
@@ -18,7 +19,6 @@ from gradcode.training.numerics import (
     TrainingState,
 )
 from gradcode.training.serialization import decode_sections, encode_sections, read_array
-from gradcode.training.shard import read_shard_metadata
 from gradcode.training.step_builder import StepBuilder
 
 MAX_PROBE_COUNT = 16  # A shard without targets does not show the magnitude of the gradient.

@@ -2,30 +2,27 @@
 
 import threading
 import traceback
+from collections.abc import Callable
 from concurrent.futures import Future
-from dataclasses import dataclass, replace
-from typing import Any, Literal, cast
+from dataclasses import dataclass
+from typing import Any, Literal
 
-import numpy as np
-
-from gradcode._native.arrays import allocate_array
 from gradcode.common.spans import measure_span
+from gradcode.compression.quantized_shard import SliceStream
 from gradcode.errors import find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import (
-    CancellationTask,
-    FactoredTask,
     FloatArray,
     MachineDependentTask,
-    MetadataTask,
     Task,
 )
+from gradcode.training.backend import ComputeBackend, ShardRequest, WeightsCache
+from gradcode.training.backend import ShardResult as ShardResult
 from gradcode.training.numerics import (
     NonFiniteGradient,
     Numerics,
     QuantizationOverflow,
-    QuantizedShard,
 )
 
 MAX_PREFETCHED_COUNT = 16
@@ -39,32 +36,21 @@ class ShardFailure:
     overflow_segments: tuple[int, ...] = ()
 
 
-@dataclass(frozen=True)
-class ShardResult:
-    quantized: QuantizedShard
-    loss: float
-
-
-def read_shard_metadata(numerics: Numerics, task: Task) -> bytes:
-    """Return the encoded metadata of the last gradient that task has computed on this thread."""
-    if not numerics.metadata_format.size:
-        return b""
-    metadata = cast(MetadataTask, task).get_gradient_metadata()
-    return numerics.metadata_format.encode_metadata(metadata)
-
-
 class JobResources:
     """A job's specification with the objects that compute on it."""
 
-    def __init__(self, spec: JobSpec, task: Task) -> None:
+    def __init__(
+        self,
+        spec: JobSpec,
+        task: Task,
+        create_backend: Callable[[Numerics, Task], ComputeBackend] = ComputeBackend,
+    ) -> None:
         self.spec = spec
         self.task = task
         self.numerics = Numerics(spec)
+        self.backend = create_backend(self.numerics, task)
         self.layout = self.numerics.layout
         self.machine = task.describe_machine() if isinstance(task, MachineDependentTask) else {}
-        self._buffers = threading.local()
-        self._factored_task = task if isinstance(task, FactoredTask) else None
-        self._cancellation_task = task if isinstance(task, CancellationTask) else None
         self._prefetched: dict[tuple[int, int], Future[Any]] = {}
         self._prefetch_lock = threading.Lock()
 
@@ -99,28 +85,24 @@ class JobResources:
         self, weights: FloatArray, version: int, shard: int
     ) -> tuple[FloatArray, float]:
         """Return the gradient, in a buffer that this thread's next call reuses, and the loss."""
-        if not hasattr(self._buffers, "gradient"):
-            self._buffers.gradient = allocate_array(self.layout.parameter_count, np.float32)
-        batch = self._load_batch(version, shard)
-        loss = self.task.compute_gradient(weights, batch, self._buffers.gradient)
-        return self._buffers.gradient, float(loss)
+        return self.backend.compute_gradient(weights, self._load_batch(version, shard))
 
     def compute_shard(
-        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+        self,
+        weights: FloatArray,
+        version: int,
+        shard: int,
+        scales: FloatArray,
+        weights_cache: WeightsCache | None = None,
+        stream: SliceStream | None = None,
     ) -> ShardResult | ShardFailure:
         try:
-            if self._factored_task:
-                batch = self._load_batch(version, shard)
-                parts, loss = self._factored_task.compute_gradient_parts(weights, batch)
-            else:
-                gradient, loss = self.compute_gradient(weights, version, shard)
-                parts = [gradient]
-            if self._cancellation_task:
-                term_rms = self._cancellation_task.get_cancelled_term_rms()
-                self.numerics.check_rounding_floor(scales, term_rms)
-            quantized = self.numerics.quantize_parts(parts, version, shard, scales)
-            metadata = read_shard_metadata(self.numerics, self.task)
-            return ShardResult(replace(quantized, metadata=metadata), loss)
+            batch, cache = (
+                self._load_batch(version, shard),
+                {} if weights_cache is None else weights_cache,
+            )
+            request = ShardRequest(weights, cache, batch, version, shard, scales, stream)
+            return self.backend.compute_shard(request)
         except QuantizationOverflow as overflow:
             segments = tuple(int(segment) for segment in overflow.segments)
             return ShardFailure("overflow", "a quantized value exceeds 16 bits", segments)

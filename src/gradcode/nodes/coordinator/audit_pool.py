@@ -208,7 +208,7 @@ class OffloadingJobResources(JobResources):
         self.pool = None
 
     def compute_shard(
-        self, weights: FloatArray, version: int, shard: int, scales: FloatArray
+        self, weights: FloatArray, version: int, shard: int, scales: FloatArray, *_: object
     ) -> ShardResult | ShardFailure:
         with measure_span("recompute", version, f"shard {shard}"), cancel_on(self._cancellation):
             result = (pool := self.pool) and pool.compute_shard(weights, version, shard, scales)

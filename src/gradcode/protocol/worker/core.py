@@ -46,6 +46,7 @@ from gradcode.protocol.statements import (
 from gradcode.protocol.worker.fetcher import WINDOW_SIZE, Fetcher
 from gradcode.protocol.worker.weights import WeightStore
 from gradcode.schema.task import FloatArray
+from gradcode.training.backend import WeightsCache
 from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 from gradcode.transport.frames import get_wire_size
@@ -62,6 +63,7 @@ SNAPSHOT_BURST_BYTES, SNAPSHOT_BYTES_PER_SECOND = 64 << 20, 2 << 20
 class WorkerStep:
     plan: Plan
     results: dict[int, ShardResult]  # Shared by all attempts with the same parent and scales.
+    weights_cache: WeightsCache = field(default_factory=dict)  # Shared like results.
     is_acknowledged: bool = False
     orders: list[Encode] = field(default_factory=list)
     request: AttestationRequest | None = None
@@ -159,7 +161,7 @@ class WorkerCore:
     def compute_shard(
         self, step: WorkerStep, weights: FloatArray, shard: int
     ) -> ShardResult | ShardFailure:
-        return self.job.compute_shard(weights, step.version, shard, step.scales)
+        return self.job.compute_shard(weights, step.version, shard, step.scales, step.weights_cache)
 
     def encode_slice(
         self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
@@ -207,7 +209,7 @@ class WorkerCore:
                 step.parent_id,
                 plan.context.scales,
             ):
-                step.results = other.results
+                step.results, step.weights_cache = other.results, other.weights_cache
             if other.plan.step_id == plan.step_id:  # It is repeated after a reconnection.
                 step.sent_bytes = other.sent_bytes
         self.steps[plan.step_id] = step
