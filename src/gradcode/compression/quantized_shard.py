@@ -24,6 +24,10 @@ class QuantizedShard:
     metadata: bytes = field(default=b"", kw_only=True)  # See schema.gradient_metadata.
 
     @property
+    def length(self) -> int:
+        return len(self.stored_values)
+
+    @property
     def values(self) -> NDArray[np.int16]:
         """All values. This is a new array if they are stored as int8."""
         if self.stored_values.dtype != np.int8:

@@ -7,6 +7,7 @@ probability at most 2**-60: under 2**-55 in total. Segments share their keys, so
 be compared segment by segment, never summed across segments.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from functools import lru_cache
 
@@ -22,6 +23,13 @@ from gradcode.compression.quantized_shard import QuantizedShard
 
 FINGERPRINT_MODULUS = 2**61 - 1
 MIN_SEGMENTS_PER_THREAD = 64  # Fewer take less time than handing them to another thread.
+
+
+class ResidentShard(QuantizedShard, ABC):
+    """A shard in the memory of a device, which also computes its fingerprints."""
+
+    @abstractmethod
+    def compute_fingerprints(self, key: bytes) -> NDArray[np.uint64]: ...
 
 
 @lru_cache(maxsize=8)
@@ -63,6 +71,8 @@ def compute_fingerprints(
 def compute_shard_fingerprints(
     key: bytes, shard: QuantizedShard, layout: Layout
 ) -> NDArray[np.uint64]:
+    if isinstance(shard, ResidentShard):
+        return shard.compute_fingerprints(key)
     fingerprints = compute_fingerprints(key, shard.stored_values, layout)
     for index, segment in shard.wide_segments.items():
         fingerprints[index] = compute_fingerprints(key, segment.values, layout, [index])[0]

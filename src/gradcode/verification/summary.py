@@ -36,7 +36,7 @@ def summarize_shard(layout: Layout, key: bytes, result: ShardResult) -> bytes:
 
 def compute_checksum(shard: QuantizedShard) -> bytes:
     """Return a digest of the sums of squares and a few values, followed by the metadata."""
-    sample = shard.sample_values(len(shard.stored_values) // CHECKSUM_SAMPLE_COUNT | 1)
+    sample = shard.sample_values(shard.length // CHECKSUM_SAMPLE_COUNT | 1)
     digest = compute_short_digest(shard.energies.tobytes() + sample.tobytes())
     return digest[:CHECKSUM_SIZE] + shard.metadata
 

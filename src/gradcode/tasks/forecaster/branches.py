@@ -38,6 +38,22 @@ def choose_jump_limit(spec: JobSpec) -> float | None:
     return UNRESOLVED_BOUND_FRACTION * share
 
 
+def find_output_ties(
+    tolerance: float,
+    term_energies: NDArray[np.float64],
+    outputs: FloatArray,
+    targets: FloatArray,
+    has_target: NDArray,
+) -> Ties:
+    """term_energies has the sum of squares of the terms of each sample's outputs."""
+    # The terms of a sum may cancel, so their size counts as well as the outputs'.
+    energies = term_energies + sum_row_squares(outputs)
+    limits = (tolerance * np.sqrt(energies / outputs.shape[1])).astype(np.float32)
+    is_tie = np.abs(outputs - targets) < limits[:, None]
+    samples = np.flatnonzero((is_tie * has_target).any(axis=1) if is_tie.any() else ())
+    return Ties(samples, is_tie[samples])
+
+
 class BranchResolver:
     """Serves one forward pass and its backward pass.
 
@@ -102,14 +118,11 @@ class BranchResolver:
         has_target: NDArray,
     ) -> NDArray[np.bool_]:
         """Return which outputs, the values of multiplier * state @ matrix, exceed their target."""
-        # The terms of a sum may cancel, so their size counts as well as the outputs'.
         matrix_energy = multiplier * multiplier * sum_row_squares(matrix.reshape(1, -1))
-        energies = matrix_energy * sum_row_squares(state) + sum_row_squares(outputs)
-        limits = (self._tolerance * np.sqrt(energies / matrix.shape[1])).astype(np.float32)
-        is_above, is_tie = outputs > targets, np.abs(outputs - targets) < limits[:, None]
-        if is_tie.any() and len(samples := np.flatnonzero((is_tie * has_target).any(axis=1))):
-            rows = self._resolve_layer(len(self._block_ties), Ties(samples, is_tie[samples]))
-            is_above[samples] = rows > targets[samples]
+        term_energies, is_above = matrix_energy * sum_row_squares(state), outputs > targets
+        ties = find_output_ties(self._tolerance, term_energies, outputs, targets, has_target)
+        if len(samples := ties.rows):
+            is_above[samples] = self._resolve_layer(len(self._block_ties), ties) > targets[samples]
         return is_above
 
     def correct_hidden_gradient(

@@ -4,6 +4,7 @@ import threading
 from math import fsum, inf, sqrt
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gradcode._native.branches import sum_row_squares
 from gradcode._native.kernels import MIN_SEGMENT_LENGTH
@@ -25,11 +26,18 @@ class CancellationMeter(threading.local):
 
     def measure_output(self, state: FloatArray, slopes: FloatArray, gradient: FloatArray) -> None:
         """Start a gradient. max_term_rms stays zero unless its samples cancel."""
+        self.measure_output_energies(sum_row_squares(state), slopes, sum_row_squares(gradient))
+
+    def measure_output_energies(
+        self, state_energies: NDArray, slopes: FloatArray, gradient_energies: NDArray
+    ) -> None:
+        """Like measure_output, given sum_row_squares of state and of gradient."""
         with np.errstate(invalid="ignore"):
-            energies = sum_row_squares(state) * sum_row_squares(slopes)
+            energies = state_energies * sum_row_squares(slopes)
+        size = len(gradient_energies) * slopes.shape[1]
         limit = MAX_CANCELLED_NORM_RATIO * sqrt(fsum(energies))
-        is_cancelled = sqrt(fsum(sum_row_squares(gradient))) < limit < inf
-        self.max_term_rms = fsum(np.sqrt(energies)) / sqrt(gradient.size) if is_cancelled else 0.0
+        is_cancelled = sqrt(fsum(gradient_energies)) < limit < inf
+        self.max_term_rms = fsum(np.sqrt(energies)) / sqrt(size) if is_cancelled else 0.0
 
     def measure_product(self, inputs: FloatArray, slopes: FloatArray) -> None:
         """Include the gradient inputs.T @ slopes."""

@@ -109,6 +109,7 @@ class Network:
         self._output_quantiles = np.tile(self._quantiles, architecture.features.horizon)
         input_width = self._feature_count + architecture.embedding_width
         self.shapes = {"input": (input_width, width)}
+        self.sum_depth = input_width + width  # Of the input layer's sums and of one later layer's.
         for block in range(architecture.block_count):
             self.shapes[f"block{block}.up"] = (width, hidden_width)
             self.shapes[f"block{block}.down"] = (hidden_width, width)
@@ -146,6 +147,37 @@ class Network:
             run_in_chunks(fill, -(-matrix.size // 4), RANDOM_WORD_COUNT, RANDOM_WORD_COUNT)
         return weights
 
+    def create_inputs(self, embedding: FloatArray, batch: ForecastBatch) -> FloatArray:
+        """Return the left operand of the input matrix."""
+        embeddings = embedding[batch.series] * np.float32(EMBEDDING_MULTIPLIER)
+        embeddings[batch.series < 0] = 0
+        inputs = np.concatenate([batch.features, embeddings], axis=1)
+        inputs *= self.input_multiplier
+        return inputs
+
+    def create_float64_inputs(
+        self, embedding: FloatArray, batch: ForecastBatch, samples: NDArray[np.intp]
+    ) -> NDArray[np.float64]:
+        """Return the rows of create_inputs for samples, without input_multiplier."""
+        embeddings = embedding[batch.series[samples]].astype(np.float64)
+        return np.hstack([batch.features[samples], EMBEDDING_MULTIPLIER * embeddings])
+
+    def expand_targets(self, batch: ForecastBatch) -> tuple[FloatArray, NDArray]:
+        """Return batch.targets and batch.has_target, with a column for each output."""
+        count = len(self._quantiles)
+        return batch.targets.repeat(count, 1), batch.has_target.repeat(count, 1)
+
+    def compute_slopes(
+        self, errors: FloatArray, is_above: NDArray[np.bool_], has_target: NDArray, batch_size: int
+    ) -> tuple[FloatArray, float]:
+        """Return the gradient of the loss by the last product's sums, and the loss."""
+        slopes = is_above - self._output_quantiles
+        slopes *= has_target * np.float32(1 / (batch_size * errors.shape[1]))
+        # Workers sign the loss. Unlike sum, cumsum has one order in every release of NumPy.
+        loss = float((slopes * errors).cumsum(dtype=np.float64)[-1])
+        slopes *= self.output_multiplier
+        return slopes, loss
+
     def run_forward(
         self,
         matrices: dict[str, FloatArray],
@@ -157,10 +189,7 @@ class Network:
 
         The inputs are valid until this thread's next call.
         """
-        embeddings = matrices["embedding"][batch.series] * np.float32(EMBEDDING_MULTIPLIER)
-        embeddings[batch.series < 0] = 0
-        inputs = np.concatenate([batch.features, embeddings], axis=1)
-        inputs *= self.input_multiplier
+        inputs = self.create_inputs(matrices["embedding"], batch)
         activations = [inputs]
         multiply = partial(compute_layer, precision=get_dense_precision(precision))
 
@@ -200,8 +229,7 @@ class Network:
         which are valid only at its ties.
         """
         samples, layers = np.unique(np.concatenate([rows for rows, _ in ties.values()])), {}
-        embeddings = matrices["embedding"][batch.series[samples]].astype(np.float64)
-        inputs = np.hstack([batch.features[samples], EMBEDDING_MULTIPLIER * embeddings])
+        inputs = self.create_float64_inputs(matrices["embedding"], batch, samples)
         state = self.input_multiplier * multiply_float64(inputs, matrices["input"])
         for block in range(self.architecture.block_count):
             up = matrices[f"block{block}.up"]
@@ -276,24 +304,17 @@ class Network:
         resolver = None
         if self._jump_limit is not None:
             compute = partial(self.compute_float64_layers, matrices, batch)
-            depth = sum(self.shapes["input"])  # Of the input layer's sums and of one later layer's.
-            resolver = BranchResolver(compute, depth, self._jump_limit, self._workspace)
+            resolver = BranchResolver(compute, self.sum_depth, self._jump_limit, self._workspace)
         outputs, activations = self.run_forward(matrices, batch, precision, resolver)
         outputs = outputs.reshape(len(outputs), -1)
-        targets, has_target = (
-            values.repeat(len(self._quantiles), 1) for values in (batch.targets, batch.has_target)
-        )
+        targets, has_target = self.expand_targets(batch)
         errors = outputs - targets
         if resolver:
             product = activations[-1], matrices["output"], self.output_multiplier
             is_above = resolver.compare_outputs(*product, outputs, targets, has_target)
         else:
             is_above = errors > 0
-        slopes = is_above - self._output_quantiles
-        slopes *= has_target * np.float32(1 / (batch_size * outputs.shape[1]))
-        # Workers sign the loss. Unlike sum, cumsum has one order in every release of NumPy.
-        loss = float((slopes * errors).cumsum(dtype=np.float64)[-1])
-        slopes *= self.output_multiplier
+        slopes, loss = self.compute_slopes(errors, is_above, has_target, batch_size)
         meter = self.cancellation_meter if self._detects_cancellation else None
         backward = BackwardPass(
             matrices, activations, precision, get_gradient, self._workspace, resolver, meter
