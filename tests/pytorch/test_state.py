@@ -232,7 +232,9 @@ def test_loss_parameter_is_trained_exported_and_warm_started(tmp_path):
     ("setup", "update", "always", "reason"),
     [
         ("self.calls = 0", "self.calls += 1", "", r"model\.calls"),
-        ("self.log = []", "self.log.append(1)", "", r"model\.log"),
+        ("self.log = []", "self.log.append(1)", "x = x * (len(self.log) < 99)", r"model\.log"),
+        ("self.log = []", "self.log.append(1)", "x = x if self.training else x * len(self.log)",
+         "evaluation mode depend on earlier passes"),
         ("self.mean = 0", "self.mean = 0.9 * self.mean + x.mean()", "", r"model\.mean"),
         (MEAN[:-1] + ", persistent=False)", "self.mean += x.mean(0)", "", r"model\.mean"),
         ("self.last = 1.0", "self.last = x.mean()", "x = x - self.last", r"evaluation.*\.last"),

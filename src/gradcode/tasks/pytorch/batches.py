@@ -14,7 +14,7 @@ from torch.utils.data._utils.collate import collate, default_collate_fn_map
 
 from gradcode.errors import InputError
 from gradcode.tasks.forecaster.features import build_batch
-from gradcode.tasks.pytorch.interface import Training, WindowDataset
+from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
 from gradcode.tasks.pytorch.read_timeout import read_samples
 
@@ -190,6 +190,8 @@ def _list_keywords(forward: Callable[..., Any]) -> list[str] | None:
 
 def run_model(training: Training, batch: Any) -> tuple[Any, Any]:
     """Return the model's outputs, and the second argument of the loss."""
+    if isinstance(training.loss, StepLoss):
+        return training.loss(batch), None
     model, has_loss = training.model, training.loss is not None
     if isinstance(batch, tuple | list) and (len(batch) > 1 or not has_loss):
         return (model(*batch[:-1]), batch[-1]) if has_loss else (model(*batch), None)
@@ -218,7 +220,7 @@ def compute_loss(training: Training, batch: Any) -> tuple[Any, torch.Tensor]:
 
 def apply_loss(training: Training, outputs: Any, targets: Any) -> torch.Tensor:
     loss: Any
-    if training.loss is not None:
+    if training.loss is not None and not isinstance(training.loss, StepLoss):
         loss = training.loss(outputs, targets)
     elif isinstance(outputs, Mapping):
         loss = outputs.get("loss")

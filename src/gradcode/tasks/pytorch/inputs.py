@@ -57,14 +57,17 @@ from gradcode.tasks.pytorch.model import (
     uses_history,
 )
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, get_torch_version
-from gradcode.tasks.pytorch.optimizer import get_optimizer, translate_optimizer
+from gradcode.tasks.pytorch.optimizer import translate_optimizer
 from gradcode.tasks.pytorch.passes import PassRunner, StatefulPassRunner, compute_state_digest
 from gradcode.tasks.pytorch.predict import load_torch_forecaster
 from gradcode.tasks.pytorch.purity import (
     PURITY_ADVICE,
+    TrialDigests,
     check_purity,
+    compute_first_digests,
     compute_trial_digest,
 )
+from gradcode.tasks.pytorch.reporting_state import list_empty_metrics
 from gradcode.tasks.pytorch.source import (
     Factory,
     read_factory,
@@ -152,11 +155,11 @@ def _detect_changing_buffers(
 
 def _run_first_trial(
     model: FlatModel, groups: ParameterGroups | None, tensors: Tensors, policy: OperatorPolicy
-) -> tuple[ModelLayout, tuple[Region, ...], FloatArray, str]:
-    """Return the layout, the regions, the flat weights, and a digest."""
+) -> tuple[ModelLayout, tuple[Region, ...], FloatArray, TrialDigests]:
+    """Return the layout, the regions, the flat weights, and digests."""
     source = open_batch_sources(model.training)[0]
-    has_optimizer = get_optimizer(model.training) is not None
-    layout, initialized_values = plan_layout(model, source, tensors, has_optimizer, policy)
+    metrics = list_empty_metrics(model.list_modules())
+    layout, initialized_values = plan_layout(model, source, tensors, groups is not None, policy)
     regions = model.plan_regions(groups)
     layout, parameter_weights = (
         replace(layout, parameters=model.list_shapes()),
@@ -165,7 +168,9 @@ def _run_first_trial(
     runner = StatefulPassRunner(model, tensors.copy, layout)
     weights = np.concatenate([parameter_weights, runner.read_initial_state(initialized_values)])
     regions += runner.list_state_regions()
-    return layout, regions, weights, compute_trial_digest(runner, source, weights, policy)
+    has_reporting_state = bool(layout.logging_lists) or any(x.update_called for x in metrics)
+    digests = compute_first_digests(runner, source, weights, policy, has_reporting_state)
+    return layout, regions, weights, digests
 
 
 def _run_second_trial(
@@ -174,15 +179,16 @@ def _run_second_trial(
     weights: FloatArray,
     tensors: Tensors,
     policy: OperatorPolicy,
-    digest: str,
+    digests: TrialDigests,
 ) -> PassRunner:
     """Check a model as a node builds it: from the shipped files, and with no earlier pass."""
     model.select_parameters(list(layout.parameters))
     if model.list_shapes() != layout.parameters:
         raise InputError(f"two calls of the function built different models; {PURITY_ADVICE}")
+    model.discard_reporting_state(layout.logging_lists)
     source, validation_source = open_batch_sources(model.training)
     runner = StatefulPassRunner(model, tensors.copy, layout)
-    check_purity(runner, source, weights, policy, digest)
+    check_purity(runner, source, weights, policy, digests)
     if isinstance(source.dataset, WindowDataset):
         check_forecasts(runner, weights)
     if validation_source is not None:  # Fails now, not at the job's end.

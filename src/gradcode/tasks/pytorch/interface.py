@@ -35,6 +35,14 @@ class Training(NamedTuple):
     quantiles: Sequence[float] | None = None  # Increasing, with 0.5.
 
 
+class StepLoss(torch.nn.Module):
+    """A loss that takes the whole batch and calls the model itself, as a library's step does."""
+
+    def configure_optimizer(self, steps: int) -> tuple[Any, list[tuple[Any, int]]]:
+        """Return an optimizer or None, and each scheduler with the steps between its calls."""
+        raise NotImplementedError
+
+
 def mask_loss(loss: Loss) -> Loss:
     """Return the mean of an elementwise loss, in which a NaN target contributes zero."""
 

@@ -38,6 +38,8 @@ class ModelLayout(Struct, frozen=True):
     # The requires_grad with which a pass starts, for the parameters whose flag passes set.
     initial_requires_grad: dict[str, bool] = {}
     carries_modes: bool = False  # A pass starts with the modules' modes after the previous step.
+    # The lists that passes only append to, by the names of the module and of the attribute.
+    logging_lists: tuple[tuple[str, str], ...] = ()
 
 
 class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):

@@ -17,7 +17,13 @@ from gradcode.schema.job import OptimizerSettings, Region
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.interface import History, Training
+from gradcode.tasks.pytorch.lightning import (
+    adapt_lightning_training,
+    expand_lightning_result,
+    is_lightning_training,
+)
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch.reporting_state import list_empty_metrics, replace_logging_lists
 
 HISTORY_PARAMETER = "history"
 LOSS_PREFIX = "loss:"  # Of the names of a loss module's tensors.
@@ -47,10 +53,11 @@ def call_factory(
     except TypeError as error:
         raise InputError(f"model.arguments do not fit the function: {error}") from error
     with compute_reproducibly(derive_seed("factory", seed), policy):
-        result = function(**arguments)
-    if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
-        raise InputError("the function must return (model, loss, dataset[, validation])")
-    training = Training(*result)
+        result = expand_lightning_result(function(**arguments))
+        if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
+            raise InputError("the function must return (model, loss, dataset[, validation])")
+        if is_lightning_training(training := Training(*result)):
+            training = adapt_lightning_training(training)
     if not isinstance(training.model, torch.nn.Module):
         raise InputError(f"the model is a {type(training.model).__name__}, not a torch.nn.Module")
     if training.loss is not None and not callable(training.loss):
@@ -122,6 +129,17 @@ class FlatModel:
         self.tied_names: set[str] = set()  # Of the tensors that overlap another, one being trained.
         self._tied_values: dict[str, FloatArray] = {}  # Of the trained ones, as they were loaded.
         self.parameters: Tensors = {}  # The trained ones, in the order of the vector.
+        self._metrics: list[Any] = []  # Reset after each pass.
+
+    def discard_reporting_state(self, logging_lists: Iterable[tuple[str, str]]) -> None:
+        """Call this before the first pass. The first trial does not, so it shows any effect."""
+        replace_logging_lists(self.list_modules(), logging_lists)
+        self._metrics = list_empty_metrics(self.list_modules())
+
+    def reset_metrics(self) -> None:
+        for metric in self._metrics:
+            if metric.update_called:
+                metric.reset()
 
     def _set_mode(self, is_training: bool) -> None:
         with compute_reproducibly(0, OperatorPolicy(self._revision)):

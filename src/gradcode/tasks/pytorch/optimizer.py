@@ -15,7 +15,7 @@ from torch import optim
 from gradcode.errors import InputError
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.job import OptimizerSettings
-from gradcode.tasks.pytorch.interface import Training
+from gradcode.tasks.pytorch.interface import StepLoss, Training
 
 # A schedule is recorded past training.steps, up to both limits, so that a resume can raise that.
 MIN_SCHEDULE_LENGTH = 20_000
@@ -37,12 +37,19 @@ TRANSLATED_OPTIONS = {"lr", "betas", "eps", "weight_decay", "momentum", "nestero
 TRANSLATED_OPTIONS |= {"decoupled_weight_decay"}
 KERNEL_OPTIONS = {"foreach", "fused", "capturable"}  # They do not change the algorithm.
 
+Schedulers = list[tuple[Any, int]]  # Each with the number of steps between its calls.
 
-def get_optimizer(training: Training) -> optim.Optimizer | None:
-    scheduler, optimizer = training.scheduler, training.optimizer
-    if scheduler is not None:
-        is_supported = isinstance(scheduler, optim.lr_scheduler.LRScheduler)
-        if not is_supported or isinstance(scheduler, optim.lr_scheduler.ReduceLROnPlateau):
+
+def _read_optimizer(training: Training, steps: int) -> tuple[optim.Optimizer | None, Schedulers]:
+    optimizer = training.optimizer
+    schedulers: Schedulers = [] if training.scheduler is None else [(training.scheduler, 1)]
+    if isinstance(training.loss, StepLoss) and optimizer is None and not schedulers:
+        optimizer, schedulers = training.loss.configure_optimizer(steps)
+    for scheduler, period in schedulers.copy():
+        is_plateau = isinstance(scheduler, optim.lr_scheduler.ReduceLROnPlateau)
+        if is_plateau and (scheduler.patience + 1) * period >= steps:  # It cannot act in this job.
+            schedulers.remove((scheduler, period))
+        elif is_plateau or not isinstance(scheduler, optim.lr_scheduler.LRScheduler):
             raise InputError(
                 f"the scheduler {type(scheduler).__name__} is not supported; pass a "
                 "torch.optim.lr_scheduler.LRScheduler whose rates depend only on the step"
@@ -55,7 +62,7 @@ def get_optimizer(training: Training) -> optim.Optimizer | None:
             f"the optimizer {type(optimizer).__name__} is not supported; pass an instance of "
             "torch.optim.AdamW, Adam or SGD"
         )
-    return optimizer
+    return optimizer, schedulers
 
 
 def _check_optimizer(optimizer: optim.Optimizer, config: TrainingConfig) -> None:
@@ -87,15 +94,18 @@ def _read_settings(group: dict[str, Any]) -> OptimizerSettings:
     return replace(settings, algorithm="sgd", momentum=momentum, is_nesterov=group["nesterov"])
 
 
-def _record_rates(optimizer: optim.Optimizer, scheduler: Any, steps: int) -> list[list[float]]:
-    """Return the rates of each group from the first step, with one scheduler.step() a step."""
+def _record_rates(
+    optimizer: optim.Optimizer, schedulers: Schedulers, steps: int
+) -> list[list[float]]:
+    """Return the rates of each group from the first step."""
     groups = optimizer.param_groups
     rates: list[list[float]] = [[] for _ in groups]
     initial_settings = [_read_settings(group) for group in groups]
-    for index in range(1 if scheduler is None else max(steps, MIN_SCHEDULE_LENGTH)):
+    for index in range(max(steps, MIN_SCHEDULE_LENGTH) if schedulers else 1):
         try:
-            if index:
-                scheduler.step()
+            for scheduler, period in schedulers:
+                if index and index % period == 0:
+                    scheduler.step()
             values = [float(group["lr"]) for group in groups]
             if not all(0 <= value < inf for value in values):
                 raise ValueError(f"the rates are {values}")
@@ -138,11 +148,12 @@ def translate_optimizer(
     training: Training, config: TrainingConfig
 ) -> list[tuple[OptimizerSettings, list[torch.Tensor]]] | None:
     """Return the settings and the parameters of each group, or None without an optimizer."""
-    if (optimizer := get_optimizer(training)) is None:
+    optimizer, schedulers = _read_optimizer(training, config.steps)
+    if optimizer is None:
         return None
     _check_optimizer(optimizer, config)
     with warnings.catch_warnings(action="ignore"):  # optimizer.step() is never called.
-        rates = _record_rates(optimizer, training.scheduler, config.steps)
+        rates = _record_rates(optimizer, schedulers, config.steps)
     groups = []
     for group, group_rates in zip(optimizer.param_groups, rates, strict=True):
         base_rate = float(group.get("initial_lr", group["lr"])) or 1.0

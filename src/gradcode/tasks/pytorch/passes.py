@@ -250,6 +250,7 @@ class StatefulPassRunner(PassRunner):
             try:
                 yield
             finally:
+                self.model.reset_metrics()
                 changed_names = self._restore_constants() + self._restore_requires_grad()
             # Once the lock is released, another thread may load other weights.
             parameter_name = is_training and self.model.find_modified_parameter(weights)

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 from copy import deepcopy
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -62,16 +62,35 @@ def _compute_output_digests(runner: PassRunner, weights: FloatArray, values: Any
     return _compute_tree_digests(outputs)
 
 
+class TrialDigests(NamedTuple):
+    gradient: str
+    outputs: list[Any] | None  # In evaluation mode. Only if the model has reporting state.
+
+
+def compute_first_digests(
+    runner: PassRunner,
+    source: BatchSource,
+    weights: FloatArray,
+    policy: OperatorPolicy,
+    has_reporting_state: bool,
+) -> TrialDigests:
+    gradient_digest = compute_trial_digest(runner, source, weights, policy)
+    if not has_reporting_state:
+        return TrialDigests(gradient_digest, None)
+    values = source.draw_batch(TRIAL_BATCH_SIZE, 0, policy)
+    return TrialDigests(gradient_digest, _compute_output_digests(runner, weights, values))
+
+
 def check_purity(
     runner: PassRunner,
     source: BatchSource,
     weights: FloatArray,
     policy: OperatorPolicy,
-    expected_digest: str,
+    expected: TrialDigests,
 ) -> None:
     """Raise InputError unless a pass is a function of only the weights and the batch's seed.
 
-    expected_digest is the trial digest of another instance of the model, after other batches.
+    expected is of another instance of the model, after other batches.
     """
 
     def compute_digest(sample_count: int = TRIAL_BATCH_SIZE, seed: int = 0) -> str:
@@ -101,12 +120,12 @@ def check_purity(
     if first_digest != second_digest:
         problem = "two passes over one batch gave different gradients"
         raise refuse(problem, initial_snapshot, third_snapshot)
-    if outputs != initial_outputs:
+    if outputs != initial_outputs or expected.outputs not in (None, outputs):
         problem = "the outputs in evaluation mode depend on earlier passes, which no export records"
         raise refuse(problem, initial_snapshot, third_snapshot)
     batches = [source.draw_batch(DATASET_TRIAL_SIZE, 2, policy) for _ in range(2)]
     if _compute_tree_digests(batches[0]) != _compute_tree_digests(batches[1]):
         raise refuse("two reads of the same samples differ", third_snapshot, take_snapshot())
-    if first_digest != expected_digest:
+    if first_digest != expected.gradient:
         problem = "the models of two calls of the function gave different gradients on one batch"
         raise refuse(problem, initial_snapshot, third_snapshot)

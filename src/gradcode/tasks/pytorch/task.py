@@ -37,7 +37,7 @@ from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
 from gradcode.tasks.pytorch.export import HistoryDescription, write_export
-from gradcode.tasks.pytorch.interface import History, Training, WindowDataset
+from gradcode.tasks.pytorch.interface import History, StepLoss, Training, WindowDataset
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, call_factory, copy_tensors
@@ -107,6 +107,19 @@ def predict_batch(
     return run_pass()
 
 
+def evaluate_batch(
+    training: Training, batch: ForecastBatch, policy: OperatorPolicy
+) -> tuple[float, FloatArray | None]:
+    """Return the loss, and the result of compute_forecasts."""
+    outputs, loss = compute_loss(training, training.dataset.build_tensors(batch))
+    if isinstance(training.loss, StepLoss):
+        return loss.item(), predict_batch(training, batch, policy)
+    forecasts = compute_forecasts(training, outputs, batch)
+    if forecasts is not None and training.loss is None:  # The model saw the targets.
+        forecasts = predict_batch(training, batch, policy)
+    return loss.item(), forecasts
+
+
 def compute_probe_forecast(training: Training, policy: OperatorPolicy) -> list[float]:
     """Return the forecast of fixed inputs, by which predict recognizes the trained model."""
     features, ones = training.dataset.features, np.ones((2, 1), np.float32)
@@ -126,7 +139,10 @@ def check_forecasts(runner: PassRunner, weights: FloatArray) -> None:
     batch = build_batch(training.dataset.features, windows)
     with runner.load_for_evaluation(weights, OperatorPolicy()):
         outputs = compute_loss(training, training.dataset.build_tensors(batch))[0]
-        compute_forecasts(training, outputs, batch)
+        if isinstance(training.loss, StepLoss):
+            predict_batch(training, batch, OperatorPolicy())
+        else:
+            compute_forecasts(training, outputs, batch)
 
 
 @contextmanager
@@ -202,6 +218,7 @@ class TorchTask:
                 return PassRunner(model, read_tensors)
         else:
             model.select_parameters(list(manifest.layout.parameters))
+            model.discard_reporting_state(manifest.layout.logging_lists)
             if model.list_shapes() == manifest.layout.parameters:
                 return StatefulPassRunner(model, read_tensors, manifest.layout)
         raise GradcodeError(f"{self._factory} builds a different model on this machine")
@@ -331,11 +348,7 @@ class TorchTask:
 
         def run_batch(batch: ForecastBatch) -> tuple[float, FloatArray | None]:
             with runner.load_for_evaluation(weights, policy):
-                outputs, loss = compute_loss(self._training, dataset.build_tensors(batch))
-                forecasts = compute_forecasts(self._training, outputs, batch)
-                if forecasts is not None and self._training.loss is None:  # It saw the targets.
-                    forecasts = predict_batch(self._training, batch, policy)
-                return loss.item(), forecasts
+                return evaluate_batch(self._training, batch, policy)
 
         def forecast_medians(windows: Windows) -> FloatArray:
             with runner.load_for_evaluation(weights, policy):

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from copy import deepcopy
+from itertools import pairwise
 from math import ceil
 from typing import Any
 
@@ -22,6 +23,7 @@ from gradcode.tasks.pytorch.passes import (
     list_running_statistics,
     list_state,
 )
+from gradcode.tasks.pytorch.reporting_state import read_list_lengths
 
 TRIAL_BATCH_SIZE = 16
 OTHER_BATCH_SIZE = 24
@@ -209,7 +211,10 @@ def plan_layout(
     trial = _StateTrial(model, source, policy)
     with seed_generators(0), torch.enable_grad():
         sizes = (TRIAL_BATCH_SIZE, OTHER_BATCH_SIZE, TRIAL_BATCH_SIZE)
-        results = [trial.run_pass(sample_count) for sample_count in sizes]
+        results, lengths = [], [read_list_lengths(model.list_modules())]
+        for sample_count in sizes:
+            results.append(trial.run_pass(sample_count))
+            lengths.append(read_list_lengths(model.list_modules()))
         if not has_optimizer:  # An optimizer states what is trained.
             _check_graph_leaves(model, trial.graph_leaves)
         state, statistics = list_state(model), list_running_statistics(model)
@@ -281,6 +286,11 @@ def plan_layout(
         trial.initial_requires_grad,
         # With state of its own, a model can change a mode in any step.
         carries_modes=bool(trial.changed_names & own_names) or trial.has_changed_mode,
+        logging_lists=tuple(
+            key
+            for key in lengths[0]
+            if all(old.get(key, 0) < new.get(key, 0) for old, new in pairwise(lengths))
+        ),
     )
     return layout, initialized
 

@@ -1,0 +1,30 @@
+# Lightning modules without a Trainer
+
+A team's model is often a `LightningModule`, whose loss, validation and optimizer are methods. Until 0.4.0 it needed
+a wrapper class, and the trial refused it for its torchmetrics objects and logging lists.
+
+## Calling the module
+
+- **A real `Trainer`** owns the loop, the loaders and the optimizer, and a shard needs none of them. Rejected.
+- **A stub of the trainer** (chosen) has only attributes that are equal on every node and in every resume.
+  `max_steps` is not one, since a resume can raise it, so it exists only in `configure_optimizers`, whose rates are
+  stored with the job. Any other attribute raises with its name.
+
+The adapter is the job's loss module, and `global_step` is its buffer. That made it an ordinary counter: validation
+and the export see the right step, and the trial's late passes reach branches on it.
+
+An epoch is `len(loader)` steps. The alternative, the dataset over `training.batch_size`, is unknown when the inputs
+are prepared, and would change a schedule that the team has tuned in steps.
+
+## State for reporting
+
+| Option | Why not |
+| --- | --- |
+| Ignore any Python state that does not change the trial's gradient | `self.step += 1` with a branch at step 1,000 would train wrongly, without an error. |
+| Truncate lists after each pass | A later `mean(self.losses)` would silently see one item. |
+| A subclass of `list` that records reads | `torch.stack` and `torch.cat` read a list's items in C, without a method call. |
+
+So a list that grows in every trial pass becomes an object that is no list: it accepts `append`, and every read fails,
+at any step. Metrics are reset after each pass. The first trial keeps both kinds of state and the second discards it,
+so their gradients and evaluation outputs differ if it has an effect. A metric that enters the loss only after the
+trial's steps sees one shard; that remains undetected.
