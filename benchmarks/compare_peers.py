@@ -27,7 +27,6 @@ from gradcode.job_file import load_job_config
 GRADCODE_SETTINGS = {
     "gradcode": [],
     "gradcode-untrusted": ["coding.trusted_audits=false"],
-    "gradcode-static": ["coding.schedule=static"],
     "gradcode-unprotected": ["coding.max_liars=0", "coding.audits=0"],
 }
 DEFAULT_PEERS = ["ddp", "ddp-fp16", "torchft", "ddp-kernel"]

@@ -72,6 +72,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [One codeword per shard](design/shard-codewords.md)
 - [A small step on 480 machines](design/relay-pipeline.md)
 - [How the sum reaches the leader](design/sum-routing.md)
+- [Three modes are removed](design/removed-modes.md)
 - [The update is pushed by chunk](design/update-streaming.md)
 - [A step at 200M parameters](design/large-step.md)
 - [Small steps on one machine](design/small-steps.md)

@@ -29,7 +29,7 @@ which is within the noise of one run. It won on the other columns. With `site`, 
 leader, a queued sum looks like a late relay, and four honest relays went on probation in 34 steps.
 
 `fleet` costs nothing on these machines because the links between their sites are as fast as those
-within one. Real sites charge for that traffic or limit it, so it stays an option.
+within one. Real sites charge for that traffic or limit it, so it was [removed](removed-modes.md).
 
 ## The default
 

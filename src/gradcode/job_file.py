@@ -15,13 +15,18 @@ from gradcode.common.deadline import parse_time
 from gradcode.common.toml_literals import decode_literals, encode_literals
 from gradcode.errors import InputError
 from gradcode.redaction import redact_text
-from gradcode.schema.config import CodingConfig, JobConfig, Section
+from gradcode.schema.config import CodingConfig, JobConfig, Routing, Section
 
 PATH_KEYS = ("data.path", "model.warm_start", "model.factory")
 COVARIATE_PATHS_KEY = "data.covariate_paths"
 ARGUMENTS_KEY = "model.arguments"  # A table whose keys are the user's own.
 # The upgrade step of each key that only stored jobs may have.
-REMOVED_KEYS = {"coding.placement": "delete it; shards are always placed on teams of workers"}
+REMOVED_KEYS = {
+    "coding.placement": "delete it; shards are always placed on teams of workers",
+    "coding.schedule": "delete it; raise coding.spare_senders to hide more late senders",
+    "coding.shared_optimizer": "delete it; the coordinators share the slices where that is faster",
+}
+ROUTING_KEY = "coding.routing"
 
 
 class JobSettings(msgspec.Struct, frozen=True):
@@ -102,6 +107,7 @@ def _list_fields(section: type[Section], prefix: str = "") -> Iterator[tuple[str
 
 
 KEY_TYPES = {key: field.type for key, field in _list_fields(JobConfig) if key not in REMOVED_KEYS}
+KEY_TYPES[ROUTING_KEY] = Routing | None
 
 
 def _read_toml(path: Path) -> dict[str, Any]:
@@ -152,6 +158,8 @@ def _set_value(
 def _validate_value(key: str, value: Any, origin: str) -> Any:
     if key in REMOVED_KEYS:
         raise InputError(f"{origin}{key} has been removed: {REMOVED_KEYS[key]}")
+    if (key, value) == (ROUTING_KEY, "fleet"):
+        raise InputError(f'{origin}{key} = "fleet" has been removed: delete it, or set "merged"')
     if key not in KEY_TYPES:
         raise InputError(f"{origin}unknown key {key}{_suggest_key(key)}")
     if isinstance(value, date | time):

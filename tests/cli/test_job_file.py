@@ -2,12 +2,14 @@ import re
 from datetime import datetime
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from gradcode.common.deadline import compute_stop_time, parse_time
 from gradcode.errors import InputError
-from gradcode.job_file import flatten_config, load_job_config
+from gradcode.job_file import flatten_config, load_job_config, replace_values
 from gradcode.schema.config import JobConfig
+from gradcode.schema.job import JobInputs, Region, create_job_spec
 
 
 def test_defaults_need_no_file():
@@ -17,10 +19,10 @@ def test_defaults_need_no_file():
 def test_overrides_replace_values_of_the_file(tmp_path):
     path = tmp_path / "job.toml"
     path.write_text("\ufeffseed = 3\n[model]\nparameters = 1e5\narguments = {width = 1, depth = 2}")
-    overrides = ["seed=4", "coding.schedule=static", "data.id_column=7", "model.arguments.depth=5"]
+    overrides = ["seed=4", "coding.routing=merged", "data.id_column=7", "model.arguments.depth=5"]
     config = load_job_config(path, overrides)
     assert (config.seed, config.model.parameters) == (4, 100_000)
-    assert (config.coding.schedule, config.data.id_column) == ("static", "7")
+    assert (config.coding.routing, config.data.id_column) == ("merged", "7")
     assert config.model.arguments == {"width": 1, "depth": 5}
 
 
@@ -46,7 +48,10 @@ def test_toml_times_are_deadlines(tmp_path):
         ("coding.max_lairs=1", "unknown key coding.max_lairs; did you mean coding.max_liars?"),
         ("steps=1", "did you mean training.steps?"),
         ("coding.max_liars=-1", "coding.max_liars = -1 is invalid: expected int >= 0"),
-        ("coding.schedule=fast", "coding.schedule = 'fast' is invalid: expected one of"),
+        ("training.optimizer=fast", "training.optimizer = 'fast' is invalid: expected one of"),
+        ("coding.schedule=static", "coding.schedule has been removed: delete it"),
+        ("coding.shared_optimizer=true", "coding.shared_optimizer has been removed: delete it"),
+        ("coding.routing=fleet", 'coding.routing = "fleet" has been removed: delete it'),
         ("training.learning_rate=nan", "training.learning_rate = nan is invalid"),
         ("training.steps=1.5", "training.steps = 1.5 is invalid"),
         ("training.deadline=soon", "training.deadline = 'soon' is invalid"),
@@ -104,3 +109,11 @@ def test_every_key_is_documented_with_its_default():
     for key, value in defaults.items():
         if isinstance(value, int | float | str):
             assert documented[key].strip(" `") == str(value).lower(), key
+
+
+def test_stored_job_with_removed_modes_decodes_and_has_the_default_routing():
+    coding = {"schedule": "static", "routing": "fleet", "shared_optimizer": False}
+    config = msgspec.convert({"coding": coding}, JobConfig)
+    config = replace_values(config, {"training.steps": 7})  # As a resume does.
+    inputs = JobInputs("", (Region("weights", 4096),), "")
+    assert create_job_spec("job", config, inputs, 16).routing == "site"

@@ -14,7 +14,6 @@ from gradcode.testing.local_job import iterate_clean_digests
 WAIT_TIMEOUT_SECONDS = 90
 # The smallest group: max_stragglers = max_liars = 1 need 4 workers.
 SMALL_CODE = {"coding.max_stragglers": 1, "coding.max_liars": 1}
-STATIC = {"coding.schedule": "static"}
 
 
 def list_workers(*indexes):

@@ -10,13 +10,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from cluster.cluster_fixtures import SMALL_CODE, STATIC, count_events, count_refusals
+from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals
 
 long = pytest.mark.long
 # At version 8, the sum of the last segment leaves the range of the prime.
 WRAPAROUND = {"version": 8, "value_count": 2048, "factor": 30}
 DIANA = {"compression.reference": "diana"}
 LOW_BIT = {"compression.bit_budget": 4}
+TWO_LANES = {"coding.group_size": 8}  # On two sites, where the followers own slices too.
 LARGE_PRIME = {"compression.prime": 4093}
 
 FAILING_MODEL = """
@@ -70,7 +71,6 @@ def test_clean_run_needs_about_four_bits_and_no_refusal(start_job):
     [
         pytest.param({}, id="direct"),
         pytest.param({"relays": 2}, id="relayed", marks=long),
-        pytest.param({"settings": STATIC}, id="static", marks=long),
         pytest.param({"settings": DIANA}, id="diana", marks=long),
     ],
 )
@@ -113,9 +113,8 @@ def test_spike_enlarges_the_scales_and_the_next_step_refines_them(start_job):
         pytest.param(LOW_BIT, 16, id="low_bit", marks=long),
         pytest.param(LARGE_PRIME, 16, id="large_prime", marks=long),
         pytest.param(DIANA, 32, id="diana-two_groups", marks=long),
-        pytest.param(LOW_BIT | STATIC, 16, id="low_bit-static", marks=long),
         pytest.param({"coding.spare_senders": 0}, 16, id="no_spare", marks=long),
-        pytest.param({"coding.shared_optimizer": True}, 16, id="shared", marks=long),
+        pytest.param(TWO_LANES, 16, id="shared", marks=long),
     ],
 )
 def test_other_codes_survive_liars_and_silent_workers(start_job, settings, worker_count):
@@ -124,6 +123,7 @@ def test_other_codes_survive_liars_and_silent_workers(start_job, settings, worke
         {"kind": "lie", "step": 6, "workers": liars},
         {"kind": "stop", "step": 6, "count": 2, "phase": "cut"},
         workers=worker_count,
+        sites=2 if settings == TWO_LANES else 1,
         settings=settings,
         failure_timeout=None,
     )

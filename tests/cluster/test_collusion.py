@@ -37,8 +37,8 @@ def start_attack(start_job, attack, **options):
         pytest.param({"placement": "one_group"}, {"relays": 2}, id="relayed", marks=long),
         pytest.param(
             {"placement": "random", "strategy": "assigned", "behavior": "little_is_enough"},
-            {"settings": {"coding.schedule": "static"}},
-            id="static",
+            {},
+            id="assigned",
             marks=long,
         ),
     ],

@@ -91,7 +91,7 @@ def test_everything_stops_and_resumes(start_job):
 @pytest.mark.long
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
 def test_job_continues_when_a_follower_that_owns_slices_fails(start_job, number):
-    job = start_job(workers=12, relays=3, sites=3, settings={"coding.shared_optimizer": True})
+    job = start_job(workers=14, relays=2, sites=2, settings={"coding.group_size": 7})
     leader = job.wait_for_version(5).leader
     job.cluster.kill(name := min(set(job.cluster.names("coordinator")) - {leader}), number)
     job.wait_for_more_versions(10)

@@ -3,7 +3,7 @@
 from typing import get_args
 
 import pytest
-from cluster.cluster_fixtures import SMALL_CODE, STATIC, count_events, list_workers
+from cluster.cluster_fixtures import SMALL_CODE, count_events, list_workers
 
 from gradcode.client.verification import verify_directory
 from gradcode.testing.faults import GradientBehavior
@@ -29,13 +29,11 @@ def describe_lie(lie):
     return "-".join(f"{key}={value}" for key, value in lie.items())
 
 
-@pytest.mark.parametrize("schedule", ["adaptive", pytest.param("static", marks=pytest.mark.long)])
-def test_two_paused_and_two_lying_workers_do_not_change_the_model(start_job, schedule):
+def test_two_paused_and_two_lying_workers_do_not_change_the_model(start_job):
     paused, liars = list_workers(0, 1), list_workers(2, 3)
     job = start_job(
         {"kind": "pause", "step": 2, "workers": paused},
         {"kind": "lie", "step": 6, "workers": liars, "behavior": "off_by_one"},
-        settings={"coding.schedule": schedule},
         failure_timeout=None,
     )
     job.wait_for_exclusions(liars)
@@ -69,9 +67,7 @@ def test_several_kinds_of_liar_are_excluded_in_one_run(start_job, lies, trusted_
 
 @pytest.mark.long
 @pytest.mark.parametrize("lie", PROVABLE_LIES, ids=describe_lie)
-@pytest.mark.parametrize(
-    "options", [{}, {"relays": 2}, {"settings": STATIC}], ids=["direct", "relayed", "static"]
-)
+@pytest.mark.parametrize("options", [{}, {"relays": 2}], ids=["direct", "relayed"])
 def test_two_liars_are_excluded(start_job, lie, options):
     liars = list_workers(3, 4)
     job = start_job({"kind": "lie", "step": 2, "workers": liars, **lie}, workers=10, **options)

@@ -4,7 +4,7 @@ import signal
 from typing import get_args
 
 import pytest
-from cluster.cluster_fixtures import SMALL_CODE, STATIC, count_refusals, list_workers
+from cluster.cluster_fixtures import SMALL_CODE, count_refusals, list_workers
 
 from gradcode.testing.faults import Phase
 
@@ -38,10 +38,9 @@ def test_two_workers_per_group_stop_at_a_phase(start_job, phase, options):
 
 @long
 @pytest.mark.parametrize("phase", get_args(Phase))
-@pytest.mark.parametrize("schedule", ["adaptive", "static"])
-def test_two_workers_withhold_at_a_phase_of_every_step(start_job, phase, schedule):
+def test_two_workers_withhold_at_a_phase_of_every_step(start_job, phase):
     fault = {"kind": "stop", "step": 4, "count": 2, "phase": phase, "repeat": True}
-    job = start_job(fault, settings={"coding.schedule": schedule}, failure_timeout=None)
+    job = start_job(fault, failure_timeout=None)
     job.wait_for_version(40)
     assert count_refusals(job.finish()) == 0
 
@@ -56,21 +55,15 @@ def test_half_of_a_group_falls_silent_one_after_another(start_job, phase):
 
 
 @long
-@pytest.mark.parametrize("settings", [{}, STATIC], ids=["adaptive", "static"])
-def test_slow_workers_cause_no_refusal(start_job, settings):
+def test_slow_workers_cause_no_refusal(start_job):
     slowdown = {"count": 1, "factor": 20, "resample": True}
-    job = start_job(
-        {"kind": "slow_compute", **slowdown}, {"kind": "slow_reply", **slowdown}, settings=settings
-    )
+    job = start_job({"kind": "slow_compute", **slowdown}, {"kind": "slow_reply", **slowdown})
     job.wait_for_version(20)
     assert count_refusals(job.finish()) == 0
 
 
-@pytest.mark.parametrize(
-    "settings", [{}, pytest.param(STATIC, marks=long)], ids=["adaptive", "static"]
-)
-def test_step_waits_and_says_why_while_too_many_workers_are_paused(start_job, settings):
-    job = start_job(workers=8, settings=settings, failure_timeout=None)
+def test_step_waits_and_says_why_while_too_many_workers_are_paused(start_job):
+    job = start_job(workers=8, failure_timeout=None)
     job.wait_for_version(3)
     paused = list_workers(*range(6))
     for name in paused:

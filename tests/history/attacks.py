@@ -6,6 +6,7 @@ import numpy as np
 
 from gradcode.compression.packing import pack_integers
 from gradcode.nodes.coordinator.follower import FollowerEnvironment
+from gradcode.protocol.leader import placement
 from gradcode.protocol.leader.pipeline import Pipeline
 from gradcode.protocol.leader.senders import Senders
 from gradcode.protocol.messages import LEADER, Accusation, SumOrder, Term, Trace
@@ -67,6 +68,11 @@ def repeat_one_accusation():
         RelayCore.send_frame(core, LEADER, accusation)
 
     FaultyRelayCore.handle_order = handle_order
+
+
+def share_slices():
+    """The followers own slices with one lane too, as they do for a large model."""
+    placement.MIN_STREAMED_PARAMETER_COUNT = 0
 
 
 def lose_owner_reports():

@@ -45,8 +45,7 @@ def test_relays_that_support_each_others_accusation_do_not_stop_the_job(tmp_path
 
 
 def test_slices_whose_report_is_lost_move_to_the_leader(tmp_path):
-    settings = ["coding.shared_optimizer=true"]
-    run = RecordedRun(tmp_path, 12, 3, settings=settings, bugs=[attacks.lose_owner_reports])
+    run = RecordedRun(tmp_path, 12, 3, bugs=[attacks.share_slices, attacks.lose_owner_reports])
     with run.record_job():
         run.wait_for_versions(attacks.LOSSY_VERSIONS.stop)
     assert run.check_promises().list_violated() == []

@@ -75,9 +75,9 @@ def test_short_run_keeps_every_promise(tmp_path, trusted_audits):
 
 @pytest.mark.long
 @pytest.mark.timeout(1800)
-@pytest.mark.parametrize(("seed", "schedule"), [(1, "adaptive"), (2, "static"), (3, "adaptive")])
-def test_long_run_keeps_every_promise(tmp_path, seed, schedule):
-    settings = [f"coding.schedule={schedule}", "coding.group_size=12"]
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_long_run_keeps_every_promise(tmp_path, seed):
+    settings = ["coding.group_size=12"]
     run = RecordedRun(tmp_path, 24, 9, LONG_RUN_FAULTS, sites=3, seed=seed, settings=settings)
     run_faults(run, seed, 2 * ProcessFaults.list_kinds())
 

@@ -60,13 +60,6 @@ def test_limiting_resource_follows_the_fleet(run_plan, options, expected_resourc
     assert run_plan(f"{options} --json")["step_time"]["limiting_resource"] == expected_resource
 
 
-def test_static_schedule_is_slower_and_needs_more_memory(run_plan):
-    adaptive = run_plan(f"{LARGE_JOB} --json")
-    static = run_plan(f"{LARGE_JOB} --set coding.schedule=static --json")
-    assert static["total_seconds"] > adaptive["total_seconds"]
-    assert static["resources"]["worker_memory_bytes"] > adaptive["resources"]["worker_memory_bytes"]
-
-
 def test_every_signer_is_counted_and_limits_a_large_job(run_plan):
     options = f"{LARGE_JOB} --worker-cores 4 --coordinator-cores 32 --json"
     plan, unprotected = run_plan(options), run_plan(f"{options} --set coding.audits=0")
@@ -101,7 +94,6 @@ def test_trusted_audits_follow_the_fleet(run_plan, options, expected_fraction):
     [
         ("", (480, 1)),
         ("--set model.parameters=50000000", (480, 3)),
-        ("--set coding.routing=fleet", (480, 1)),
         ("--set coding.routing=site", (480, 3)),
         ("--relays 6", (6, 1)),
         ("--relays 0", (0, 0)),
@@ -119,12 +111,9 @@ def test_workers_relay_by_default(run_plan, options, expected_counts):
         ("", (3, 12)),
         ("--set coding.shards_per_group=6", (3, 9)),
         ("--set coding.shards_per_group=8", (3, 12)),
-        ("--set coding.schedule=static", (8, 16)),
     ],
 )
-def test_each_bundle_has_one_spare_sender_unless_the_schedule_is_static(
-    run_plan, options, expected_counts
-):
+def test_each_bundle_has_one_spare_sender(run_plan, options, expected_counts):
     plan = run_plan(f"--workers 16 {options} --json")
     assert (plan["workload"]["copy_count"], plan["workload"]["sender_count"]) == expected_counts
     assert plan["computed_copies"] == 11
@@ -142,8 +131,7 @@ def test_update_size_follows_update_bits(run_plan, update_bits, expected_bytes):
     [
         ("", 3, 240),  # Receives its third of the total, and copies of the other two.
         ("--set coding.routing=site", 3, 400),  # Three terms of its third, and the other totals.
-        ("--set coding.shared_optimizer=false", 1, 639),  # Sends three updates and two totals.
-        ("--set training.max_gradient_norm=1", 1, 639),
+        ("--set training.max_gradient_norm=1", 1, 639),  # Sends three updates and two totals.
     ],
 )
 def test_owners_share_the_leader_traffic(

@@ -90,8 +90,10 @@ def test_one_colluder_more_than_the_count_allows_forges(
 
 @pytest.mark.parametrize("copies", ["true", "forged", "withheld"])
 def test_relays_that_send_the_coordinators_different_terms_forge_nothing(copies):
-    coding = CodingConfig(trusted_audits=False, shared_optimizer=True)
-    schedule = replace(SCHEDULE, coding=coding, relay_count=6, segment_count=3, step_count=3)
+    coding = CodingConfig(trusted_audits=False)
+    schedule = replace(
+        SCHEDULE, coding=coding, shares_slices=True, relay_count=6, segment_count=3, step_count=3
+    )
     tactic = Tactic("unit", "relay", copies=copies)
     simulation, violations = run_attack(Attack(schedule, (tactic,), first_version=2))
     assert violations == []

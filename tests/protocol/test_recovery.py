@@ -23,12 +23,11 @@ from protocol.protocol_fixtures import (
 from simulation.cluster import Simulation
 from simulation.schedule import Fault, Schedule, draw_job
 
-from gradcode.schema.config import CodingConfig, CompressionConfig
+from gradcode.schema.config import CompressionConfig
 from gradcode.testing import faults
 from gradcode.testing.faults import Collude, Lie, RelayFault, Stop
 
 BASE = Schedule(coding=WORKER_AUDITS)
-STATIC = CodingConfig(schedule="static", trusted_audits=False)
 HOSTED = replace(BASE, has_hosted_relays=True)
 
 
@@ -45,7 +44,7 @@ def list_groups(schedule):
 
 @pytest.mark.parametrize(
     "schedule",
-    [BASE, WITH_RELAYS, HOSTED, THREE_SITES, replace(BASE, coding=STATIC, group_count=2)],
+    [BASE, WITH_RELAYS, HOSTED, THREE_SITES, replace(BASE, group_count=2)],
 )
 def test_a_run_without_faults_needs_no_recovery(schedule):
     simulation = Simulation(schedule)
@@ -94,11 +93,10 @@ def test_a_gradient_without_a_quantized_form_fails_the_job_and_blames_nobody(amp
     assert get_excluded_names(simulation) == set()
 
 
-@pytest.mark.parametrize("coding", [WORKER_AUDITS, STATIC])
 @pytest.mark.parametrize("target", ["both", "message", "fingerprint"])
-def test_max_liars_liars_are_excluded(coding, target):
+def test_max_liars_liars_are_excluded(target):
     lie = Lie(workers=("worker-1", "worker-2"), target=target)
-    schedule = replace(BASE, coding=coding, liar_compute_factor=0.8, behaviors=(lie,))
+    schedule = replace(BASE, liar_compute_factor=0.8, behaviors=(lie,))
     simulation = run_schedule(schedule)
     assert get_excluded_names(simulation) == {"worker-1", "worker-2"}
 
@@ -114,11 +112,10 @@ def test_a_lying_relay_loses_its_duty_after_one_correction(behavior):
     assert count_recoveries(simulation, "corrections") == 1
 
 
-@pytest.mark.parametrize("coding", [WORKER_AUDITS, STATIC])
 @pytest.mark.parametrize("behavior", ["silent", "withhold_sum", "false_receipts"])
-def test_a_withholding_relay_costs_a_resend_and_no_refusal(coding, behavior):
+def test_a_withholding_relay_costs_a_resend_and_no_refusal(behavior):
     fault = RelayFault(relays=("relay-1",), behavior=behavior)
-    simulation = run_schedule(replace(WITH_RELAYS, coding=coding, behaviors=(fault,)))
+    simulation = run_schedule(replace(WITH_RELAYS, coding=WORKER_AUDITS, behaviors=(fault,)))
     assert count_recoveries(simulation, "rerouted_slices") > 0
     assert list_refusals(simulation) == []
 

@@ -20,7 +20,6 @@ from simulation.schedule import Schedule
 
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import Assign, Encode, Part, Progress
-from gradcode.schema.config import CodingConfig
 
 TWO_GROUPS = replace(ONE_GROUP, group_count=2)
 
@@ -120,14 +119,6 @@ def test_a_group_below_its_minimum_waits_and_says_why():
     reason = simulation.leader.core.pipeline.wait_reason
     assert reason == "group 0 has 2 workers and needs at least 3"
     assert len(simulation.history.commits) <= 3
-
-
-def test_the_static_schedule_has_every_holder_send():
-    coding = CodingConfig(schedule="static", trusted_audits=False)
-    simulation, step, team = start_step(replace(ONE_GROUP, coding=coding, transfer_seconds=0.1))
-    finish_simulation(simulation)
-    assert len(team) == simulation.spec.code.holder_count
-    assert {worker.name for worker in team} <= step.senders.ordered_bytes.keys()
 
 
 def test_the_idle_member_of_a_team_rotates_if_the_leader_recomputes_its_bundle():

@@ -4,11 +4,13 @@ from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from random import Random
+from unittest.mock import patch
 
 from blake3 import blake3
 
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import Identity, Role
+from gradcode.protocol.leader import placement
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, Message
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.protocol.worker.core import WorkerCore
@@ -90,7 +92,11 @@ class Simulation:
         timeout = LIVENESS_TIMEOUT_SECONDS * max(
             len(self.schedule.worker_names) / self.liveness_worker_count, 1
         )
-        with use_hash_signatures():
+        threshold = 0 if self.schedule.shares_slices else placement.MIN_STREAMED_PARAMETER_COUNT
+        with (
+            use_hash_signatures(),
+            patch.object(placement, "MIN_STREAMED_PARAMETER_COUNT", threshold),
+        ):
             while (
                 self.record.state == "running"
                 and self.clock.now < self._faults_end_at + timeout

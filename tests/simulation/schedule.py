@@ -75,6 +75,7 @@ class Schedule:
     site_count: int = 1
     relay_count: int = 0
     has_hosted_relays: bool = False
+    shares_slices: bool = False  # With one lane too, as for a large model.
     absent_worker_count: int = 0  # The job expects this many more workers than there are.
     audit_thread_count: int = 4
     revision: int = JOB_REVISION
@@ -135,36 +136,35 @@ class Schedule:
         )
 
 
-def _draw_settings(random: Random) -> tuple[CodingConfig, CompressionConfig]:
-    """Half of the draws have the code and the count of signers that ship."""
+def _draw_settings(random: Random) -> tuple[CodingConfig, CompressionConfig, bool]:
+    """Also return shares_slices. Half of the draws have the code and signer count that ship."""
     coding = CodingConfig(
-        trusted_audits=random.random() < 0.3,
-        routing=random.choice((None, None, "fleet")),
-        shared_optimizer=random.choice((None, None, True)),
+        trusted_audits=random.random() < 0.3, routing=random.choice((None, None, "site"))
     )
+    shares_slices = random.choice((False, False, True))
     if random.random() < 0.5:
-        return coding, CompressionConfig(random.choice((8.5, 8.5, 8.5, 4.5)))
+        return coding, CompressionConfig(random.choice((8.5, 8.5, 8.5, 4.5))), shares_slices
     coding = msgspec.structs.replace(
         coding,
         max_stragglers=random.choice((0, 1, 1, 2)),
         max_liars=random.choice((0, 1, 1, 2)),
         audits=random.choice((0, 1, 2, None, None)),
         max_colluders=random.choice((3, 10)),
-        schedule=random.choice(("adaptive", "adaptive", "static")),
-        spare_senders=random.choice((0, 1, 1, 2)),
+        spare_senders=random.choice((0, 0, 4)) + random.choice((0, 1, 1, 2)),
     )
     bit_budget, prime = random.choice(BUDGETS_AND_PRIMES)
-    return coding, CompressionConfig(
+    compression = CompressionConfig(
         bit_budget,
         relay_bit_budget=random.choice((None, None, None, 4, 40)),
         prime=prime,
         reference=random.choice(("none", "none", "none", "diana")),
     )
+    return coding, compression, shares_slices
 
 
 def draw_job(seed: int, random: Random) -> Schedule:
     """Return a schedule without faults."""
-    coding, compression = _draw_settings(random)
+    coding, compression, shares_slices = _draw_settings(random)
     code = choose_code(JobConfig(coding=coding, compression=compression))
     least_size = max(code.stripe_count, coding.max_liars + 1)
     least_size += coding.max_stragglers + coding.max_liars
@@ -183,6 +183,7 @@ def draw_job(seed: int, random: Random) -> Schedule:
         audit_thread_count=random.choice((1, 4)),
         revision=random.choice((JOB_REVISION, JOB_REVISION, JOB_REVISION, 1, 3)),
         max_gradient_norm=1.0 if random.random() < 0.1 else None,
+        shares_slices=shares_slices,
         segment_count=segment_count,
         step_count=step_count,
         shard_seconds=shard_seconds,

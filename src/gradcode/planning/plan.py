@@ -32,7 +32,6 @@ class Plan(Struct, frozen=True):
     steps: int
     fleet: Fleet
     placement: Placement
-    schedule: str
     code: CodeParameters
     max_stragglers: int
     max_liars: int
@@ -77,7 +76,6 @@ def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
             spec.batch_size / spec.shard_count,
             work.critical_per_worker,
         ),
-        schedule=coding.schedule,
         code=spec.code,
         max_stragglers=coding.max_stragglers,
         max_liars=coding.max_liars,
@@ -121,7 +119,7 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
             f"{work.copies_per_worker:.1f} with audits",
             "slices": f"{work.slice_count:,}, on {work.owner_count} of the coordinators",
         },
-        f"Code ({plan.schedule} schedule)": {
+        "Code": {
             "tolerated per group": f"{plan.max_stragglers} stragglers, {plan.max_liars} liars",
             "tolerated anywhere": f"{plan.max_colluders} colluders",
             "prime (p)": str(code.prime),

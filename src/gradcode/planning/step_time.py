@@ -142,9 +142,8 @@ class _StepModel:
 
     def time_compute(self) -> float:
         shard_count = float(ceil(self.work.critical_per_worker))
-        if self.spec.config.coding.schedule == "adaptive":
-            shard_count = max(shard_count, self.work.critical_per_worker / self.mean_speed)
-            shard_count *= self.costs.schedule_overhead
+        shard_count = max(shard_count, self.work.critical_per_worker / self.mean_speed)
+        shard_count *= self.costs.schedule_overhead
         return shard_count * self.shard_cpu / self.worker_speed
 
     def time_phases(self) -> dict[str, Duration]:

@@ -39,12 +39,12 @@ def _count_relays(spec: JobSpec, fleet: Fleet) -> tuple[int, int]:
     config = spec.config
     if config.compression.reference != "none" or not (fleet.relay_count or fleet.has_hosted_relays):
         return 0, 0
-    pool_count = 1 if spec.routing == "fleet" else fleet.site_count
-    set_count = min(pool_count, spec.group_count)
+    set_count = min(fleet.site_count, spec.group_count)
     if fleet.relay_count:
-        return min(set_count, fleet.relay_count), max(1, fleet.relay_count // pool_count)
+        return min(set_count, fleet.relay_count), max(1, fleet.relay_count // fleet.site_count)
     return set_count, min(
-        ceil(spec.inputs.parameter_count / MAX_SEGMENT_LENGTH), fleet.worker_count // pool_count
+        ceil(spec.inputs.parameter_count / MAX_SEGMENT_LENGTH),
+        fleet.worker_count // fleet.site_count,
     )
 
 
@@ -54,8 +54,7 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
     group_size = worker_count // spec.group_count
     # Every worker computes its team's bundle, and the first of each team send it.
     bundle_count = count_bundles(spec, group_size)
-    spare_count = code.holder_count if coding.schedule == "static" else coding.spare_senders
-    copy_count = min(code.stripe_count + spare_count, group_size // bundle_count)
+    copy_count = min(code.stripe_count + coding.spare_senders, group_size // bundle_count)
     critical_count = worker_count * spec.shards_per_group / bundle_count
     audit_count = max(0, coding.signer_count - copy_count)
     if coding.signer_count > worker_count:
@@ -64,7 +63,7 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
     total_count = critical_count + (spec.shard_count - trusted_count) * remaining_per_shard
     set_count, set_size = _count_relays(spec, fleet)
     _, update_offsets = create_update_formats(spec, Layout(spec.inputs.regions))
-    lane_count = 1 if spec.routing == "fleet" else min(fleet.site_count, spec.group_count)
+    lane_count = min(fleet.site_count, spec.group_count)
     return Workload(
         copy_count=copy_count,
         audit_count=audit_count,

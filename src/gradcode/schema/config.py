@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType, field
 
 Count = Annotated[int, Meta(ge=0)]
-Routing = Literal["site", "fleet", "merged"]
+Routing = Literal["site", "merged"]
 Precision = Literal["mixed", "int16", "float32"]
 OverlapRule = Literal["error", "add", "replace", "replace_periods"]
 PositiveCount = Annotated[int, Meta(ge=1)]
@@ -78,11 +78,9 @@ class CodingConfig(Section, frozen=True):
     max_liars: Count = 2
     # Signers of a shard beyond max_liars + 1. None: as many as max_colluders needs.
     audits: Count | None = None
-    # "static" has teams of CodeParameters.holder_count workers that all send. It hides more late
-    # senders, but sends several times the bytes; select it to compare
-    # (journal/design/adaptive-schedule.md).
+    # These two and shared_optimizer have no effect. Stored jobs have them, and
+    # job_file.REMOVED_KEYS refuses them.
     schedule: Literal["static", "adaptive"] = "adaptive"
-    # Without effect. Stored jobs have it, and job_file.REMOVED_KEYS refuses it.
     placement: Literal["declustered", "repetition"] = "declustered"
     # None: chosen from the shape of the job; `gradcode plan` prints the choice.
     stripes: Annotated[int, Meta(ge=1, le=16)] | None = None
@@ -91,17 +89,13 @@ class CodingConfig(Section, frozen=True):
     shards_per_group: Annotated[int, Meta(ge=2, le=1024, multiple_of=2)] | None = None
     max_colluders: Count = 10
     trusted_audits: bool = True
-    # Which relays add a slice: one per site, or one for the whole fleet. "fleet" sends an owner
-    # one vector in place of one per site, but sends most messages between sites; select it where
-    # those links are as fast as the ones within a site (journal/design/sum-routing.md).
-    # "merged" also sends it one vector, and only sums between sites, but adds a hop to each step;
-    # it is the default for a large model, and "site" for a small one (JobSpec.routing).
-    routing: Routing | None = None
+    # "site" sends an owner one vector per site. "merged" sends it one in all, but adds a hop to
+    # each step; it is the default for a large model (journal/design/sum-routing.md). Only a stored
+    # job has "fleet", which selects the default too.
+    routing: Literal[Routing, "fleet"] | None = None
     # Messages of a bundle beyond those that decode it. Each hides one late sender, serves as parity
     # if it arrives, and costs 1 / stripes more traffic (journal/design/data-plane.md).
     spare_senders: Count = 1
-    # Whether each coordinator optimizes a third of the slices. None: with several sites or from
-    # 16M parameters. Below that, on one site, the hop gains nothing (journal/design/data-plane.md).
     shared_optimizer: bool | None = None
 
     @property

@@ -97,7 +97,7 @@ class CodeParameters(Struct, frozen=True, omit_defaults=True):
     repair_prime: int  # prime * repair_prime / 2 limits the magnitude of a group's sum.
     stripe_count: int  # m
     copy_count: int  # A lower limit of the workers in a team.
-    holder_count: int  # The workers in a team of the static schedule.
+    holder_count: int  # The size up to which a group is refilled first.
     terminal_stripe_count: int  # The budget has room to resend 1 / this of a vector.
     # A group with this many workers fewer than stripes does not wait: the leader computes it.
     max_missing_senders: int = 0
@@ -155,8 +155,9 @@ class JobSpec(Struct, frozen=True):
 
     @property
     def routing(self) -> Routing:
-        is_large = self.inputs.parameter_count >= MIN_MERGED_PARAMETER_COUNT
-        return self.config.coding.routing or ("merged" if is_large else "site")
+        if (routing := self.config.coding.routing) and routing != "fleet":
+            return routing
+        return "merged" if self.inputs.parameter_count >= MIN_MERGED_PARAMETER_COUNT else "site"
 
     @property
     def shard_count(self) -> int:

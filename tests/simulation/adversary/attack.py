@@ -57,10 +57,10 @@ def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
     coding = CodingConfig(
         max_colluders=max_colluders,
         trusted_audits=random.random() < 0.1,
-        schedule="static" if random.random() < 0.1 else "adaptive",
-        routing=random.choice(("site", "merged", "fleet")),
-        shared_optimizer=random.choice((None, None, True)),
+        spare_senders=6 if random.random() < 0.1 else 1,
+        routing=random.choice(("site", "merged", "site")),
     )
+    shares_slices = random.choice((False, False, True))
     bit_budget, prime = random.choice(((8.5, 251), (8.5, 251), (4.5, 251), (13, 4093), (24, 251)))
     reference = "diana" if random.random() < 0.05 else "none"
     step_count, segment_count = (
@@ -79,6 +79,7 @@ def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
         relay_count=(relay_count := site_count * random.choice((0, 0, 1, 2, 2))),
         has_hosted_relays=not relay_count and group_count < 10 and random.random() < 0.7,
         max_gradient_norm=1.0 if random.random() < 0.1 else None,
+        shares_slices=shares_slices,
         segment_count=segment_count,
         step_count=step_count,
         shard_seconds=shard_seconds,

@@ -93,9 +93,7 @@ def count_bundles(spec: JobSpec, member_count: int) -> int:
     """Return how many bundles a group has: the smallest with enough members in each team."""
     if spec.config.compression.reference == "diana":  # A reference belongs to a whole group.
         return 1
-    is_static = spec.config.coding.schedule == "static"
-    team_size = spec.code.holder_count if is_static else spec.contributor_count
-    size = ceil(spec.shards_per_group / max(member_count // team_size, 1))
+    size = ceil(spec.shards_per_group / max(member_count // spec.contributor_count, 1))
     return ceil(spec.shards_per_group / size)
 
 
@@ -120,7 +118,7 @@ def place_step(
     is_diana = spec.config.compression.reference == "diana"
     lanes: dict[object, Lane] = {}
     for group, members in enumerate(groups):
-        site = None if spec.routing == "fleet" else find_majority_site(members)
+        site = find_majority_site(members)
         if (key := group if is_diana else site) not in lanes:
             relays = [] if is_diana else fleet.select_relays(site, now)
             lanes[key] = Lane(len(lanes), [], relays[: max_slice_count + SPARE_RELAY_COUNT])
@@ -140,11 +138,8 @@ def place_step(
 
 def shares_slices(spec: JobSpec, lane_count: int) -> bool:
     """Return whether the followers own slices too."""
-    config = spec.config
-    if config.compression.reference == "diana" or spec.clips_globally:
+    if spec.config.compression.reference == "diana" or spec.clips_globally:
         return False
-    if config.coding.shared_optimizer is not None:
-        return config.coding.shared_optimizer
     return lane_count > 1 or spec.inputs.parameter_count >= MIN_STREAMED_PARAMETER_COUNT
 
 

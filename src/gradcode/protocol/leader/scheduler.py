@@ -102,7 +102,7 @@ def select_contributors(
     workers share (journal/design/stand-in.md). Idle members rotate, so each one is checked.
     """
     team, spec = bundle.team, step.spec
-    if spec.config.coding.schedule == "static" or not trusted.issuperset(bundle.shards):
+    if not trusted.issuperset(bundle.shards):
         return team
     offset = step.version % len(team)
     # The stragglers are late only among at least as many peers.

@@ -60,8 +60,7 @@ class Senders:
         self._change_count = routes.change_count
         code, coding, layout = attempt.spec.code, attempt.spec.config.coding, attempt.job.layout
         self._stripe_count = code.stripe_count
-        spare_count = code.holder_count if coding.schedule == "static" else coding.spare_senders
-        self._sender_count = code.stripe_count + spare_count
+        self._sender_count = code.stripe_count + coding.spare_senders
         self._part_sizes = [
             add_record_overhead(get_message_size(length, code.stripe_count, code.prime))
             + PART_HEADER_SIZE
