@@ -691,3 +691,4 @@ the manual that it concerns.
 - [X4: a negative control failed and was changed without an independent check](bugs/tests/x4-negative-control.md)
 - [X5: five adversary seeds never ended](bugs/tests/x5-endless-adversary-seeds.md)
 - [X7: the test of merged routing's traffic failed on a loaded machine](bugs/tests/x7-merged-traffic-test.md)
+- [The covered attack took place only if three colluders won a race](bugs/tests/covered-attack-needed-a-race.md)

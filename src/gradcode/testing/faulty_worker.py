@@ -56,6 +56,8 @@ class FaultyWorkerCore(SlowWorkerCore):
     def handle_message(self, message: WorkerOrder) -> None:
         if isinstance(message, Plan) and message.update and self._has_stale_gradients:
             self._previous_weights = self.store.weights.get(message.update.parent_id)
+        for task in message.tasks if isinstance(message, Assign) else ():
+            self._announce_copy(task)
         if isinstance(message, Assign) and self.group is not None:
             message = replace(message, tasks=(*message.tasks, *self._claim_shards(self.group)))
         super().handle_message(message)
@@ -154,10 +156,7 @@ class FaultyWorkerCore(SlowWorkerCore):
         frames = [(message, payload)]
         if lie is None:
             return frames
-        if isinstance(message, Progress) and lie.strategy == "covered":
-            if Task(message.step_id, message.shard, False) in self.tasks:
-                self._announce_copy(step, message.shard)
-        elif isinstance(message, Part) and lie.behavior == "equivocate":
+        if isinstance(message, Part) and lie.behavior == "equivocate":
             other = bytes([payload[0] ^ 1]) + bytes(payload[1:])
             digest = compute_short_digest(other)
             statement = encode_part_statement(message, digest)
@@ -207,14 +206,19 @@ class FaultyWorkerCore(SlowWorkerCore):
     def _get_key(step: WorkerStep, *parts: object) -> str:
         return "-".join(map(str, (step.plan.step_id.hex(), *parts)))
 
-    def _announce_copy(self, step: WorkerStep, shard: int) -> None:
+    def _announce_copy(self, task: Task) -> None:
+        """Strategy "covered" counts the copies of a shard that are assigned to colluders."""
+        step = self.steps.get(task.step_id)
+        lie = self.find_lie(step) if step and not task.is_audit else None
+        if not (step and lie and lie.strategy == "covered"):
+            return
         for copy in range(self.job.spec.code.copy_count):
-            key = self._get_key(step, "copy", shard, copy)
+            key = self._get_key(step, "copy", task.shard, copy)
             if self.effects.channel.propose_value(key, self.name) == self.name:
                 return
 
     def _is_forgeable(self, step: WorkerStep, lie: Lie | Collude, shard: int) -> bool:
-        """Strategy "covered" forges a shard only if colluders computed all its copies."""
+        """Strategy "covered" forges a shard only if colluders are assigned copy_count copies."""
         if lie.strategy != "covered":
             return True
         channel, last_copy = self.effects.channel, self.job.spec.code.copy_count - 1
