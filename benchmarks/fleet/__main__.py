@@ -7,6 +7,8 @@ import time
 from math import inf
 from pathlib import Path
 
+import msgspec
+
 from benchmarks.fleet import machines, report
 from gradcode.client import Client
 
@@ -30,6 +32,9 @@ def run_job(arguments, options):
             client.stop()
         time.sleep(0.5)
     records = client.list_versions()
+    if arguments.output:
+        job = client.get_ledger().get_job()
+        arguments.output.write_bytes(msgspec.json.encode({"spec": job.spec, "records": records}))
     if records:
         seconds = records[0].metrics.saved_at - submitted_at
         print(f"{submitted_at:.0f} to {time.time():.0f}; the first version took {seconds:.1f} s")
@@ -62,6 +67,7 @@ def main():
     job = add_command("job", run_job, "submit a job, wait and report", "credentials")
     job.add_argument("--seconds", type=float, default=inf, help="then the job is stopped")
     job.add_argument("--warmup", type=int, default=20, help="versions that are not timed")
+    job.add_argument("--output", type=Path, help="a JSON file for the job and its versions")
     load = add_command("load", print_load, "summarize the machines' load files")
     load.add_argument("load_files", type=Path, nargs="+")
     load.add_argument("--start", type=float, default=0, help="a Unix time")
