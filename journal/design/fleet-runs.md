@@ -1,0 +1,9 @@
+# Runs on separate machines
+
+Each run answers a question that one machine cannot: its links have no limit, and its workers share their cores.
+
+| Workers | Question |
+| --- | --- |
+| 12 | Do `benchmarks/fleet` and the peer still start on separate machines? |
+| 48 | With a worker's load of the real job, which phase limits a step after each group of changes? Which DDP is the fastest? |
+| 480 | Does the real job reach 1.5 s a step with eleven signers, and twice DDP's speed? What do faults cost it? |
