@@ -35,17 +35,28 @@ def create_peer_buffer(data, generator):
     return copy_exactly(mutate_bytes(data, generator), generator.integers(4))
 
 
+def create_packed_block(mode, generator):
+    head_bits, shift = divmod(mode, 64)
+    tail_size = int(generator.choice([0, 255, generator.integers(256)])) if head_bits else 0
+    size = BLOCK_LENGTH // 8 * (shift + head_bits) + tail_size
+    body = b"\xff" * size if generator.random() < 0.2 else generator.bytes(size)
+    return bytes([mode, tail_size] if head_bits else [mode]) + body
+
+
 def create_packed_input(length, generator):
     """Return a mutated packed vector, and whether it is well-formed."""
-    widths = generator.choice([0, 1, 7, 8, 15, 31, 32], length // BLOCK_LENGTH).tolist()
+    choices = [0, 1, 7, 8, 15, 31, 32, 64, 65, 87, 128, 134, 151]
+    modes = generator.choice(choices, length // BLOCK_LENGTH).tolist()
     if generator.random() < 0.1:
-        widths[-1] = int(generator.integers(33, 256))
-    data = b"".join(bytes([bits]) + generator.bytes(BLOCK_LENGTH // 8 * bits) for bits in widths)
+        modes[-1] = int(generator.integers(33, 256))
+    data = b"".join(create_packed_block(mode, generator) for mode in modes)
     buffer, offset = create_peer_buffer(data, generator), 0
-    for _ in widths:
-        if offset >= len(buffer) or buffer[offset] > 32:
+    for _ in modes:
+        mode, tail_size = [*buffer[offset : offset + 2].tolist(), 255, 255][:2]
+        head_bits, shift = divmod(mode, 64)
+        if shift > (32, 23, 23, -1)[head_bits]:
             return buffer, False
-        offset += 1 + BLOCK_LENGTH // 8 * int(buffer[offset])
+        offset += BLOCK_LENGTH // 8 * (shift + head_bits) + (2 + tail_size if head_bits else 1)
     return buffer, offset == len(buffer)
 
 
@@ -72,7 +83,11 @@ def fuzz_packed_vector(generator):
     assert kernels.locate_segments(table, data, allocate_exactly(len(table), np.int64)) == is_valid
     fingerprints = allocate_exactly(len(table), np.uint64)
     assert is_accepted(kernels.fingerprint_packed, table, data, *keys, fingerprints) == is_valid
+    assert (kernels.measure_packed_prefix(data, length) == len(data)) == is_valid
+    packed = allocate_exactly(length // BLOCK_LENGTH * kernels.MAX_PACKED_BLOCK_SIZE, np.uint8)
+    assert (kernels.add_packed_vectors((data, data), length, packed) >= 0) == is_valid
     for item_size in (1, 2, 4):
+        kernels.pack_integers(values.view(np.uint8)[: length * item_size], item_size, packed)
         kernels.compute_fingerprints(table, values, item_size, *keys, fingerprints)
     kernels.measure_energies(table, values, allocate_exactly(len(table), np.float64))
     signs = copy_exactly(generator.bytes(kernels.SIGN_TABLE_SIZE))

@@ -19,6 +19,7 @@ from gradcode._native.sparse import (
 )
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import run_chunks, set_thread_count
+from gradcode.compression.packing import pack_integers, unpack_integers
 from gradcode.schema.job import Region
 from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training import chain
@@ -116,3 +117,9 @@ for prime in 61, 127, 251, 4093:
     messages[1] = rng.bytes(len(messages[1]))
     residues = coding.decode_codeword(messages, 3, prime, length)
     print_digest("sum", coding.lift_residues(residues, prime, payload.total).data)
+
+values = (rng.standard_normal(length) * np.geomspace(0.1, 1e8, length)).astype(np.int32)
+for dtype in np.int8, np.int16, np.int32:
+    print_digest("packed", packed := pack_integers(values.astype(dtype)))
+    assert (unpack_integers(packed, length) == values.astype(dtype)).all()
+print_digest("long tail", unpack_integers(b"\x41\xff" + rng.bytes(64) + 255 * b"\xfe", 256).data)

@@ -2,11 +2,13 @@
 #include "kernels.h"
 
 #include "branches.h"
+#include "byte_field.h"
 #include "depthwise.h"
 #include "field.h"
 #include "fingerprint.h"
 #include "gru.h"
 #include "int16_matrix.h"
+#include "integer_codec.h"
 #include "lstm.h"
 #include "masked_float.h"
 #include "masked_matrix.h"
@@ -16,6 +18,7 @@
 #include "rotation.h"
 
 const KernelTable KERNEL_TABLE = {
+    add_byte_multiple,
     activate_lstm,     propagate_lstm,      convolve_planes, correlate_planes,
     activate_gru,      propagate_gru,
     sum_row_squares,   rectify_rows,        multiply_float64,

@@ -186,6 +186,7 @@ enum { PLANE_TILE_LENGTH = 64, TAP_SUM_COUNT = 16 };
 enum { OUT_OF_MEMORY = -2 };
 
 typedef struct {
+  void (*add_byte_multiple)(const uint8_t *input, int coefficient, long size, uint8_t *output);
   void (*activate_lstm)(long row_count, long width, float *gates, const float *old_cells,
                         float *cells, float *hidden);
   void (*propagate_lstm)(long row_count, long width, const float *gates, const float *old_cells,
@@ -206,7 +207,7 @@ typedef struct {
   long (*decode_blocks)(const Code *code, uint16_t *residues);
   void (*lift_residues)(const uint16_t *residues, const int32_t *reference, int32_t *output,
                         long length, int prime, int accumulate);
-  long (*pack_integers)(const int32_t *values, long block_count, uint8_t *output);
+  long (*pack_integers)(const void *values, int item_size, long block_count, uint8_t *output);
   int (*unpack_integers)(const uint8_t *data, long size, long block_count, int32_t *values);
   uint64_t (*compute_fingerprint)(const void *values, int item_size, long length,
                                   const int16_t *keys, const uint64_t *multipliers);

@@ -159,7 +159,16 @@ def decode_blocks(
 def lift_residues(
     residues: NDArray, reference: NDArray | None, output: NDArray, prime: int, accumulate: bool, /
 ) -> None: ...
-def pack_integers(values: NDArray, output: NDArray, /) -> int: ...
+def pack_integers(values: NDArray, item_size: int, output: NDArray, /) -> int: ...
+def measure_packed_prefix(data: Buffer, length: int, /) -> int:
+    """Return the size of the first length packed values of data, or -1 if they are malformed."""
+
+def add_packed_vectors(vectors: tuple[Buffer, ...], length: int, output: NDArray, /) -> int:
+    """Write the packed sum. Return its size, or -1 unless each vector has exactly length values."""
+
+def add_byte_multiple(data: Buffer, coefficient: int, output: NDArray, /) -> None:
+    """Add coefficient times data to the start of output, over GF(256)."""
+
 def unpack_integers(data: Buffer, values: NDArray, /) -> bool: ...
 def compute_fingerprints(
     table: NDArray,

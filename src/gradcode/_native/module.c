@@ -2,6 +2,7 @@
    kernels.pyi documents the arguments. Callers check element types and alignment. */
 #include "binding.h"
 #include "branch_bindings.h"
+#include "codec_bindings.h"
 #include "layer_bindings.h"
 #include "level_bindings.h"
 #include "masked_float_bindings.h"
@@ -83,24 +84,6 @@ BINDING(lift_residues) {
   WITHOUT_GIL(
       kernels->lift_residues(views[0].buf, views[1].buf, views[2].buf, length, prime, accumulate));
   Py_RETURN_NONE;
-}
-
-BINDING(pack_integers) {
-  PARSE("y*w*", &views[0], &views[1]);
-  long block_count = views[0].len / (4 * BLOCK_LENGTH), size;
-  REQUIRE(views[0].len % (4 * BLOCK_LENGTH) == 0 &&
-          views[1].len >= block_count * MAX_PACKED_BLOCK_SIZE);
-  WITHOUT_GIL(size = kernels->pack_integers(views[0].buf, block_count, views[1].buf));
-  return PyLong_FromLong(size);
-}
-
-BINDING(unpack_integers) {
-  PARSE("y*w*", &views[0], &views[1]);
-  REQUIRE(views[1].len % (4 * BLOCK_LENGTH) == 0);
-  long block_count = views[1].len / (4 * BLOCK_LENGTH), is_valid;
-  WITHOUT_GIL(is_valid =
-                  kernels->unpack_integers(views[0].buf, views[0].len, block_count, views[1].buf));
-  return PyBool_FromLong(is_valid);
 }
 
 /* Return the number of segments in table, or -1 if one lies outside the given lengths. */
@@ -312,7 +295,7 @@ BINDING(optimize_segments) {
     if (!(is_valid = kernels->add_terms(resources.terms, resources.input_count, length, total)))
       break;
     if (views[10].len)
-      size += kernels->pack_integers(total, length / BLOCK_LENGTH, packed_total + size);
+      size += kernels->pack_integers(total, 4, length / BLOCK_LENGTH, packed_total + size);
     square_sums[i] = kernels->optimize_segment(&segments[i], signs, scales[i], steps[i], formats[i],
                                                &optimizer, total);
   });
@@ -407,6 +390,9 @@ static PyMethodDef methods[] = {
     METHOD(lift_residues),
     METHOD(pack_integers),
     METHOD(unpack_integers),
+    METHOD(measure_packed_prefix),
+    METHOD(add_packed_vectors),
+    METHOD(add_byte_multiple),
     METHOD(measure_energies),
     METHOD(compute_fingerprints),
     METHOD(quantize_segments),

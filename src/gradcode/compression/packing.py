@@ -1,4 +1,4 @@
-"""Lossless packing of int32 vectors, with one bit width per block of 256 values."""
+"""Lossless packing of integer vectors, with a Rice code or one bit width per 256 values."""
 
 from collections.abc import Sequence
 
@@ -7,28 +7,35 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import allocate_array, require_vector
-from gradcode._native.kernels import BLOCK_LENGTH, MAX_PACKED_BLOCK_SIZE
+from gradcode._native.kernels import BLOCK_LENGTH
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.layout import Layout
 
 
-def pack_integer_parts(values: NDArray[np.int32]) -> list[memoryview]:
+def get_max_packed_size(length: int, bits: int = 32) -> int:
+    """Return the largest packed size of length signed integers of that many bits."""
+    return length // BLOCK_LENGTH + length * bits // 8
+
+
+def pack_integer_parts(values: NDArray[np.signedinteger]) -> list[memoryview]:
     """Return buffers whose concatenation is pack_integers(values)."""
     block_count = len(values) // BLOCK_LENGTH
-    values = require_vector("values", values, np.int32, block_count * BLOCK_LENGTH)
+    dtype = values.dtype if values.dtype in (np.int8, np.int16) else np.int32
+    values = require_vector("values", values, dtype, block_count * BLOCK_LENGTH)
     parts = {}
 
     def pack_range(start: int, stop: int) -> None:
-        output = np.empty((stop - start) * MAX_PACKED_BLOCK_SIZE, np.uint8)
-        size = kernels.pack_integers(values[start * BLOCK_LENGTH : stop * BLOCK_LENGTH], output)
-        parts[start] = output.data[:size]
+        blocks = values[start * BLOCK_LENGTH : stop * BLOCK_LENGTH]
+        output = np.empty(get_max_packed_size(len(blocks), 8 * values.itemsize), np.uint8)
+        parts[start] = output.data[: kernels.pack_integers(blocks, values.itemsize, output)]
 
     run_in_ranges(pack_range, block_count)
     return [parts[start] for start in sorted(parts)]
 
 
-def pack_integers(values: NDArray[np.int32]) -> bytes:
+def pack_integers(values: NDArray[np.signedinteger]) -> bytes:
+    """The result depends only on the values, not on whether they are int8, int16 or int32."""
     return b"".join(pack_integer_parts(values))
 
 
@@ -41,12 +48,14 @@ def unpack_integers(data: Buffer, length: int) -> NDArray[np.int32]:
     raise ValueError(f"data is not a packed vector of {length} integers")
 
 
-def add_packed_integers(vectors: Sequence[Buffer], length: int) -> NDArray[np.int32]:
-    """Return the sum of packed vectors of length values each, modulo 2**32."""
-    total = unpack_integers(vectors[0], length)
-    for vector in vectors[1:]:
-        total += unpack_integers(vector, length)
-    return total
+def add_packed_vectors(vectors: Sequence[Buffer], length: int) -> bytes:
+    """Return the packed sum, modulo 2**32. Raise ValueError unless each holds length values."""
+    output = allocate_array(get_max_packed_size(length), np.uint8)
+    if (size := kernels.add_packed_vectors(tuple(vectors), length, output)) < 0:
+        raise ValueError(
+            f"one of {len(vectors)} vectors is not a packed vector of {length} integers"
+        )
+    return output[:size].tobytes()
 
 
 def locate_segments(data: Buffer, layout: Layout, segments: range | None = None) -> NDArray:

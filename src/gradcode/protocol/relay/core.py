@@ -12,7 +12,7 @@ from math import inf
 from gradcode.common.hashing import Buffer
 from gradcode.common.spans import record_span
 from gradcode.compression.layout import Layout
-from gradcode.compression.packing import add_packed_integers, is_packed_vector, pack_integers
+from gradcode.compression.packing import add_packed_vectors, is_packed_vector
 from gradcode.protocol.buffers import EarlyFrames
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
@@ -128,7 +128,7 @@ class RelayCore:
         return packed
 
     def merge_sums(self, terms: list[Buffer], length: int) -> Buffer:
-        return pack_integers(add_packed_integers(terms, length))
+        return add_packed_vectors(terms, length)
 
     def send_frame(self, destination: str, message: Message, payload: Buffer = b"") -> None:
         """Send a frame unless its payload would exceed the relay's budget."""
