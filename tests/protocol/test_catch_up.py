@@ -29,7 +29,7 @@ def test_missed_updates_are_requested_together_within_a_memory_limit(
     environment = Mock(get_time=lambda: 0.0, submit=lambda _, *task: tasks.append(task))
     fetcher = Fetcher(environment, lambda _, request: requests.extend(request.digests))
     optimizer = Mock(chunk_sizes=[update_size])
-    store = WeightStore(environment, optimizer, fetcher, Mock(), Mock())
+    store = WeightStore(environment, optimizer, fetcher, "worker-0", Mock(), Mock())
     store.weights["0"] = Mock()
     store.handle_sync_reply(SyncReply(tuple(updates)))
     store.handle_push(LEADER, slices[-1])

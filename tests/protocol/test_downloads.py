@@ -11,7 +11,9 @@ from protocol.protocol_fixtures import (
     list_probation_names,
     list_refusals,
     record_frames,
+    record_offenses,
     run_schedule,
+    run_until_planned,
     select_frames,
 )
 from simulation.cluster import Simulation
@@ -19,6 +21,7 @@ from simulation.coordinator import COORDINATOR_NAMES
 
 from gradcode.common.hashing import compute_short_digest
 from gradcode.protocol.buffers import BlobCache
+from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import (
     LEADER,
     Blob,
@@ -29,6 +32,7 @@ from gradcode.protocol.messages import (
 )
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.protocol.worker.fetcher import MIN_LEADER_TIMEOUT_SECONDS, Fetcher
+from gradcode.protocol.worker.weights import EARLY_FETCH_RELAY_COUNT
 from gradcode.testing.faults import RelayFault
 
 LONG_RUN = replace(WITH_RELAYS, segment_count=2, relay_count=2, step_count=40)
@@ -88,6 +92,34 @@ def test_a_relay_that_spoils_its_updates_loses_its_duty_and_blames_no_worker(beh
     fault = RelayFault(step=2, relays=("relay-1",), behavior=behavior)
     simulation = run_schedule(replace(WITH_RELAYS, step_count=8, behaviors=(fault,)))
     assert (list_probation_names(simulation), list_refusals(simulation)) == (["relay-1"], [])
+
+
+@pytest.mark.parametrize("is_withheld", [False, True])
+def test_the_last_slice_is_fetched_early_and_only_a_withheld_push_is_penalized(
+    monkeypatch, is_withheld
+):
+    monkeypatch.setattr("gradcode.protocol.worker.weights.MIN_EARLY_FETCH_UPDATE_BYTES", 0)
+    monkeypatch.setattr("gradcode.protocol.worker.weights.EARLY_FETCH_FRACTION", 1 / 8)
+    monkeypatch.setattr("gradcode.protocol.worker.weights.GRACE_SLACKS", 1000)
+    schedule = replace(WITH_RELAYS, segment_count=8, relay_count=8, shard_seconds=1.0)
+    simulation = Simulation(schedule)
+    run_until_planned(simulation, 2)
+    relay, held_frames = simulation.clients["relay-1"], []
+    send, offenses, frames = relay.send, record_offenses(simulation), record_frames(simulation)
+    relay.send = lambda *f: held_frames.append(f) if isinstance(f[1], UpdateSlice) else send(*f)
+    step = run_until_planned(simulation, 3)
+    stores = [simulation.clients[name].core.store for name in schedule.worker_names]
+    simulation.run_until(
+        lambda: all(step.attempt.plan.context.parent_id in s.weights for s in stores)
+    )
+    requests = [f for f in select_frames(frames, BlobRequest) if f.sender in schedule.worker_names]
+    assert len({frame.receiver for frame in requests}) == EARLY_FETCH_RELAY_COUNT
+    assert step in simulation.leader.core.pipeline.steps and not step.attempt.event_counts["copies"]
+    relay.send = send
+    for frame in () if is_withheld else held_frames:
+        send(*frame)
+    finish_simulation(simulation)
+    assert offenses == ({"relay-1": [Offense.LATE_UPDATE]} if is_withheld else {})
 
 
 def test_cache_of_small_blobs_drops_the_least_recently_used_beyond_max_count():

@@ -21,6 +21,9 @@ from simulation.schedule import Fault
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.fleet import Fleet
 from gradcode.protocol.messages import (
+    CopyOffer,
+    CopyRequest,
+    OwnerReport,
     Part,
     RouteOrder,
     Total,
@@ -110,7 +113,34 @@ def test_coordinators_send_each_other_no_total_in_a_clean_step():
     run_until_planned(simulation, 3)
     frames = record_frames(simulation)
     finish_simulation(simulation)
-    assert select_frames(frames, Total) and not list_sent_totals(frames)
+    assert select_frames(frames, CopyOffer) and not list_sent_totals(frames)
+
+
+def test_a_coordinator_requests_copies_one_at_a_time_until_it_has_reported_its_slices(monkeypatch):
+    monkeypatch.setattr("gradcode.protocol.owner.copies.BACKGROUND_WINDOW_BYTES", 1)
+    simulation = Simulation(MERGED)
+    step, frames = run_until_planned(simulation, 3), record_frames(simulation)
+    follower, held_frames = simulation.list_followers()[0], []
+    handle_term = follower.owner.handle_term
+    follower.owner.handle_term = lambda *frame: held_frames.append(frame)
+
+    def select_step_frames(message_type):
+        return [f for f in select_frames(frames, message_type) if f.message.step_id == step.step_id]
+
+    def count_requests():
+        return sum(frame.sender == follower.name for frame in select_step_frames(CopyRequest))
+
+    simulation.run_until(lambda: len(select_step_frames(CopyOffer)) == 16)
+    simulation.run_for_seconds(4 * MERGED.latency_seconds * MERGED.remote_latency_factor)
+    assert count_requests() == 1
+    for frame in held_frames:
+        if step.routes.routes[frame[1].slice_index].owner == follower.name:
+            handle_term(*frame)
+    simulation.run_until(lambda: count_requests() > 1)
+    reports = [f.message for f in select_step_frames(OwnerReport) if f.sender == follower.name]
+    assert (count_requests(), sum(len(report.slices) for report in reports)) == (8, 4)
+    follower.owner.handle_term = handle_term
+    finish_simulation(simulation)
 
 
 @pytest.mark.parametrize("is_withheld", [False, True])
@@ -120,12 +150,12 @@ def test_a_wrong_or_missing_copy_is_replaced_by_the_total_of_its_owner(is_withhe
     for lane in step.routes.lanes:
         core = simulation.clients[step.routes.get_relay(lane.index, 0)].core
 
-        def send_wrong_copies(core=core, send_copies=core._send_copies):
-            wrong = [(peer, header, bytes(term)[::-1]) for peer, header, term in core._copies]
-            core._copies = [] if is_withheld else wrong
-            send_copies()
+        def send_wrong_copy(coordinator, request, core=core):
+            header, term = core._sent_terms[request.step_id][request.slice_index]
+            if not is_withheld:
+                core.send_frame(coordinator, header, bytes(term)[::-1])
 
-        core._send_copies = send_wrong_copies
+        core.send_copy = send_wrong_copy
     finish_simulation(simulation)
     totals = [total for total in list_sent_totals(frames) if total.step_id == step.step_id]
     assert [total.slice_index for total in totals] == [0, 0]

@@ -19,6 +19,7 @@ from gradcode.protocol.messages import (
     LEADER,
     Blob,
     BlobRequest,
+    CopyOffer,
     Message,
     OwnerOrder,
     RelayAddress,
@@ -216,7 +217,7 @@ class CoordinatorProcess(Process):
     def _handle_owner_frame(self, source: str, message: Message, payload: Buffer) -> None:
         if isinstance(message, Term):
             self.owner.handle_term(source, message, payload)
-        elif isinstance(message, Total):
+        elif isinstance(message, Total | CopyOffer):
             self.owner.handle_total(source, message, payload)
         elif isinstance(message, OwnerOrder):
             self.owner.handle_order(message)

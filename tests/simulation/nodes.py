@@ -13,6 +13,7 @@ from gradcode.protocol.messages import (
     LEADER,
     Blob,
     BlobRequest,
+    CopyRequest,
     Dismissal,
     Drain,
     JobOffer,
@@ -195,7 +196,7 @@ class WorkerProcess(ClientProcess):
 
 
 class RelayProcess(ClientProcess):
-    pass_types = (Dismissal, UpdateSlice, Blob)
+    pass_types = (Dismissal, UpdateSlice, CopyRequest, Blob)
 
     def __init__(self, simulation: "Simulation", identity: Identity) -> None:
         super().__init__(simulation, identity)
@@ -238,6 +239,8 @@ class RelayProcess(ClientProcess):
             case UpdateSlice() if self.core:
                 self.core.push_update(message, payload)
                 self.blobs.add_update_slice(payload)
+            case CopyRequest() if self.core:
+                self.core.send_copy(name, message)
             case Blob():
                 self.blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():

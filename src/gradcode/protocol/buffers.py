@@ -6,11 +6,11 @@ from collections.abc import Callable, Container
 from typing import Generic, TypeVar
 
 from gradcode.common.hashing import Buffer
-from gradcode.protocol.messages import Part, Term, Total
+from gradcode.protocol.messages import CopyOffer, Part, Term, Total
 from gradcode.transport.frames import encode_header
 from gradcode.transport.quotas import RateLimit
 
-Header = TypeVar("Header", bound=Part | Term | Total)
+Header = TypeVar("Header", bound=Part | Term | Total | CopyOffer)
 MAX_EARLY_STEP_COUNT = 8  # By which a frame may overtake its order.
 MIN_CHARGED_SIZE = 4096  # Bounds the number of entries too.
 DECODED_SIZE_FACTOR = 16  # A header's objects over its encoded bytes, if it is full of integers.

@@ -3,6 +3,8 @@
 from gradcode.protocol.messages import (
     Blob,
     BlobRequest,
+    CopyOffer,
+    CopyRequest,
     Denylist,
     Dismissal,
     Drain,
@@ -37,7 +39,9 @@ SessionInput = Hello | Heartbeat | BlobRequest | SpanReply
 # What a coordinator accepts from each role.
 WorkerOutput = SessionInput | JoiningUsage | Probe | Drain | SyncRequest | WorkerReport | Part
 RelayOutput = SessionInput | JoiningUsage | RelayReport | Term
-PeerOutput = SessionInput | FollowerReport | StatusRequest | OwnerReply | Total | UpdateSlice
+PeerOutput = (
+    SessionInput | FollowerReport | StatusRequest | OwnerReply | Total | CopyOffer | UpdateSlice
+)
 CoordinatorInput = WorkerOutput | RelayOutput | PeerOutput
 CoordinatorOutput = (
     Heartbeat
@@ -57,6 +61,8 @@ CoordinatorOutput = (
     | OwnerOrder
     | Term
     | Total
+    | CopyOffer
+    | CopyRequest
 )
 # Between a relay and its clients: workers, and the children of a root.
 RelayInput = Hello | Part | Term | BlobRequest | Blob

@@ -326,7 +326,6 @@ class SumTask(Struct, frozen=True, array_like=True):
     # With coding.routing = "merged", a child has a root, and a root the relay of each other lane.
     root: RelayAddress | None = None
     children: dict[int, str] = {}
-    peers: tuple[str, ...] = ()  # The other coordinators, which get a copy of a term of all lanes.
 
 
 class SumOrder(Message, frozen=True):
@@ -349,6 +348,14 @@ class Term(Message, frozen=True):
     slice_index: int
     epoch: int
     lanes: tuple[int, ...]
+
+
+class CopyRequest(Message, frozen=True):
+    """From any coordinator: asks for the term that the relay has sent to the slice's owner."""
+
+    step_id: bytes
+    slice_index: int
+    epoch: int
 
 
 class BacklogRequest(Message, frozen=True):
@@ -404,7 +411,7 @@ class OwnerPlan(Message, frozen=True):
     live_steps: tuple[bytes, ...]
     sites_by_lane: dict[int, tuple[str, ...]]  # Whose workers get the update from its relays.
     peers: tuple[str, ...]  # The coordinators that get every total.
-    has_copies: bool = False  # Whether relays send the peers each term that has all lanes.
+    has_copies: bool = False  # Whether the peers download a term of all lanes from its relay.
 
 
 class RouteOrder(Message, frozen=True):
@@ -435,15 +442,22 @@ class OwnerStatus(Message, frozen=True):
 
 
 class Total(Message, frozen=True):
-    """From a slice's owner: its packed total as the payload, or the digest of a relay's copy.
-
-    To its owner: a request for the payload.
-    """
+    """From a slice's owner: its packed total as the payload. To its owner: a request for that."""
 
     step_id: bytes
     slice_index: int
     epoch: int
-    digest: bytes = b""
+
+
+class CopyOffer(Message, frozen=True):
+    """From a slice's owner: the term that relay has sent it is the whole total."""
+
+    step_id: bytes
+    slice_index: int
+    epoch: int
+    relay: str
+    digest: bytes
+    size: int
 
 
 class TermCheck(Message, frozen=True):

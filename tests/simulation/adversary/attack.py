@@ -22,6 +22,7 @@ DELAYED_TYPES = (
     *("Plan", "Ready", "Assign", "Progress", "Encode", "Part", "SumOrder", "Term", "Backlog"),
     *("AttestationRequest", "Attestation", "Trace", "Accusation", "ErrorReport", "Dismissal"),
     *("OwnerPlan", "RouteOrder", "OwnerReport", "Total", "WrongTerms", "Verified", "UpdateSlice"),
+    *("CopyOffer", "CopyRequest"),
 )
 MAX_CRASH_COUNT = 3
 

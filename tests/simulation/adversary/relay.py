@@ -13,6 +13,7 @@ from gradcode.protocol.messages import (
     Accusation,
     Backlog,
     Blob,
+    CopyRequest,
     Message,
     Part,
     SignedPart,
@@ -35,6 +36,12 @@ class ColludingRelay(RelayCore):
     environment: RelayProcess
     coalition: Coalition
     victims: defaultdict[tuple, set[str]]  # By step_id and bundle.
+    is_sending_copy = False
+
+    def send_copy(self, coordinator: str, request: CopyRequest) -> None:
+        self.is_sending_copy = True
+        super().send_copy(coordinator, request)
+        self.is_sending_copy = False
 
     def handle_frame(self, sender: str, header: Part | Term, payload: Buffer) -> None:
         fault, is_honest = (
@@ -83,16 +90,15 @@ class ColludingRelay(RelayCore):
     def _send_term(self, destination: str, header: Term, payload: Buffer) -> None:
         coalition, fault = self.coalition, self._get_fault(header.step_id)
         plot = coalition.get_plot(header.step_id)
-        role = "sum" if len(header.lanes) > 1 else "input" * (destination not in COORDINATOR_NAMES)
+        is_to_root = destination not in (LEADER, *COORDINATOR_NAMES)
+        role = "sum" if len(header.lanes) > 1 else "input" * is_to_root
         if header.epoch and not self._is_forger(plot):
             role = "reopened"
         is_withheld = coalition.is_withholding and role and role == plot.tactic.withheld_merge
         if fault.endswith("parity"):
             entries = self._list_entries(header.step_id, is_signed=fault == "false_parity")
             self.environment.send(LEADER, Accusation(header.step_id, entries))
-        sums = self.steps[header.step_id].sums.values() if header.step_id in self.steps else ()
-        tasks = (item.task for item in sums if item.task.slice_index == header.slice_index)
-        is_copy, copies = any(destination in task.peers for task in tasks), plot.tactic.copies
+        is_copy, copies = self.is_sending_copy, plot.tactic.copies
         is_withheld = is_withheld or (is_copy and copies == "withheld" and coalition.is_withholding)
         if copies != ("true" if is_copy else "forged") and self._is_forger(plot):
             payload = self._forge_term(plot, header, payload)

@@ -12,7 +12,7 @@ from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.nodes.links import CoordinatorLinks
 from gradcode.nodes.runtime import Network, NodeEnvironment
 from gradcode.pki.credentials import Credentials
-from gradcode.protocol.messages import LEADER, Message, OwnerOrder, Term, Total
+from gradcode.protocol.messages import LEADER, CopyOffer, Message, OwnerOrder, Term, Total
 from gradcode.protocol.owner.core import OwnedStep, OwnerCore
 from gradcode.storage.replica import Replica
 
@@ -105,7 +105,7 @@ class Follower(Network):
             return
         if isinstance(message, Term):
             self._environment.run_event(partial(core.handle_term, source, message, payload))
-        elif isinstance(message, Total):
+        elif isinstance(message, Total | CopyOffer):
             self._environment.run_event(partial(core.handle_total, source, message, payload))
         elif isinstance(message, OwnerOrder):
             self._environment.run_event(partial(core.handle_order, message))

@@ -22,6 +22,7 @@ from gradcode.protocol.messages import (
     PROTOCOL_VERSION,
     Blob,
     BlobRequest,
+    CopyRequest,
     Denylist,
     Dismissal,
     Hello,
@@ -82,7 +83,7 @@ class Relay(Network):
         )
         hello = Hello(PROTOCOL_VERSION, self._advertise_host, listener.port, RELEASE_DIGEST)
         self._roots = RelayLinks(credentials, hello, lambda *_: None)
-        pass_types = (UpdateSlice, Blob, ReplacedKeys)
+        pass_types = (UpdateSlice, CopyRequest, Blob, ReplacedKeys)
         self._coordinators = CoordinatorLinks(
             credentials, hello, self._handle_coordinator_frame, pass_types
         )
@@ -200,6 +201,8 @@ class Relay(Network):
             case UpdateSlice() if self._core:
                 self._core.push_update(message, payload)
                 self._blobs.add_update_slice(payload)
+            case CopyRequest() if self._core:
+                self._core.send_copy(name, message)
             case Blob():
                 self._blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():

@@ -34,6 +34,7 @@ from gradcode.protocol.messages import (
     Attestation,
     Backlog,
     Bounds,
+    CopyOffer,
     Dismissal,
     Drain,
     JobOffer,
@@ -291,7 +292,7 @@ class LeaderCore:
             self.pipeline.retired[message.step_id].accusations.accept_reply(name, message)
 
     def _handle_owner_message(self, name: str, message: Message, payload: Buffer) -> None:
-        if isinstance(message, Total):
+        if isinstance(message, Total | CopyOffer):
             self.pipeline.owner.handle_total(name, message, payload)
             if step := self.pipeline.find_step(message.step_id):
                 step.routes.heard_at[name] = self._environment.get_time()

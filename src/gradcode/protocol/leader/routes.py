@@ -251,15 +251,13 @@ class Routes:
     def _create_task(self, lane: Lane, index: int) -> SumTask:
         route, segments = self.routes[index], self._attempt.slices[index]
         task = SumTask(index, (segments.start, segments.stop), route.epoch, route.owner)
-        peers = tuple(name for name in self._coordinators if name != route.owner)
-        complete = replace(task, peers=peers) if self._has_copies else task
         if index not in self.merged:
-            return complete if len(route.sources) == 1 else task
+            return task
         root_lane = index // len(self._attempt.placement.owners) % len(route.sources)
         if lane.index != root_lane:
             return replace(task, root=self.get_address(self.get_relay(root_lane, index)))
         children = {key: names[-1] for key, names in route.sources.items() if key != root_lane}
-        return replace(complete, children=children)
+        return replace(task, children=children)
 
     def _estimate_slice_bytes(self, lane: Lane) -> list[int]:
         """Return what a relay of lane sends for each slice: one term, and the update for all."""

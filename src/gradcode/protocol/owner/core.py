@@ -1,6 +1,6 @@
 """A coordinator's part of each step: it optimizes the slices that it owns, then all the others.
 
-An owner pushes its slices of the update to relays, and sends their totals to the other
+An owner pushes its slices of the update to relays, and shares their totals with the other
 coordinators. So each of them keeps the whole state, and can own any slice of the next step.
 """
 
@@ -20,6 +20,7 @@ from gradcode.protocol.messages import (
     KEY_PREFIX_SIZE,
     LEADER,
     MAX_UNSAVED_STEPS,
+    CopyOffer,
     OwnerOrder,
     OwnerPlan,
     OwnerReport,
@@ -34,6 +35,7 @@ from gradcode.protocol.messages import (
     Verified,
     WrongTerms,
 )
+from gradcode.protocol.owner.copies import CopyDownloads, create_duration_median
 from gradcode.training.chain import Checkpoint
 from gradcode.training.numerics import Numerics, TrainingState
 from gradcode.training.step_builder import AppliedRange, Candidate, StepBuilder
@@ -41,7 +43,6 @@ from gradcode.verification.fingerprint import add_fingerprints, compute_fingerpr
 
 EARLY_TERM_BYTES = 16 << 20
 STATUS_SECONDS = 0.25
-COPY_TIMEOUT_SECONDS = 0.6
 
 
 @dataclass(eq=False)
@@ -51,9 +52,6 @@ class OwnedSlice:
     route: SliceRoute
     terms: list[tuple[Term, str, Buffer]] = field(default_factory=list)  # Of disjoint lanes.
     total: Buffer | None = None  # Packed: from its owner, or from this coordinator's builder.
-    copy: Buffer | None = None  # From a relay. It is the total if it has the owner's digest.
-    digest: bytes = b""  # Of the term that the owner has received, if the peers get a copy of it.
-    is_requested: bool = False
 
     def list_inputs(self) -> list[Buffer] | None:
         if self.total is not None:
@@ -66,20 +64,20 @@ class OwnedSlice:
 class OwnedStep:
     plan: OwnerPlan
     segments: list[range]
+    copies: CopyDownloads
     slices: dict[int, OwnedSlice] = field(default_factory=dict)
     epoch: int = 0
     metadata: bytes | None = None
     builder: StepBuilder | None = None
     started: set[int] = field(default_factory=set)  # The slices that builder has been given.
     applied: set[int] = field(default_factory=set)
-    reported: set[tuple[int, int]] = field(default_factory=set)  # Slices with their epochs.
     candidate: Candidate | None = None
     verified: Verified | None = None
     new_terms: list[tuple[Term, str]] = field(default_factory=list)  # For the next report.
     new_reports: list[SliceReport] = field(default_factory=list)
     first_term_at: float | None = None
     last_term_at: float = 0.0
-    last_copy_at: float = 0.0  # When a copy or a digest last arrived.
+    unpublished: set[int] = field(default_factory=set)  # Of the slices of this coordinator.
 
     def list_held_slices(self) -> set[int]:
         """Return the slices for which nothing more has to arrive."""
@@ -100,12 +98,16 @@ class OwnerCore:
         update_size = sum(numerics.chunk_sizes)
         self.updates = BlobCache(count_retained_updates(update_size) * update_size)
         self._early_terms: EarlyFrames[Term] = EarlyFrames(EARLY_TERM_BYTES)
-        self._early_totals: EarlyFrames[Total] = EarlyFrames(4 * numerics.layout.padded_length)
+        self._early_totals: EarlyFrames[Total | CopyOffer] = EarlyFrames(
+            4 * numerics.layout.padded_length
+        )
+        self._copy_durations = create_duration_median()
         self._status = (-1, 0.0)  # The last version that was reported, and when.
 
     def handle_order(self, order: OwnerOrder) -> None:
         if isinstance(order, OwnerPlan):
-            self.steps[order.step_id] = OwnedStep(order, list_slices(order.slice_bounds))
+            copies = CopyDownloads(self._environment, self._copy_durations)
+            self.steps[order.step_id] = OwnedStep(order, list_slices(order.slice_bounds), copies)
             self.keep_steps(order.live_steps)
             self._early_terms.expire_frames()
             self._early_totals.expire_frames()
@@ -146,9 +148,7 @@ class OwnerCore:
             self._early_terms.add_frame(source, header, payload)
             return
         if item.route.owner != self._name:
-            if item.copy is None and item.total is None:
-                item.copy = payload
-                self._match_copy(step, header.slice_index)
+            self._check_copy(step, header.slice_index, source, payload)
             return
         lanes = [lane for term, _, _ in item.terms for lane in term.lanes] + list(header.lanes)
         if item.total is not None or len(set(lanes)) < len(lanes):
@@ -158,35 +158,30 @@ class OwnerCore:
             step.new_terms.append((header, source))
             step.last_term_at = self._environment.get_time()
             step.first_term_at = step.first_term_at or step.last_term_at
-            if step.plan.has_copies and len(header.lanes) == len(item.route.sources):
-                self._announce_total(step, header, source, payload)
             self._start_slice(step, header.slice_index)
 
-    def handle_total(self, source: str, header: Total, payload: Buffer) -> None:
+    def handle_total(self, source: str, header: Total | CopyOffer, payload: Buffer) -> None:
         step = self.steps.get(header.step_id)
         item = step and step.slices.get(header.slice_index)
         if not (step and item) or header.epoch > item.route.epoch:
             self._early_totals.add_frame(source, header, payload)
         elif header.epoch < item.route.epoch:
             return
+        elif isinstance(header, CopyOffer):
+            if item.total is None:
+                step.copies.add_offer(item.route.owner, header)
+                step.copies.send_requests(bool(step.unpublished))
         elif item.route.owner == self._name:  # The peer requests the total.
             if inputs := item.list_inputs():
                 self._environment.send(source, header, inputs[0])
-        elif header.digest:
-            item.digest = header.digest
-            self._match_copy(step, header.slice_index)
-        elif item.total is None and len(payload):
-            item.total = payload
-            self._start_slice(step, header.slice_index)
+        elif len(payload):
+            self._accept_total(step, header.slice_index, payload)
 
     def handle_tick(self) -> None:
         self.keep_saved_parents()
         for step in self.steps.values():
             self._send_report(step)
-            if 0 < step.last_copy_at < self._environment.get_time() - COPY_TIMEOUT_SECONDS:
-                step.last_copy_at = 0.0
-                for index in step.slices:
-                    self._request_total(step, index)
+            step.copies.send_requests(bool(step.unpublished))
         states = [step.candidate.state for step in self.steps.values() if step.candidate]
         version = max(state.version for state in [self._get_saved().state, *states])
         now = self._environment.get_time()
@@ -220,31 +215,27 @@ class OwnerCore:
             and all(lane in route.sources for lane in header.lanes)
         )
 
-    def _announce_total(self, step: OwnedStep, term: Term, source: str, payload: Buffer) -> None:
-        if source != LEADER:
-            digest = step.slices[term.slice_index].digest = compute_short_digest(payload)
-            header = Total(term.step_id, term.slice_index, term.epoch, digest)
-            for peer in step.plan.peers:
-                self._environment.send(peer, header)
-
-    def _match_copy(self, step: OwnedStep, index: int) -> None:
-        item, step.last_copy_at = step.slices[index], self._environment.get_time()
-        if item.total is not None or item.copy is None or not item.digest:
+    def _check_copy(self, step: OwnedStep, index: int, relay: str, copy: Buffer) -> None:
+        if (expected_digest := step.copies.record_arrival(index, relay)) is None:
             return
-        copy, item.copy = item.copy, b""
-        if compute_short_digest(copy) == item.digest:
-            item.total = copy
-            self._start_slice(step, index)
-        else:
-            self._request_total(step, index)
+        item = step.slices[index]
 
-    def _request_total(self, step: OwnedStep, index: int) -> None:
-        """Ask the owner for a total whose copy is late or wrong."""
-        item, route = step.slices[index], step.slices[index].route
-        if item.digest and item.total is None and route.owner != self._name:
-            if not item.is_requested:
-                self._environment.send(route.owner, Total(step.plan.step_id, index, route.epoch))
-            item.is_requested = True
+        def accept_copy(digest: bytes) -> None:
+            if step.slices[index] is not item:
+                return
+            if digest == expected_digest:
+                self._accept_total(step, index, copy)
+            else:
+                step.copies.request_from_owner(index)
+
+        step.copies.send_requests(bool(step.unpublished))
+        self._environment.submit("optimizer", partial(compute_short_digest, copy), accept_copy)
+
+    def _accept_total(self, step: OwnedStep, index: int, total: Buffer) -> None:
+        step.copies.remove_slice(index)
+        if step.slices[index].total is None:
+            step.slices[index].total = total
+            self._start_slice(step, index)
 
     def _set_routes(self, step: OwnedStep, order: RouteOrder) -> None:
         step.epoch, step.metadata = order.epoch, order.metadata
@@ -254,6 +245,8 @@ class OwnerCore:
                 item.route = route
                 continue
             step.slices[index] = OwnedSlice(route)
+            step.copies.remove_slice(index)
+            (step.unpublished.add if route.owner == self._name else step.unpublished.discard)(index)
             if index in step.started:
                 step.builder, step.candidate, step.started, step.applied = None, None, set(), set()
         self._early_terms.replay_frames(self.steps, self.handle_term)
@@ -326,24 +319,41 @@ class OwnerCore:
         self.updates.add_blob(digest.hex(), applied.update)
         item.total = applied.total  # This frees a received buffer.
         route = item.route
-        if route.owner != self._name or (index, route.epoch) in step.reported:
+        if index not in step.unpublished:
             return
-        step.reported.add((index, route.epoch))
+        step.unpublished.remove(index)
         for lane, sites in plan.sites_by_lane.items():
             if lane in route.sources and sites:
                 header = UpdateSlice(plan.context.version, sites)
                 self._environment.send(route.sources[lane][-1], header, applied.update)
-        for peer in plan.peers if not item.digest else ():
-            self._environment.send(peer, Total(plan.step_id, index, route.epoch), applied.total)
+        self._share_total(step, index, applied.total)
         sums = applied.square_sums.tobytes()
         step.new_reports.append(
             SliceReport(index, route.epoch, digest, applied.chunk_digests, sums)
         )
-        if all(x.total is not None for x in step.slices.values() if x.route.owner == self._name):
+        if not step.unpublished:
             now, version = self._environment.get_time(), plan.context.version
             record_span("collect", version, step.first_term_at or now, step.last_term_at)
             record_span("optimize", version, step.last_term_at, now)
             self._send_report(step)
+            step.copies.send_requests(has_unfinished_slices=False)
+
+    def _share_total(self, step: OwnedStep, index: int, total: Buffer) -> None:
+        """Name the relay that has a slice's whole total to the peers, or else send them total."""
+        plan, route = step.plan, step.slices[index].route
+        terms = step.slices[index].terms
+        if len(terms) != 1 or terms[0][1] == LEADER or not plan.has_copies:
+            for peer in plan.peers:
+                self._environment.send(peer, Total(plan.step_id, index, route.epoch), total)
+            return
+        _, relay, term = terms[0]
+
+        def send_offers(digest: bytes) -> None:
+            offer = CopyOffer(plan.step_id, index, route.epoch, relay, digest, len(term))
+            for peer in plan.peers:
+                self._environment.send(peer, offer)
+
+        self._environment.submit("optimizer", partial(compute_short_digest, term), send_offers)
 
     def _send_report(self, step: OwnedStep) -> None:
         if step.new_terms or step.new_reports:

@@ -17,11 +17,13 @@ from gradcode.protocol.buffers import EarlyFrames
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     LEADER,
+    MAX_UNSAVED_STEPS,
     Accusation,
     Backlog,
     BacklogRequest,
     Blob,
     Bounds,
+    CopyRequest,
     Message,
     Part,
     RelayOrder,
@@ -74,7 +76,8 @@ class RelayCore:
         self._sent_bytes = self._reply_bytes = 0  # Since the last report.
         self._byte_budget: float = inf
         self._pushed_version = 0
-        self._copies: list[tuple[str, Term, Buffer]] = []  # Unsent, with their destinations.
+        # By step_id and slice. A follower may request a term after the step has been verified.
+        self._sent_terms: dict[bytes, dict[int, tuple[Term, Buffer]]] = {}
         self._early: EarlyFrames[Part | Term] = EarlyFrames(EARLY_QUOTA_BYTES)
 
     def handle_order(self, order: RelayOrder) -> None:
@@ -107,10 +110,14 @@ class RelayCore:
             self.environment.cancel_frames(
                 lambda queued: isinstance(queued, UpdateSlice) and queued.version < version - 1
             )
-        self._send_copies()
         forwarded = UpdateSlice(header.version)
         for name in self._list_workers(header.sites):
             self.send_frame(name, forwarded, payload)
+
+    def send_copy(self, coordinator: str, request: CopyRequest) -> None:
+        frame = self._sent_terms.get(request.step_id, {}).get(request.slice_index)
+        if frame and frame[0].epoch == request.epoch:
+            self.send_frame(coordinator, *frame)
 
     def send_blob(self, worker: str, header: Blob, data: Buffer, is_joining: bool) -> None:
         """Answer a request, unless that would take the bytes that the orders need."""
@@ -143,10 +150,11 @@ class RelayCore:
             self._sent_bytes = self._reply_bytes = 0
             self.send_frame(LEADER, usage)
             self._early.expire_frames()
+            recent_terms = list(self._sent_terms.items())[-MAX_UNSAVED_STEPS + 1 :]
+            self._sent_terms = dict([*recent_terms, (order.step_id, {})])
         if ended := self.steps.keys() - order.live_steps:
             self.environment.cancel_frames(lambda m: isinstance(m, Term) and m.step_id in ended)
         self.steps = {key: step for key, step in self.steps.items() if key not in ended}
-        self._copies = [copy for copy in self._copies if copy[1].step_id not in ended]
         self._byte_budget = order.byte_budget or inf
         step = self.steps.setdefault(order.step_id, RelayStep(order.version))
         step.lanes.update(dict.fromkeys(order.bundles, order.lane))
@@ -257,7 +265,7 @@ class RelayCore:
 
         def send(term: Buffer) -> None:
             self.send_frame(task.root.name if task.root else task.owner, header, term)
-            self._copies += [(peer, header, term) for peer in task.peers]
+            self._sent_terms.get(order.step_id, {})[task.slice_index] = header, term
 
         if task.children:
             terms = [item.packed, *item.child_terms.values()]
@@ -265,12 +273,6 @@ class RelayCore:
             self.environment.submit("coding", merge, send)
         else:
             send(item.packed)
-
-    def _send_copies(self) -> None:
-        """Copies wait for the update, so that they do not delay the terms that it depends on."""
-        copies, self._copies = self._copies, []
-        for peer, header, term in copies:
-            self.send_frame(peer, header, term)
 
     def _send_backlog(self, request: BacklogRequest, sums: list[SliceSum]) -> None:
         senders: dict[int, dict[str, int]] = {}

@@ -100,7 +100,7 @@ class WorkerCore:
         self.steps: dict[bytes, WorkerStep] = {}
         self.tasks: tuple[Task, ...] = ()
         self.store = WeightStore(
-            environment, job.numerics.optimizer, fetcher, self.send_request, self._advance
+            environment, job.numerics.optimizer, fetcher, name, self.send_request, self._advance
         )
         self.upload_count = 0  # Of the parts that are ordered and not yet queued.
         self._fetcher = fetcher
@@ -323,8 +323,7 @@ class WorkerCore:
     def _report_shard(self, step: WorkerStep, shard: int) -> None:
         fetched_slices: tuple[int, ...] = ()
         if not step.reported:
-            fetched_slices = self.store.fetched_slices[:MAX_REPORTED_SLICE_COUNT]
-            self.store.fetched_slices = ()
+            fetched_slices = self.store.take_fetched_slices()[:MAX_REPORTED_SLICE_COUNT]
         step.reported.add(shard)
         step.is_acknowledged = True
         checksum = self.compute_checksum(step.results[shard].quantized)

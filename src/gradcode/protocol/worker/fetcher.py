@@ -28,6 +28,10 @@ class Request:
     awaited_sources: set[str] = field(default_factory=set)  # Asked, and without a reply.
 
 
+def compute_relay_index(digest: str) -> int:
+    return int(digest[:8], 16)
+
+
 class Fetcher:
     """All workers of a site ask the same relay for a blob, so that relay downloads it once."""
 
@@ -54,7 +58,7 @@ class Fetcher:
 
         digest may be a prefix of the full one. timeout bounds the first gap between two replies.
         """
-        index = int(digest[:8], 16) if index is None else index
+        index = compute_relay_index(digest) if index is None else index
         self._requests[digest] = Request(digest, callback, timeout, snapshot_id, index)
         self._is_stale = True
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from math import inf
 
-from gradcode.common.hashing import Buffer, compute_short_digest
+from gradcode.common.hashing import Buffer, compute_short_digest, derive_seed
 from gradcode.common.spans import record_span
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.health.lateness import Cohort
@@ -19,7 +19,7 @@ from gradcode.protocol.manifests import (
     split_digests,
 )
 from gradcode.protocol.messages import LEADER, Message, Plan, SyncReply, SyncRequest, UpdateManifest
-from gradcode.protocol.worker.fetcher import Fetcher
+from gradcode.protocol.worker.fetcher import Fetcher, compute_relay_index
 from gradcode.protocol.worker.versions import UndoLog, WeightVersions
 from gradcode.schema.task import FloatArray
 from gradcode.training.optimizer import Optimizer
@@ -29,6 +29,9 @@ BUFFERED_UPDATE_COUNT = 6  # Each relay may push this many times its share befor
 MIN_BUFFERED_SLICE_COUNT = 4
 # In units of the plan's slack: the wait for pushes beyond the cohort's deadline, and without one.
 GRACE_SLACKS, STALL_SLACKS, FETCH_SLACKS = 1.5, 10, 3
+# The last slices of a large update are fetched at once, since one relay's pushes take up to 0.5 s.
+EARLY_FETCH_FRACTION, MIN_EARLY_FETCH_UPDATE_BYTES = 1 / 32, 16 << 20
+EARLY_FETCH_RELAY_COUNT = 4  # That share the workers of a site, for each slice.
 MAX_BATCH_BYTES = 1 << 20  # Of one task of the "update" executor.
 MAX_PREFETCH_BYTES = 16 << 20  # Of the updates after the one that is being applied.
 
@@ -46,7 +49,8 @@ class Build:
     snapshot_id: str = ""
     undo_log: UndoLog | None = None
     is_fetching: bool = False
-    fetched_indexes: list[int] = field(default_factory=list)
+    fetched: dict[str, list[int]] = field(default_factory=dict)  # Unless pushed in time, too.
+    push_deadline: float = -inf  # Of the slices that are fetched early.
 
 
 class WeightStore:
@@ -55,6 +59,7 @@ class WeightStore:
         environment: Environment,
         optimizer: Optimizer,
         fetcher: Fetcher,
+        name: str,
         send: Callable[[str, Message], None],
         on_weights: Callable[[], None],
     ) -> None:
@@ -62,7 +67,9 @@ class WeightStore:
         self._send, self._on_weights = send, on_weights
         self._versions = WeightVersions(optimizer)
         self.weights = self._versions.vectors
-        self.fetched_slices: tuple[int, ...] = ()  # Of the last update.
+        self._relay_offset = derive_seed(name) % EARLY_FETCH_RELAY_COUNT
+        self._fetched: dict[str, list[int]] = {}  # Of the last update.
+        self._push_deadline = -inf
         self._update_size = sum(optimizer.chunk_sizes)
         self._max_path_length = count_retained_updates(self._update_size) - 2
         self._plans: Sequence[Plan] = ()
@@ -83,6 +90,11 @@ class WeightStore:
         """Return the versions that need no download."""
         return tuple(self._versions.find_undo_paths())
 
+    def take_fetched_slices(self) -> tuple[int, ...]:
+        """Return the slices of the last update that no relay has pushed in time, once."""
+        fetched, self._fetched = self._fetched, {}
+        return tuple(index for indexes in fetched.values() for index in indexes)
+
     def set_plans(self, plans: Sequence[Plan]) -> None:
         """plans are the live ones, oldest first."""
         self._plans = plans
@@ -94,7 +106,13 @@ class WeightStore:
         if self._build and digest in self._build.missing:
             self._apply_blobs(self._build, {digest: payload})
             return
-        self._first_push_at = min(self._first_push_at, self._environment.get_time())
+        now, build = self._environment.get_time(), self._build
+        fetched = build.fetched if build else self._fetched
+        if digest in fetched:
+            if now <= (build.push_deadline if build else self._push_deadline):
+                del fetched[digest]
+            return
+        self._first_push_at = min(self._first_push_at, now)
         pushes = self._pushes.setdefault(source, OrderedDict())
         pushes[digest] = payload
         share = 1 if source == LEADER else max(len(self._fetcher.relays), 1)
@@ -117,8 +135,14 @@ class WeightStore:
         elif self._plans and not build.is_fetching:
             slack, cohort = self._plans[-1].slack_seconds, build.cohort
             deadline = cohort.deadline + GRACE_SLACKS * slack
-            if now > (cohort.started_at + STALL_SLACKS * slack if deadline == inf else deadline):
+            deadline = cohort.started_at + STALL_SLACKS * slack if deadline == inf else deadline
+            if now > deadline:
                 self._fetch_missing(build)
+            elif self._update_size >= MIN_EARLY_FETCH_UPDATE_BYTES and self._fetcher.relays:
+                slice_count = cohort.finished_count + len(build.missing)
+                if len(build.missing) <= EARLY_FETCH_FRACTION * slice_count:
+                    build.push_deadline = deadline + FETCH_SLACKS * slack
+                    self._fetch_missing(build, self._relay_offset)
 
     def _add_updates(self, updates: Sequence[UpdateManifest]) -> None:
         self._updates.update({update.weights_id: update for update in updates})
@@ -256,7 +280,7 @@ class WeightStore:
         self._apply_blobs(build, blobs)
         return build
 
-    def _fetch_missing(self, build: Build) -> None:
+    def _fetch_missing(self, build: Build, relay_offset: int = 0) -> None:
         build.is_fetching = True
         timeout = FETCH_SLACKS * self._plans[-1].slack_seconds
         for digest, indexes in build.missing.items():
@@ -265,7 +289,8 @@ class WeightStore:
                 request = (SYNC_TIMEOUT_SECONDS, build.snapshot_id, indexes[0])
                 self._fetcher.request_blob(digest, accept, *request)
             elif digest not in self._prefetched:
-                self._fetcher.request_blob(digest, accept, timeout)
+                index = compute_relay_index(digest) + relay_offset
+                self._fetcher.request_blob(digest, accept, timeout, index=index)
         self._fetcher.handle_tick()
 
     def _accept_fetched(self, build: Build, digest: str, data: Buffer | None) -> None:
@@ -275,7 +300,7 @@ class WeightStore:
             self._abort_build()
             self._updates.pop(build.weights_id, None)
         else:
-            build.fetched_indexes += build.missing[digest]
+            build.fetched[digest] = build.missing[digest]
             self._apply_blobs(build, {digest: data})
 
     def _abort_build(self) -> None:
@@ -310,7 +335,8 @@ class WeightStore:
         self.weights[build.weights_id] = build.weights
         if build.undo_log:
             self._versions.undo_logs[build.weights_id] = build.undo_log
-        self.fetched_slices = tuple(build.fetched_indexes) * (is_current and not build.snapshot_id)
+        self._fetched = build.fetched if is_current and not build.snapshot_id else {}
+        self._push_deadline = build.push_deadline
         self._build, self._first_push_at, self._next_sync_at = None, inf, -inf
         self._on_weights()
         self._advance()
