@@ -642,6 +642,7 @@ the manual that it concerns.
 - [A burst of API reads made every coordinator unavailable](bugs/storage/read-burst-overloads-etcd.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
 - [A partial fault of the leader's links stopped all saves](bugs/storage/partial-fault-of-the-leader-stops-saves.md)
+- [A starved replica could not complete a majority](bugs/storage/starved-majority.md)
 - [C9: a coordinator without a quorum denied a stored blob](bugs/storage/c9-minority-denies-blob.md)
 - [C10: one coordinator's disk decided for all three](bugs/storage/c10-one-disk-decides.md)
 - [clients-3: replaced best weights blocked an election](bugs/storage/clients-3-pruned-best-weights-block-election.md)

@@ -13,6 +13,7 @@ from storage.process_history import ProcessHistory, list_others
 
 from gradcode.pki.credentials import Credentials
 from gradcode.storage.etcd_client import EtcdClient
+from gradcode.storage.starvation import Starvation
 
 pytestmark = [
     pytest.mark.long,
@@ -44,7 +45,9 @@ async def start_replicas(cluster):
     leader = await history.wait_until_healthy()
     credentials = Credentials.load(cluster.get_credentials_directory(leader))
     address, status = cluster.addresses[leader], None
-    async with aclosing(EtcdClient(credentials, address.name, address.host)) as client:
+    async with aclosing(
+        EtcdClient(credentials, address.name, address.host, Starvation())
+    ) as client:
         while not status or status.get("leader") != status["header"]["member_id"]:
             await history.wait_for_event("save")
             status = await client.call("maintenance/status", {})

@@ -11,6 +11,7 @@ import msgspec
 from gradcode.pki.credentials import Credentials
 from gradcode.storage.entry import Unavailable
 from gradcode.storage.etcd_process import format_url
+from gradcode.storage.starvation import Starvation
 
 HEDGE_INTERVAL_S = 0.3
 HEDGE_COUNT = 14
@@ -44,10 +45,13 @@ def build_value_comparison(key: str, value: str | bytes) -> Json:
 
 
 class EtcdClient:
-    def __init__(self, credentials: Credentials, name: str, host: str) -> None:
+    def __init__(
+        self, credentials: Credentials, name: str, host: str, starvation: Starvation
+    ) -> None:
         context = ssl.create_default_context(cafile=credentials.etcd_ca_path)
         context.load_cert_chain(credentials.etcd_certificate_path, credentials.etcd_key_path)
         self._name = name
+        self._starvation = starvation
         self._session = aiohttp.ClientSession(
             format_url(host, credentials.cluster.get_coordinator(name).etcd_client_port),
             connector=aiohttp.TCPConnector(ssl=context),
@@ -59,7 +63,7 @@ class EtcdClient:
     async def call(self, method: str, request: Json, timeout_s: float = 5.0) -> Json:
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                asyncio.timeout(timeout_s * self._starvation.time_factor),
                 self._session.post(
                     f"/v3/{method}", data=msgspec.json.encode(request), server_hostname=self._name
                 ) as response,
@@ -93,7 +97,7 @@ class EtcdClient:
             for _ in range(HEDGE_COUNT):
                 tasks.append(asyncio.create_task(send()))
                 try:
-                    async with asyncio.timeout(HEDGE_INTERVAL_S):
+                    async with asyncio.timeout(HEDGE_INTERVAL_S * self._starvation.time_factor):
                         return await replies.get()
                 except TimeoutError:
                     continue

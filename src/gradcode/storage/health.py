@@ -9,6 +9,7 @@ from typing import NamedTuple
 import psutil
 
 from gradcode.storage.messages import Health, LinkHealth
+from gradcode.storage.starvation import Starvation
 
 SAMPLE_INTERVAL_S = 0.025
 WINDOW_S = 2.0
@@ -83,6 +84,8 @@ class Sample(NamedTuple):
     paused_s: float
     running_s: float  # Of the application's thread.
     waiting_s: float  # Of that thread, for a CPU.
+    storage_running_s: float
+    storage_waiting_s: float
 
 
 def read_scheduler_times(thread_id: int) -> tuple[float, float]:
@@ -98,6 +101,7 @@ def read_scheduler_times(thread_id: int) -> tuple[float, float]:
 
 class HealthMonitor:
     def __init__(self, disk_timer: BusyTimer, application_thread_id: int) -> None:
+        self.starvation = Starvation()
         self._disk_timer = disk_timer
         self._application_thread_id = application_thread_id
         self._samples: deque[Sample] = deque()
@@ -115,7 +119,8 @@ class HealthMonitor:
         """Call this every SAMPLE_INTERVAL_S."""
         now = time.monotonic()
         running_s, waiting_s = read_scheduler_times(self._application_thread_id)
-        runnable_s = running_s + waiting_s + sum(read_scheduler_times(threading.get_native_id()))
+        storage_times = read_scheduler_times(threading.get_native_id())
+        runnable_s = running_s + waiting_s + sum(storage_times)
         paused_s = 0.0
         if self._samples:
             # A pause is a delay of this call in which neither event loop ran or waited for a CPU.
@@ -124,17 +129,29 @@ class HealthMonitor:
             paused_s = last.paused_s + max(delay_s, 0)
         self._runnable_s = runnable_s
         disk_s = self._disk_timer.get_busy_seconds()
-        self._samples.append(Sample(now, disk_s, paused_s, running_s, waiting_s))
+        self._samples.append(Sample(now, disk_s, paused_s, running_s, waiting_s, *storage_times))
         while len(self._samples) > 1 and now - self._samples[1].wall_s >= WINDOW_S:
             self._samples.popleft()
+        if window := self._compute_window():
+            self.starvation.record_window(
+                now - self._samples[-2].wall_s,
+                window.wall_s,
+                window.storage_running_s,
+                window.storage_waiting_s,
+            )
+
+    def _compute_window(self) -> Sample | None:
+        """Return the increase of each counter, or None until the samples cover WINDOW_S."""
+        if not self._samples or self._samples[-1].wall_s - self._samples[0].wall_s < WINDOW_S:
+            return None
+        return Sample(*map(float.__sub__, self._samples[-1], self._samples[0]))
 
     def get_health(
         self, reached_count: int, is_eligible: bool, is_in_cooldown: bool, link: LinkHealth | None
     ) -> Health | None:
         """Return None until the samples cover WINDOW_S."""
-        if not self._samples or self._samples[-1].wall_s - self._samples[0].wall_s < WINDOW_S:
+        if (window := self._compute_window()) is None:
             return None
-        window = Sample(*map(float.__sub__, self._samples[-1], self._samples[0]))
         stolen_cpus, busy_cpus = self._steal_window.compute_rates() or (0.0, 0.0)
         return Health(
             reached_count,

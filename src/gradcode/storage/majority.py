@@ -18,6 +18,7 @@ from gradcode.storage.store import LocalStore
 
 T = TypeVar("T")
 BlobData = Buffer | list[memoryview]  # A list stands for its concatenation.
+PROMISE_TIMEOUT_S = 10.0
 HOLDER_TIMEOUT_S = 1.5  # For a follower that is still computing a blob, but is late.
 
 
@@ -118,5 +119,6 @@ class MajorityWriter:
 
     async def promise_term(self, fence: Fence) -> Inventory:
         """Fence off every lower term. Return the inventory of the peer after its promise."""
-        await self._store.promise_term(fence)
-        return await call_fastest(self._peers, lambda peer: peer.call("promise", fence, Inventory))
+        async with asyncio.timeout(PROMISE_TIMEOUT_S * max(p.time_factor for p in self._peers)):
+            await self._store.promise_term(fence)
+            return await call_fastest(self._peers, lambda p: p.call("promise", fence, Inventory))

@@ -38,6 +38,7 @@ from gradcode.storage.pins import PinReplicator
 from gradcode.storage.progress import MIN_RAFT_STALL_S, decide_suspension, is_cut_off
 from gradcode.storage.raft_monitor import RaftMonitor
 from gradcode.storage.repair import StreamRepairer
+from gradcode.storage.starvation import Starvation
 from gradcode.storage.store import LocalStore
 
 logger = logging.getLogger(__name__)
@@ -67,6 +68,7 @@ class Membership:
         repairer: StreamRepairer,
         executable: Path,
         listen_ip: str,
+        starvation: Starvation,
     ) -> None:
         self.bootstrap = False
         self.accept_data_loss = False
@@ -77,6 +79,7 @@ class Membership:
         self._name = credentials.identity.name
         self._credentials = credentials
         self._store = store
+        self._starvation = starvation
         self._peers = peers
         self._copier = copier
         self._pins = pins
@@ -120,6 +123,7 @@ class Membership:
             accept_data_loss=self.accept_data_loss,
             free_bytes=self._store.get_free_bytes(),
             linked_names=self._list_linked_names(),
+            time_factor=self._starvation.time_factor,
         )
 
     def record_probe(self, sender_name: str) -> None:
@@ -210,7 +214,7 @@ class Membership:
 
     def _open_ledger(self) -> None:
         state = self._store.state
-        client = EtcdClient(self._credentials, self._name, self._local_ip)
+        client = EtcdClient(self._credentials, self._name, self._local_ip, self._starvation)
         self.ledger = Ledger(client, state.generation, self._name, state.incarnation)
         self._renewal_task = asyncio.create_task(self._renew_lease(self.ledger))
 
@@ -335,7 +339,7 @@ class Membership:
 
     async def _join_cluster(self) -> None:
         peer = self._peers[0]
-        client = EtcdClient(self._credentials, peer.name, peer.address.host)
+        client = EtcdClient(self._credentials, peer.name, peer.address.host, self._starvation)
         async with aclosing(client):
             target = (await self._read_inventories(Action.JOIN))[0].status
             # From this write on, no commit can count on a blob held by an earlier incarnation.

@@ -57,6 +57,7 @@ class Status(Struct, frozen=True):
     health: Health | None = None  # None unless a job is running.
     free_bytes: int | None = None
     linked_names: tuple[str, ...] = ()  # See progress.py.
+    time_factor: float = 1.0  # See starvation.py.
 
 
 class Inventory(Struct, frozen=True):

@@ -26,6 +26,7 @@ from gradcode.storage.messages import (
     Status,
 )
 from gradcode.storage.progress import LINK_TIMEOUT_S
+from gradcode.storage.starvation import Starvation
 from gradcode.storage.upload import Uploader
 
 T = TypeVar("T")
@@ -57,7 +58,11 @@ class IncompatiblePeer(Unavailable):
 
 class Peer:
     def __init__(
-        self, credentials: Credentials, address: CoordinatorAddress, traffic: Traffic
+        self,
+        credentials: Credentials,
+        address: CoordinatorAddress,
+        traffic: Traffic,
+        starvation: Starvation,
     ) -> None:
         self.name = address.name
         self.address = address
@@ -72,6 +77,8 @@ class Peer:
         self._own_name = credentials.identity.name
         self._stalled_at = -math.inf
         self._traffic = traffic
+        self._starvation = starvation
+        self._reported_time_factor = 1.0
         self._request_timeouts: set[asyncio.Timeout] = set()
         self._context = credentials.create_client_context()
         self._session = self._create_session()
@@ -89,6 +96,11 @@ class Peer:
         return time.monotonic() - self.answered_at
 
     @property
+    def time_factor(self) -> float:
+        """The factor on intervals and timeouts if either replica is short of CPU time."""
+        return max(self._starvation.time_factor, self._reported_time_factor)
+
+    @property
     def has_stalled_recently(self) -> bool:
         return time.monotonic() - self._stalled_at < REQUEST_TIMEOUT_S
 
@@ -96,17 +108,17 @@ class Peer:
     def is_linked(self) -> bool:
         """Whether large messages have recently passed in both directions."""
         probed_at = min(self.probe_received_at, self._probe_delivered_at)
-        return time.monotonic() - probed_at < LINK_TIMEOUT_S
+        return time.monotonic() - probed_at < LINK_TIMEOUT_S * self.time_factor
 
     async def send_probe(self) -> None:
         try:
-            async with asyncio.timeout(LINK_TIMEOUT_S):
+            async with asyncio.timeout(LINK_TIMEOUT_S * self.time_factor):
                 await self.call(PROBE_PATH, (self._own_name, bytes(PROBE_SIZE)), object)
         except (Unavailable, TimeoutError):
-            await asyncio.sleep(PROBE_RETRY_INTERVAL_S)
+            await asyncio.sleep(PROBE_RETRY_INTERVAL_S * self.time_factor)
         else:
             self._probe_delivered_at = time.monotonic()
-            await asyncio.sleep(PROBE_INTERVAL_S)
+            await asyncio.sleep(PROBE_INTERVAL_S * self.time_factor)
 
     async def close(self) -> None:
         self._uploader.close_idle_streams()
@@ -118,9 +130,10 @@ class Peer:
         while True:
             started_at = time.monotonic()
             try:
-                async with asyncio.timeout(POLL_TIMEOUT_S):
+                async with asyncio.timeout(POLL_TIMEOUT_S * self.time_factor):
                     self.status = await self.call("status", None, Status)
                 self.health, self.is_incompatible = self.status.health, False
+                self._reported_time_factor = self.status.time_factor
                 self.answered_at, timeout_count = time.monotonic(), 0
             except Unavailable as error:
                 self.status, self.is_incompatible = None, isinstance(error, IncompatiblePeer)
@@ -136,7 +149,8 @@ class Peer:
                     session, self._session = self._session, self._create_session()
                     self._uploader.close_idle_streams()
                     await session.close()
-            await asyncio.sleep(0.2 if self.status and self.status.has_quorum else 0.1)
+            interval_s = 0.2 if self.status and self.status.has_quorum else 0.1
+            await asyncio.sleep(interval_s * self.time_factor)
 
     @asynccontextmanager
     async def _abort_on_silence(self) -> AsyncIterator[None]:

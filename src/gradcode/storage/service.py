@@ -65,8 +65,10 @@ class StorageService:
         self._listen_ip = str(socket.getaddrinfo(options.listen_host, None)[0][4][0])
         owner = f"{name} of cluster {cluster.cluster_id}"
         self.store = store = LocalStore(options.data_directory, owner, options.mark_directory)
+        self._monitor = HealthMonitor(store.files.sync_timer, options.application_thread_id)
+        starvation = self._monitor.starvation
         self._peers = peers = [
-            Peer(credentials, address, traffic)
+            Peer(credentials, address, traffic, starvation)
             for address in cluster.coordinators
             if address.name != name
         ]
@@ -77,11 +79,18 @@ class StorageService:
         self._link_monitor = link_monitor = LinkMonitor(store.files.sync_timer)
         self._writer = MajorityWriter(store, peers, copier, link_monitor)
         self.membership = Membership(
-            credentials, store, peers, copier, self.pins, repairer, etcd, self._listen_ip
+            credentials,
+            store,
+            peers,
+            copier,
+            self.pins,
+            repairer,
+            etcd,
+            self._listen_ip,
+            starvation,
         )
         self.membership.bootstrap = options.bootstrap
         self.membership.accept_data_loss = options.accept_data_loss
-        self._monitor = HealthMonitor(store.files.sync_timer, options.application_thread_id)
         self.election = Election(
             store, peers, copier, self._writer, self.membership, self._monitor, link_monitor
         )

@@ -33,7 +33,6 @@ from gradcode.storage.store import LocalStore
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
-PROMISE_TIMEOUT_S = 10.0
 STAGING_LIFETIME_S = ORPHAN_AGE_S / 4
 # A blob that is staged for a stream is kept for this many appends to it.
 STAGING_ENTRY_COUNT = 8
@@ -110,8 +109,7 @@ class LeaderTerm:
 
     async def take_over(self) -> None:
         """Fence off earlier leaders, then make every head and note durable on a majority."""
-        async with asyncio.timeout(PROMISE_TIMEOUT_S):
-            remote = await self._writer.promise_term(self._fence)
+        remote = await self._writer.promise_term(self._fence)
         local_heads, local_notes = self._store.database.heads, self._store.database.notes
         sources = [dict(self.ledger.heads), local_heads, remote.heads]
         for stream in sorted(set().union(*sources)):
