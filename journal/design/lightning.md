@@ -28,3 +28,14 @@ So a list that grows in every trial pass becomes an object that is no list: it a
 at any step. Metrics are reset after each pass. The first trial keeps both kinds of state and the second discards it,
 so their gradients and evaluation outputs differ if it has an effect. A metric that enters the loss only after the
 trial's steps sees one shard; that remains undetected.
+
+## Forecasting libraries on the history
+
+Separate tensors for the covariates were not enough for a short example: neuralforecast wants a dictionary with a
+trailing axis, and pytorch-forecasting eleven keys and a model built from its own dataset class. Calling `forward`
+directly would also skip their scalers and `domain_map`. So one adapter for each library builds its batch, and its
+own `training_step` and prediction run on unscaled values.
+
+The first comparison had TiDE at a WAPE of 0.111 against the library's 0.092. gradcode also draws origins at the very
+start of a series, where the library's standard scaler sees one value and no deviation. With those windows masked
+(under a quarter of the context) it was 0.094.

@@ -26,6 +26,7 @@ COMPUTE_PATTERNS = [
     "tests/numerics/test_*bound*.py",
     "tests/numerics/test_optimizer_settings.py",
     "tests/protocol/*.py",
+    "tests/pytorch/test_named_covariates.py",
     "tests/pytorch/test_numerics.py",
     "tests/pytorch/test_operators.py",
 ]

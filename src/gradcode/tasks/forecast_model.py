@@ -59,6 +59,13 @@ def choose_export_version(features: FeatureSpec, seasonal_naive_weight: float) -
     return SEASONAL_BASELINE_VERSION if features.has_seasonal_baseline else 1
 
 
+class WindowNetwork(Network):
+    """A network that holds its weights, and builds its own inputs."""
+
+    def predict_windows(self, windows: Windows) -> FloatArray:
+        raise NotImplementedError
+
+
 def forecast_windows(
     network: Network,
     weights: FloatArray,
@@ -71,7 +78,10 @@ def forecast_windows(
     All quantiles are shifted by seasonal_naive_weight times seasonal naive minus the median.
     """
     features = network.architecture.features
-    forecasts = network.predict_quantiles(weights, build_batch(features, windows))
+    if isinstance(network, WindowNetwork):
+        forecasts = network.predict_windows(windows)
+    else:
+        forecasts = network.predict_quantiles(weights, build_batch(features, windows))
     if seasonal_naive_weight:
         naive = forecast_seasonal_naive(windows.history, features.season_length, features.horizon)
         medians = forecasts[:, :, network.architecture.quantiles.index(0.5)]

@@ -13,7 +13,6 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from torch.utils.data._utils.collate import collate, default_collate_fn_map
 
 from gradcode.errors import InputError
-from gradcode.tasks.forecaster.features import build_batch
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
 from gradcode.tasks.pytorch.read_timeout import read_samples
@@ -133,7 +132,7 @@ class BatchSource:
         if isinstance(dataset := self.dataset, WindowDataset):
             series = range(dataset.reader.dataset.manifest.series_count)
             windows = dataset.reader.sample_windows(series, sample_count, seed)
-            tensors = dataset.build_tensors(build_batch(dataset.features, windows))
+            tensors = dataset.build_tensors(dataset.build_batch(windows))
             return [tensor[part] for tensor in tensors]
         indices = self._draw_indices(sample_count, seed)[part]
         return self.read_batch(indices, augmentation_seed or seed, policy)

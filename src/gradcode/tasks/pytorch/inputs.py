@@ -45,6 +45,7 @@ from gradcode.tasks.pytorch.dataset_digest import (
 from gradcode.tasks.pytorch.divisor_trial import derive_loss_counts
 from gradcode.tasks.pytorch.export import Export, check_file_names, load_export, read_export
 from gradcode.tasks.pytorch.files import FileSelection
+from gradcode.tasks.pytorch.forecasts import check_forecasts
 from gradcode.tasks.pytorch.interface import History, WindowDataset
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import ModelLayout, TorchManifest
@@ -75,7 +76,7 @@ from gradcode.tasks.pytorch.source import (
     use_working_directory,
 )
 from gradcode.tasks.pytorch.state import encode_extra_state, read_extra_state
-from gradcode.tasks.pytorch.task import TorchTask, check_forecasts
+from gradcode.tasks.pytorch.task import TorchTask
 from gradcode.tasks.pytorch.trial import plan_layout
 
 logger = logging.getLogger("gradcode.data")

@@ -5,14 +5,23 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gradcode.dataset.reader import Dataset
-from gradcode.dataset.windows import WindowReader
-from gradcode.tasks.forecaster.features import FeatureSpec, ForecastBatch
+from gradcode.dataset.windows import WindowReader, Windows
+from gradcode.tasks.forecaster.features import FeatureSpec, ForecastBatch, build_batch
+from gradcode.tasks.pytorch.covariates import (
+    create_time_series_dataset,
+    encode_static_covariates,
+    encode_temporal_covariates,
+    list_static_names,
+    list_temporal_indices,
+    list_temporal_names,
+)
 
 Loss = Callable[[Any, Any], torch.Tensor]
-WINDOW_INPUTS = ("past", "observed", "features", "series")
+WINDOW_INPUTS: tuple[str, ...] = ("past", "observed", "features", "series")
+WINDOW_INPUTS += ("future_covariates", "past_covariates", "static_covariates")
 
 
 class Training(NamedTuple):
@@ -70,12 +79,26 @@ class SeriesEmbedding(torch.nn.Embedding):
         return super().forward(input.clamp(min=0)) * (input >= 0).unsqueeze(-1)
 
 
-class WindowDataset:
+class WindowBatch(ForecastBatch, frozen=True, kw_only=True):
+    windows: Windows
+
+
+class _ColumnNames:
+    """The names along the last axis of each input of covariates."""
+
+    def __init__(self, features: FeatureSpec) -> None:
+        self.future_columns = list_temporal_names(features, is_past=False)
+        self.past_columns = list_temporal_names(features, is_past=True)
+        self.static_columns = list_static_names(features.static_covariates)
+
+
+class WindowDataset(_ColumnNames):
     """The windows of a history, each scaled by the mean and the deviation of its own past."""
 
     def __init__(
         self, dataset: Dataset | None, features: FeatureSpec, inputs: Sequence[str]
     ) -> None:
+        super().__init__(features)
         self._dataset, self.features, self.inputs = dataset, features, tuple(inputs)
         self.context_length, self.feature_count = features.context_length, features.feature_count
 
@@ -85,24 +108,41 @@ class WindowDataset:
             raise ValueError("an exported model has no training history")
         return WindowReader(self._dataset, self.context_length, self.features.horizon)
 
-    def build_tensors(self, batch: ForecastBatch) -> list[torch.Tensor]:
+    def build_batch(self, windows: Windows, features: FeatureSpec | None = None) -> WindowBatch:
+        batch = build_batch(features or self.features, windows)
+        return WindowBatch(**asdict(batch), windows=windows)
+
+    def _build_input(self, name: str, batch: WindowBatch) -> np.ndarray:
+        features, length = self.features, self.context_length
+        if name == "static_covariates":
+            return encode_static_covariates(features.static_covariates, batch.windows)
+        if name in ("future_covariates", "past_covariates"):
+            values = encode_temporal_covariates(features.future_covariates, batch.windows)
+            is_past = name == "past_covariates"
+            return values[
+                :, : length if is_past else None, list_temporal_indices(features, is_past)
+            ]
+        if name == "observed":
+            return 1 - batch.features[:, length : 2 * length]
+        arrays = {"past": batch.features[:, :length], "features": batch.features}
+        return arrays.get(name, batch.series)
+
+    def build_tensors(self, batch: WindowBatch) -> list[torch.Tensor]:
         """Return [*inputs, targets]."""
-        length = self.context_length
-        arrays: dict[str, np.ndarray] = {
-            "past": batch.features[:, :length],
-            "observed": 1 - batch.features[:, length : 2 * length],
-            "features": batch.features,
-            "series": batch.series,
-        }
         targets = np.where(batch.has_target, batch.targets, np.float32("nan"))
-        selected = [*(arrays[name] for name in self.inputs), targets]
+        selected = [*(self._build_input(name, batch) for name in self.inputs), targets]
         return [torch.from_numpy(array.copy()) for array in selected]
 
+    def create_time_series_dataset(self, add_relative_time_idx: bool = False) -> Any:
+        """Return the argument of from_dataset for a model of pytorch-forecasting."""
+        return create_time_series_dataset(self.features, add_relative_time_idx)
 
-class History:
+
+class History(_ColumnNames):
     """The job's data.path. A factory receives it if it has a parameter named history."""
 
     def __init__(self, dataset: Dataset | None, features: FeatureSpec, series_count: int) -> None:
+        super().__init__(features)
         self._dataset, self._features = dataset, features
         self.horizon = features.horizon
         self.season_length = features.season_length

@@ -21,6 +21,7 @@ from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 logger = logging.getLogger("gradcode.data")
 
 PACKAGES = ("lightning.pytorch", "pytorch_lightning")
+DEFAULT_EPOCH_LENGTH = 100  # In steps, for data without a DataLoader.
 VALIDATION_LOSS_NAMES = ("val_loss", "val/loss", "valid_loss", "validation_loss")
 BATCH_HOOKS = ("on_before_batch_transfer", "on_after_batch_transfer")
 # These replace a part of the step that the coordinators compute.
@@ -56,7 +57,7 @@ def is_overridden(value: object, method_name: str, packages: tuple[str, ...] = (
 class TrainerStub:
     """The attributes of a Trainer that are equal on every node, and in every resume."""
 
-    logger = log_dir = progress_bar_callback = None
+    logger = log_dir = progress_bar_callback = gradient_clip_val = None
     loggers = callbacks = ()
     world_size = num_devices = num_nodes = accumulate_grad_batches = 1
     global_rank = local_rank = 0
@@ -89,12 +90,7 @@ class TrainerStub:
 
     @property
     def num_training_batches(self) -> int:
-        if self.train_dataloader is None:
-            raise InputError(
-                "an epoch has the length of the training DataLoader, and there is none; use "
-                'global_step, and "interval": "step" for a scheduler'
-            )
-        return len(self.train_dataloader)
+        return DEFAULT_EPOCH_LENGTH if self.train_dataloader is None else len(self.train_dataloader)
 
     @property
     def current_epoch(self) -> int:
@@ -166,9 +162,7 @@ class LightningLoss(StepLoss):
         for name in BATCH_HOOKS:
             owner = trainer.datamodule if is_overridden(trainer.datamodule, name) else self.module
             batch = getattr(owner, name)(batch, 0)
-        index = trainer.global_step if stage == "train" else 0
-        if trainer.train_dataloader is not None:
-            index %= trainer.num_training_batches
+        index = trainer.global_step % trainer.num_training_batches if stage == "train" else 0
         signatures = import_module(f"{self.package}.utilities.signature_utils")
         takes_index = signatures.is_param_in_hook_signature(method, "batch_idx", min_args=2)
         if stage == "train":

@@ -16,9 +16,9 @@ from gradcode.errors import InputError
 from gradcode.schema.job import OptimizerSettings, Region
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
+from gradcode.tasks.pytorch.forecasting_libraries import adapt_library_training
 from gradcode.tasks.pytorch.interface import History, Training
 from gradcode.tasks.pytorch.lightning import (
-    adapt_lightning_training,
     expand_lightning_result,
     is_lightning_training,
 )
@@ -57,7 +57,7 @@ def call_factory(
         if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
             raise InputError("the function must return (model, loss, dataset[, validation])")
         if is_lightning_training(training := Training(*result)):
-            training = adapt_lightning_training(training)
+            training = adapt_library_training(training)
     if not isinstance(training.model, torch.nn.Module):
         raise InputError(f"the model is a {type(training.model).__name__}, not a torch.nn.Module")
     if training.loss is not None and not callable(training.loss):

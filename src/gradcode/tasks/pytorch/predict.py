@@ -6,24 +6,29 @@ from pathlib import Path
 import numpy as np
 
 from gradcode.dataset.reader import FORMAT_VERSION
+from gradcode.dataset.windows import Windows
 from gradcode.errors import InputError
 from gradcode.redaction import MASK
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.task import FloatArray
 from gradcode.stores.blobs import read_file
-from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, ForecastModel, ModelDescription
+from gradcode.tasks.forecast_model import (
+    TORCH_DESCRIPTION_FILE,
+    ForecastModel,
+    ModelDescription,
+    WindowNetwork,
+)
 from gradcode.tasks.forecast_predict import predict_table
-from gradcode.tasks.forecaster.features import ForecastBatch
-from gradcode.tasks.forecaster.network import Architecture, Network
+from gradcode.tasks.forecaster.network import Architecture
 from gradcode.tasks.pytorch.export import ExportDescription, load_export, read_export
+from gradcode.tasks.pytorch.forecasts import compute_probe_forecast, get_quantiles, predict_batch
 from gradcode.tasks.pytorch.interface import History, Training, WindowDataset
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, call_factory
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch.source import Factory, report_model_errors, use_working_directory
-from gradcode.tasks.pytorch.task import compute_probe_forecast, get_quantiles, predict_batch
 
 
-class _TorchNetwork(Network):
+class _TorchNetwork(WindowNetwork):
     """A network whose weights are in its module. A point forecast is its only quantile."""
 
     def __init__(self, training: Training, series_count: int, policy: OperatorPolicy) -> None:
@@ -39,7 +44,8 @@ class _TorchNetwork(Network):
             quantiles=get_quantiles(training),
         )
 
-    def predict_quantiles(self, weights: FloatArray, batch: ForecastBatch) -> FloatArray:
+    def predict_windows(self, windows: Windows) -> FloatArray:
+        batch = self._training.dataset.build_batch(windows)
         with report_model_errors("the model"), use_working_directory(self._working_directory):
             forecast = predict_batch(self._training, batch, self._policy)
         if forecast is None:

@@ -18,7 +18,7 @@ from gradcode.common.hashing import compute_object_digest, derive_seed
 from gradcode.dataset.covariate_join import join_dataset
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import Windows
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError
 from gradcode.ingest.sources import create_export_config
 from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec, has_secret_arguments
@@ -27,8 +27,6 @@ from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.c_library import describe_c_library
 from gradcode.tasks.forecaster.features import (
     FeatureSpec,
-    ForecastBatch,
-    build_batch,
     fill_sparse_covariates,
     restore_input_filters,
 )
@@ -37,7 +35,13 @@ from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
 from gradcode.tasks.pytorch.export import HistoryDescription, write_export
-from gradcode.tasks.pytorch.interface import History, StepLoss, Training, WindowDataset
+from gradcode.tasks.pytorch.forecasts import (
+    compute_probe_forecast,
+    evaluate_batch,
+    get_quantiles,
+    predict_batch,
+)
+from gradcode.tasks.pytorch.interface import History, WindowBatch, WindowDataset
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, call_factory, copy_tensors
@@ -70,79 +74,6 @@ def read_initial_tensors(read_blob: BlobReader, *files: list[str]) -> Tensors:
     """Return the tensors of safetensors files, each given by its chunks."""
     tables = [safetensors.torch.load(read_chunks(read_blob, chunks)) for chunks in files]
     return {name: tensor for table in tables for name, tensor in table.items()}
-
-
-def get_quantiles(training: Training) -> tuple[float, ...]:
-    return (0.5,) if training.quantiles is None else tuple(map(float, training.quantiles))
-
-
-def compute_forecasts(training: Training, outputs: Any, batch: ForecastBatch) -> FloatArray | None:
-    """Return [sample, horizon, quantile] in the data's units, or None for other outputs."""
-    forecast = outputs if training.forecast is None else training.forecast(outputs)
-    shape = batch.targets.shape + (() if training.quantiles is None else (len(training.quantiles),))
-    if isinstance(forecast, torch.Tensor) and forecast.shape == shape:
-        values = forecast.float().numpy(force=True).reshape(*batch.targets.shape, -1)
-        return batch.centers[..., None] + batch.scales[..., None] * values
-    if training.forecast is not None or training.quantiles is not None:
-        subject = "the model" if training.forecast is None else "forecast"
-        raise InputError(f"{subject} must return a tensor of shape {list(shape)}")
-    return None
-
-
-def predict_batch(
-    training: Training, batch: ForecastBatch, policy: OperatorPolicy
-) -> FloatArray | None:
-    """Return the result of compute_forecasts for a batch whose targets are unknown."""
-
-    def run_pass(*target_values: float) -> Any:
-        *inputs, targets = training.dataset.build_tensors(batch)
-        inputs += [torch.full_like(targets, value) for value in target_values]
-        with compute_reproducibly(0, policy), torch.no_grad():
-            return compute_forecasts(training, training.model(*inputs), batch)
-
-    # A model that returns its own loss needs targets, but its forecast must not depend on them.
-    takes_targets = training.loss is None and training.forecast is not None
-    if takes_targets and np.array_equal(forecast := run_pass(1), run_pass(2), equal_nan=True):
-        return forecast
-    return run_pass()
-
-
-def evaluate_batch(
-    training: Training, batch: ForecastBatch, policy: OperatorPolicy
-) -> tuple[float, FloatArray | None]:
-    """Return the loss, and the result of compute_forecasts."""
-    outputs, loss = compute_loss(training, training.dataset.build_tensors(batch))
-    if isinstance(training.loss, StepLoss):
-        return loss.item(), predict_batch(training, batch, policy)
-    forecasts = compute_forecasts(training, outputs, batch)
-    if forecasts is not None and training.loss is None:  # The model saw the targets.
-        forecasts = predict_batch(training, batch, policy)
-    return loss.item(), forecasts
-
-
-def compute_probe_forecast(training: Training, policy: OperatorPolicy) -> list[float]:
-    """Return the forecast of fixed inputs, by which predict recognizes the trained model."""
-    features, ones = training.dataset.features, np.ones((2, 1), np.float32)
-    inputs = np.arange(2 * features.feature_count, dtype=np.float32).reshape(2, -1) % 11 / 11
-    inputs[:, features.context_length : 2 * features.context_length] = 0  # No value is absent.
-    targets = np.ones((2, features.horizon), np.float32)
-    batch = ForecastBatch(inputs, np.zeros(2, np.int64), 0 * ones, ones, targets, targets)
-    forecast = predict_batch(training, batch, policy)
-    return [] if forecast is None else np.nan_to_num(forecast).reshape(-1).tolist()
-
-
-def check_forecasts(runner: PassRunner, weights: FloatArray) -> None:
-    """Raise InputError now, not at the job's end, if the outputs lack the declared shape."""
-    training = runner.model.training
-    reader = training.dataset.reader
-    windows = reader.sample_windows(range(reader.dataset.manifest.series_count), 2, 0)
-    batch = build_batch(training.dataset.features, windows)
-    with runner.load_for_evaluation(weights, OperatorPolicy()):
-        outputs = compute_loss(training, training.dataset.build_tensors(batch))[0]
-        if isinstance(training.loss, StepLoss):
-            predict_batch(training, batch, OperatorPolicy())
-        else:
-            compute_forecasts(training, outputs, batch)
 
 
 @contextmanager
@@ -257,7 +188,7 @@ class TorchTask:
         values: Any
         if isinstance(dataset, WindowDataset):
             windows = dataset.reader.sample_batch(spec, version, shard, self._mixes_series)
-            values = dataset.build_tensors(build_batch(dataset.features, windows))
+            values = dataset.build_tensors(dataset.build_batch(windows))
         else:
             batch_version = 0 if config.training.fixed_batches else version
             seed = derive_seed("batch", config.seed, batch_version, shard)
@@ -341,12 +272,12 @@ class TorchTask:
         if previous_features:  # The manifest lacks the context_length that the factory chose.
             previous_features = restore_input_filters(features, previous_features)
 
-        def build_inputs(windows: Windows) -> ForecastBatch:
+        def build_inputs(windows: Windows) -> WindowBatch:
             if previous_features and not previous_features.hides_sparse_covariates:
                 windows = fill_sparse_covariates(windows, previous_features)
-            return build_batch(previous_features or features, windows)
+            return dataset.build_batch(windows, previous_features)
 
-        def run_batch(batch: ForecastBatch) -> tuple[float, FloatArray | None]:
+        def run_batch(batch: WindowBatch) -> tuple[float, FloatArray | None]:
             with runner.load_for_evaluation(weights, policy):
                 return evaluate_batch(self._training, batch, policy)
 
