@@ -15,13 +15,20 @@ from gradcode.training.numerics import Numerics
 from gradcode.training.shard import JobResources, ShardResult
 
 
-@pytest.fixture(scope="module", params=[("mixed", 3), ("float32", 3), ("float32", 4)], ids=str)
+@pytest.fixture(
+    scope="module", params=[("mixed", 3), ("float32", 3), ("float32", 4), ("float32", 5)], ids=str
+)
 def spec(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("branches")
     run_command("generate", directory / "history.parquet", "--series", 40, "--days", 300)
     precision, revision = request.param
     model, table = {"parameters": 500_000, "precision": precision}, directory / "history.parquet"
     return create_spec(directory / "inputs", table, model=model, revision=revision)
+
+
+@pytest.fixture(autouse=True)
+def fuse_small_shards(monkeypatch):
+    monkeypatch.setattr(Network, "fuses_input_layer", lambda self, _: self._allows_input_fusion)
 
 
 def create_pinball_ties(network, matrices, batch):
@@ -55,6 +62,22 @@ def test_only_a_strict_bound_agrees_with_float64_at_ties(spec, create_ties):
     assert measure_error(task, task) < 1e-3
     assert measure_error(old_task, task) > 3e-2
     assert measure_error(old_task, old_task) < 1e-3
+
+
+@pytest.mark.parametrize("spec", [("float32", 5)], ids=str, indirect=True)
+def test_fused_input_layer_resolves_the_ties_of_a_state_that_cancels(spec):
+    """The rounding error of the fused matrix is large relative to such a state."""
+    task = open_task(spec)
+    weights, batch = task.create_weights(), task.load_batch(1, 0)
+    matrices = task.network.split_weights(weights)
+    batch.features[:, 1] = batch.features[:, 0] = 2.0**14
+    matrices["input"][1] = -np.float32(1 + 2.0**-14) * matrices["input"][0]
+    matrices["block1.up"][:] = 0
+    gradient, reference = np.empty_like(weights), np.zeros(len(weights))
+    task.compute_gradient(weights, batch, gradient)
+    task.add_reference_gradient(weights, batch, reference)
+    actual, expected = (task.network.split_weights(x)["block0.up"] for x in (gradient, reference))
+    assert np.linalg.norm(actual - expected) < 1e-3 * np.linalg.norm(expected)
 
 
 def test_tie_is_resolved_only_if_its_jump_exceeds_the_limit(spec, monkeypatch):

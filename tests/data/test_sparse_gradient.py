@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from data.data_fixtures import create_spec, open_task, run_command
 
-from gradcode.tasks.forecaster import sparsity
+from gradcode.tasks.forecaster import branches, sparsity
 from gradcode.training.shard import JobResources, ShardResult
 
 
@@ -32,6 +32,7 @@ def assert_equal_results(job, weights, monkeypatch, scale=1e-5):
     for limit in -inf, inf:
         limits = sparsity.DensityLimits(*[limit] * len(sparsity.DensityLimits._fields))
         monkeypatch.setattr(sparsity, "get_density_limits", lambda *_, limits=limits: limits)
+        monkeypatch.setattr(sparsity, "get_screen_limit", lambda *_, limit=limit: limit)
         with np.errstate(all="ignore"):
             results.append(compute_results(job, weights, scale))
     assert [dense == sparse for dense, sparse in zip(*results, strict=True)] == [True] * 3
@@ -59,3 +60,30 @@ def test_underflowing_products_give_equal_results(job, monkeypatch, name, factor
     weights = job.task.create_weights()
     job.task.network.split_weights(weights)[name] *= np.float32(factor)
     assert_equal_results(job, weights, monkeypatch)
+
+
+@pytest.mark.parametrize("tolerance_factor", [1, 10, 1000])
+@pytest.mark.parametrize("has_cancelling_rows", [False, True])
+def test_screening_keeps_every_tie(job, monkeypatch, tolerance_factor, has_cancelling_rows):
+    """A larger tolerance puts more arguments near the limit, which depends on omitted values."""
+    monkeypatch.setattr(branches, "TIE_TOLERANCE", tolerance_factor * branches.TIE_TOLERANCE)
+    weights, network = job.task.create_weights(), job.task.network
+    matrices = network.split_weights(weights)
+    if has_cancelling_rows:
+        state = network.run_forward(matrices, job.task.load_batch(1, 0), "float32")[1][3]
+        basis, _ = np.linalg.qr(state[:8].T)
+        matrices["block1.up"] -= 0.9 * basis @ (basis.T @ matrices["block1.up"])
+    assert_equal_results(job, weights, monkeypatch)
+
+
+def test_later_shards_of_a_version_reuse_its_cache(job, monkeypatch):
+    monkeypatch.setattr(sparsity, "get_screen_limit", lambda *_: inf)
+    monkeypatch.setattr(job.task.network, "fuses_input_layer", lambda _: True)
+    weights, cache = job.task.create_weights(), {}
+    scales = np.full(job.layout.segment_count, 1e-5, np.float32)
+    job.compute_shard(weights, 1, 0, scales, cache)
+    entries, result = dict(cache), job.compute_shard(weights, 1, 1, scales, cache)
+    assert {"fused input", "block1.up screen"} <= entries.keys() == cache.keys()
+    assert all(cache[key] is value for key, value in entries.items())
+    expected = job.compute_shard(weights, 1, 1, scales)
+    assert np.array_equal(result.quantized.values, expected.quantized.values)

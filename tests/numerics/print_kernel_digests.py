@@ -11,6 +11,7 @@ from gradcode._native import compute_layer, kernels, multiply_matrices
 from gradcode._native.arrays import Workspace
 from gradcode._native.branches import multiply_float64, rectify_rows, sum_row_squares
 from gradcode._native.depthwise import DepthwiseLayer
+from gradcode._native.screening import Screen, create_screen_pool
 from gradcode._native.sparse import (
     expand_factors,
     prepare_factors,
@@ -55,6 +56,12 @@ for order in "CF":
     assert output.tobytes() == (multiply_matrices(hidden, down) + state).tobytes()
 assert try_multiply_masked(state, down.T, output := np.empty_like(hidden), 1, hidden, Workspace())
 assert output.tobytes() == np.where(hidden, multiply_matrices(state, down.T), 0).tobytes()
+screen, expected = (
+    Screen(up := down.T.copy(), create_screen_pool(up.shape, 1)),
+    multiply_matrices(state, up),
+)
+assert screen.try_multiply(state, up, output, 1, Workspace())
+assert output.clip(0).tobytes() == expected.clip(0).tobytes() and np.mean(output > expected) > 0.4
 for is_transposed, operands in (False, (hidden.T, state)), (True, (state.T, hidden)):
     factors, packing = prepare_factors(hidden.T, state, is_transposed, Workspace(), "", "float32")
     run_chunks(packing)

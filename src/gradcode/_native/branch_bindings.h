@@ -14,6 +14,16 @@ BINDING(sum_row_squares) {
   Py_RETURN_NONE;
 }
 
+BINDING(find_row_minima) {
+  PyObject* source;
+  Matrix a;
+  PARSE("Ow*", &source, &views[0]);
+  REQUIRE(get_matrix(source, 0, &views[1], &a) && has_contiguous_rows(a));
+  REQUIRE(views[0].len == 4 * a.row_count);
+  WITHOUT_GIL(kernels->find_row_minima(a, views[0].buf));
+  Py_RETURN_NONE;
+}
+
 BINDING(rectify_rows) {
   PyObject* source;
   Matrix a;

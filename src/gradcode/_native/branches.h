@@ -32,6 +32,15 @@ static void sum_row_squares(Matrix a, double* sums) {
     sums[i] = sum_squares(a.data + i * a.row_stride, a.column_count);
 }
 
+static void find_row_minima(Matrix a, float* minima) {
+  for (long i = 0; i < a.row_count; i++) {
+    uint32_t minimum = get_bits(INFINITY);
+    for (long j = 0; j < a.column_count; j++)
+      minimum = MIN(minimum, get_bits(a.data[i * a.row_stride + j]) & INT32_MAX);
+    minima[i] = get_float(minimum);
+  }
+}
+
 INLINE int has_smaller_magnitude(f32v values, float limit) {
   f32v magnitudes = (f32v)((i32v)values & 0x7fffffff);
 #if LANES == 16

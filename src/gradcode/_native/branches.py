@@ -1,5 +1,6 @@
 """Kernels for branches that float32 cannot resolve. Matrices must have contiguous rows."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -20,11 +21,22 @@ class Ties(NamedTuple):
     is_tie: NDArray[np.bool_]  # For each value of those rows.
 
 
+def _reduce_rows(
+    kernel: Callable[[FloatArray, NDArray], None], a: FloatArray, out: NDArray
+) -> NDArray:
+    min_row_count = -(-MIN_PARALLEL_VALUES // max(a.shape[1], 1))
+    run_in_ranges(lambda start, stop: kernel(a[start:stop], out[start:stop]), len(a), min_row_count)
+    return out
+
+
 def sum_row_squares(a: FloatArray) -> NDArray[np.float64]:
     """Return the sum of squares of each row, in float32 precision."""
-    sums = np.empty(len(a))
-    kernels.sum_row_squares(a, sums)
-    return sums
+    return _reduce_rows(kernels.sum_row_squares, a, np.empty(len(a)))
+
+
+def find_row_minima(a: FloatArray) -> FloatArray:
+    """Return the least magnitude in each row."""
+    return _reduce_rows(kernels.find_row_minima, a, np.empty(len(a), np.float32))
 
 
 def rectify_rows(a: FloatArray, tolerance: float, workspace: Workspace) -> Ties:

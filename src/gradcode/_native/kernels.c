@@ -16,6 +16,7 @@
 #include "optimizer.h"
 #include "quantization.h"
 #include "rotation.h"
+#include "screening.h"
 
 const KernelTable KERNEL_TABLE = {
     add_byte_multiple,
@@ -27,5 +28,6 @@ const KernelTable KERNEL_TABLE = {
     optimize_segment,  skip_values,         add_terms,       update_segment,    multiply_int16,
     multiply_masked,   pack_sparse_tiles,   multiply_sparse, pack_panels,       expand_bands,
     pack_rows,         revert_segment,      measure_magnitudes,
-    pack_mask,         pack_sample_groups,  multiply_masked_float,
+    pack_sample_groups, multiply_masked_float,
+    round_screen_weights, round_screen_samples, screen_outputs, find_row_minima,
 };

@@ -47,15 +47,36 @@ typedef struct {
   float multiplier;
 } MaskedProduct;
 
-/* a and mask_bits have the formats of masked_float.h. units are indices of columns of b. */
+/* a has the format of masked_float.h. mask may be output. */
 typedef struct {
   const float *a;
-  Matrix b, output;
-  const uint32_t *mask_bits;
-  const int64_t *units;
-  long unit_count;
+  Matrix b, output, mask;
   float multiplier;
 } MaskedFloatProduct;
+
+/* A matrix in bytes, as words[column / SCREEN_PANEL_COLUMNS][row / 4][column], and a scale and two
+   dither values for each of its rows. */
+typedef struct {
+  int32_t *words;
+  float *scales;
+  const float *dither, *sample_dither;
+} ScreenWeights;
+
+/* A rounded row of the left operand. The offsets are subtracted from its integer products. */
+typedef struct {
+  float scale, norm, offset;
+  int32_t byte_offset;
+} ScreenRow;
+
+typedef struct {
+  const int8_t *bytes;
+  const ScreenRow *rows;
+  const int32_t *words;
+  const float *column_norms, *column_offsets;
+  long depth;
+  float multiplier;
+  Matrix output;
+} ScreenProduct;
 
 /* SPARSE_FLOAT_FACTOR is SPARSE_FLOAT with the blocks and panels of a FactoredMatrix. */
 enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR };
@@ -233,9 +254,14 @@ typedef struct {
                                     const uint8_t *blocks, const float *new_weights, float *weights,
                                     const uint16_t *residuals, const uint16_t *end);
   MagnitudeRange (*measure_magnitudes)(Matrix a);
-  void (*pack_mask)(Matrix mask, uint32_t *bits, int32_t *counts);
   void (*pack_sample_groups)(Matrix a, float *packed, long start, long stop);
   int (*multiply_masked_float)(const MaskedFloatProduct *product, float *peak);
+  void (*round_screen_weights)(Matrix b, const ScreenWeights *weights, long start, long stop,
+                               double *row_energies, float *column_sums);
+  void (*round_screen_samples)(Matrix a, const ScreenWeights *weights, int8_t *bytes,
+                               ScreenRow *rows);
+  void (*screen_outputs)(const ScreenProduct *product, double *margin_energies);
+  void (*find_row_minima)(Matrix a, float *minima);
 } KernelTable;
 
 /* Floats of scratch memory, aligned to 64 bytes, that the segment kernels need. */

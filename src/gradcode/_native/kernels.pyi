@@ -22,6 +22,9 @@ KEY_LENGTH: int
 MULTIPLIER_COUNT: int
 SPARSE_TILE_ROWS: int
 MASKED_FLOAT_DEPTH: int
+SCREEN_PANEL_COLUMNS: int
+SCREEN_SLACK_DIVISOR: int
+MAX_SCREEN_DEPTH: int
 SPARSE_FLOAT: int
 SPARSE_INT16: int
 SPARSE_FLOAT_FACTOR: int
@@ -126,13 +129,37 @@ def multiply_sparse(
 def measure_magnitudes(a: NDArray, /) -> tuple[float, float]:
     """Return the least nonzero magnitude (or infinity) and the largest one (NaN if a has one)."""
 
-def pack_mask(mask: NDArray, bits: NDArray, counts: NDArray, /) -> None: ...
 def pack_sample_groups(a: NDArray, groups: NDArray, start: int, stop: int, /) -> None: ...
 def multiply_masked_float(
-    groups: NDArray, b: NDArray, out: NDArray, multiplier: float, bits: NDArray, units: NDArray, /
+    groups: NDArray, b: NDArray, out: NDArray, multiplier: float, mask: NDArray, /
 ) -> float:
-    """Write the active outputs of the int64 columns units, and return their peak magnitude in b."""
+    """Write the product where mask > 0 and mask elsewhere. Return the peak magnitude of b."""
 
+def round_screen_weights(
+    b: NDArray,
+    vectors: NDArray,
+    words: NDArray,
+    row_energies: NDArray,
+    column_sums: NDArray,
+    start: int,
+    stop: int,
+    /,
+) -> None:
+    """start and stop count groups of 4 rows. vectors has the scales and both dither vectors."""
+
+def round_screen_samples(a: NDArray, vectors: NDArray, out: NDArray, rows: NDArray, /) -> None: ...
+def screen_outputs(
+    a: NDArray,
+    rows: NDArray,
+    words: NDArray,
+    column_norms: NDArray,
+    column_offsets: NDArray,
+    multiplier: float,
+    out: NDArray,
+    margin_energies: NDArray,
+    /,
+) -> None: ...
+def find_row_minima(a: NDArray, minima: NDArray, /) -> None: ...
 def pack_panels(b: NDArray, matrix: FactoredMatrix, start: int, stop: int, /) -> None: ...
 def expand_bands(matrix: FactoredMatrix, out: NDArray, start: int, stop: int, /) -> None: ...
 def encode_blocks(

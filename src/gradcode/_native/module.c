@@ -7,6 +7,7 @@
 #include "level_bindings.h"
 #include "masked_float_bindings.h"
 #include "matrix_bindings.h"
+#include "screening_bindings.h"
 
 static const char* instruction_set;
 
@@ -413,9 +414,12 @@ static PyMethodDef methods[] = {
     METHOD(get_packed_rows_size),
     METHOD(pack_rows),
     METHOD(measure_magnitudes),
-    METHOD(pack_mask),
     METHOD(pack_sample_groups),
     METHOD(multiply_masked_float),
+    METHOD(round_screen_weights),
+    METHOD(round_screen_samples),
+    METHOD(screen_outputs),
+    METHOD(find_row_minima),
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernels", NULL, -1, methods};
@@ -428,6 +432,8 @@ PyMODINIT_FUNC PyInit_kernels(void) {
                  EXPORT(MAX_PACKED_BLOCK_SIZE) || EXPORT(KEY_COUNT) || EXPORT(KEY_LENGTH) ||
                  EXPORT(MULTIPLIER_COUNT) || EXPORT(SPARSE_TILE_ROWS) ||
                  EXPORT(SPARSE_FLOAT) || EXPORT(SPARSE_INT16) || EXPORT(SPARSE_FLOAT_FACTOR) ||
+                 EXPORT(SCREEN_PANEL_COLUMNS) || EXPORT(SCREEN_SLACK_DIVISOR) ||
+                 EXPORT(MAX_SCREEN_DEPTH) ||
                  EXPORT(MASKED_FLOAT_DEPTH) || EXPORT(MAX_BLOCK_RESIDUAL_LENGTH)))
     Py_CLEAR(module);
   return module;

@@ -15,6 +15,9 @@ enum {
   SPARSE_FLOAT_DEPTH = 96, /* A float32 panel of this depth fits in the first-level cache. */
   FLOAT_FACTOR_DEPTH = 160, /* The same for a panel of SPARSE_PANEL_COLUMNS columns. */
   MASKED_FLOAT_DEPTH = 128,
+  SCREEN_PANEL_COLUMNS = 64,
+  SCREEN_SLACK_DIVISOR = 4,
+  MAX_SCREEN_DEPTH = 16384, /* The margin of screening.h covers its own rounding up to here. */
 };
 
 static inline long divide_up(long value, long divisor) { return (value + divisor - 1) / divisor; }

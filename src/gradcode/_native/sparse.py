@@ -31,7 +31,7 @@ SAMPLED_ROW_COUNT = 16
 # A larger product of two float32 values is a multiple of 2^-149, so no sum underflows to -0.
 MIN_TERM_MAGNITUDE = 2.0**-100
 MAX_SUM_MAGNITUDE = 2.0**100  # No sum below this overflows through its rounding errors.
-MASKED_UNIT_COUNT = 256  # The packed columns of this many units stay in the second-level cache.
+MASKED_UNIT_COUNT = 512  # The packed columns of this many units stay in the second-level cache.
 
 
 def estimate_density(a: FloatArray) -> float:
@@ -137,25 +137,25 @@ def try_multiply_masked(
     mask: FloatArray,
     workspace: Workspace,
 ) -> bool:
-    """Write the float32 multiplier * a @ b to out where mask > 0, and +0 elsewhere.
+    """Write the float32 multiplier * a @ b to out where mask > 0, and mask elsewhere.
 
-    Return whether the whole product is certainly finite. If so, out differs from the result of
-    compute_layer only in the signs of the masked zeros. b has contiguous columns.
+    Return whether the whole product is certainly finite. If so, the selected outputs have the bits
+    of compute_layer. b has contiguous rows or columns, and mask may be out.
     """
     _check_left_operand(a, b, out)
-    word_count, block_count = -(-len(a) // 32), -(-len(b) // MASKED_FLOAT_DEPTH)
-    bits, counts = np.zeros((word_count, b.shape[1]), np.uint32), np.zeros(b.shape[1], np.int32)
-    groups = workspace.get_array("sample groups", (block_count, word_count, MASKED_FLOAT_DEPTH, 32))
-    packing = split_chunks(partial(kernels.pack_sample_groups, a, groups), block_count)
-    run_chunks([partial(kernels.pack_mask, mask, bits, counts), partial(out.fill, 0), *packing])
-    # Units with similar counts share a vector, which leaves few lanes unused.
-    units, peaks = np.argsort(-counts, kind="stable"), []
+    group_count, block_count = -(-len(a) // 32), -(-len(b) // MASKED_FLOAT_DEPTH)
+    shape, peaks = (block_count, group_count, MASKED_FLOAT_DEPTH, 32), []
+    groups = workspace.get_array("sample groups", shape)
+    run_in_chunks(partial(kernels.pack_sample_groups, a, groups), block_count)
 
-    def multiply_units(start: int, stop: int) -> None:
-        operands = groups, b, out, multiplier, bits, units[start:stop]
-        peaks.append(kernels.multiply_masked_float(*operands))
+    def multiply_columns(start: int, stop: int) -> None:
+        columns = _get_columns(start, stop)
+        operands = b[columns], out[columns], multiplier, mask[columns]
+        peaks.append(kernels.multiply_masked_float(groups, *operands))
 
-    run_in_chunks(multiply_units, len(units), MASKED_UNIT_COUNT // 2, MASKED_UNIT_COUNT)
+    run_in_chunks(
+        multiply_columns, -(-b.shape[1] // COLUMN_UNIT), 1, MASKED_UNIT_COUNT // COLUMN_UNIT
+    )
     max_term = kernels.measure_magnitudes(a)[1] * float(np.max(peaks))
     return len(b) * max_term * max(abs(multiplier), 1) < MAX_SUM_MAGNITUDE
 

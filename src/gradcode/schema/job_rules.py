@@ -21,6 +21,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     # Quantization and the optimizer.
     allows_int16_products: bool = False  # Nothing bounds their rounding.
     selects_branches_in_float64: bool = True  # In the gradient that the error bound refers to.
+    fuses_input_layer: bool = True  # Block 0 of a large shard takes inputs @ (input @ up).
     refines_scales: bool = True
     raises_embedding_variances: bool = True
     has_rounding_floor: bool = True  # Scales stay above the float32 rounding of the gradient.
@@ -71,6 +72,7 @@ _RULES = {JOB_REVISION: JobRules()}
 _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
     checks_series=False,
+    fuses_input_layer=False,
     has_current_table_reader=False,
     joins_covariates=False,
     hides_sparse_covariates=True,

@@ -32,6 +32,9 @@ class FactoredMatrix(NamedTuple):
 
 # Consecutive values of a flat gradient.
 GradientPart = FloatArray | FactoredMatrix
+# What is derived from one version of the weights, such as a copy on a device. The owner of the
+# weights passes the same dictionary with each shard, and drops it before it overwrites them.
+WeightsCache = dict[str, Any]
 
 
 class Task(Protocol):
@@ -106,6 +109,6 @@ class FactoredTask(Protocol):
     """A task whose gradient can be quantized without being stored."""
 
     def compute_gradient_parts(
-        self, weights: FloatArray, batch: Any
+        self, weights: FloatArray, batch: Any, cache: WeightsCache | None = None
     ) -> tuple[list[GradientPart], float]:
         """Return the result of compute_gradient, valid until this thread computes another."""

@@ -9,11 +9,8 @@ import numpy as np
 from gradcode._native.arrays import allocate_array
 from gradcode.compression.quantized_shard import QuantizedShard, SliceStream
 from gradcode.schema.task import CancellationTask, FactoredTask, FloatArray, MetadataTask, Task
+from gradcode.schema.task import WeightsCache as WeightsCache
 from gradcode.training.numerics import Numerics
-
-# What a backend derives from one version of the weights, such as a copy on its device. The owner of
-# the weights passes the same dictionary with each shard, and drops it before it overwrites them.
-WeightsCache = dict[str, Any]
 
 
 class ShardRequest(NamedTuple):
@@ -58,9 +55,9 @@ class ComputeBackend:
 
     def compute_shard(self, request: ShardRequest) -> ShardResult:
         """Raise QuantizationOverflow, NonFiniteGradient or ComputationCancelled, if due."""
-        weights, _, batch, version, shard, scales, stream = request
+        weights, cache, batch, version, shard, scales, stream = request
         if self._factored_task:
-            parts, loss = self._factored_task.compute_gradient_parts(weights, batch)
+            parts, loss = self._factored_task.compute_gradient_parts(weights, batch, cache)
         else:
             gradient, loss = self.compute_gradient(weights, batch)
             parts = [gradient]

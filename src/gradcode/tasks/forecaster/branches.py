@@ -12,7 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode._native.arrays import Workspace
-from gradcode._native.branches import Ties, rectify_rows, sum_row_squares
+from gradcode._native.branches import Ties, find_row_minima, rectify_rows, sum_row_squares
+from gradcode._native.screening import ScreenedRows
 from gradcode.compression.quantizer import ERROR_BOUND_FACTOR
 from gradcode.compression.scales import HEADROOM
 from gradcode.schema.job import JobSpec
@@ -23,6 +24,7 @@ TIE_TOLERANCE = 2.0**-23
 CANCELLATION_RATIO = (
     4  # The sums of a row cancel if their terms have this multiple of their energy.
 )
+NORM_TOLERANCE = 2.0**-10  # Covers the float32 rounding of a row's norm and of its limit.
 # The part of a shard's share of the error bound that one block's unresolved ties may use.
 UNRESOLVED_BOUND_FRACTION = 0.25
 
@@ -87,17 +89,29 @@ class BranchResolver:
         """Apply the next block's ReLU in place, and record its ties."""
         self._block_ties.append(rectify_rows(arguments, self._tolerance, self._workspace))
 
-    def apply_product_relu(
-        self, state: FloatArray, matrix: FloatArray, multiplier: float, arguments: FloatArray
-    ) -> None:
-        """Like apply_relu, for arguments that are multiplier * state @ matrix.
+    def find_uncertain_rows(
+        self, term_energies: NDArray[np.float64], arguments: FloatArray, rows: ScreenedRows
+    ) -> NDArray[np.intp]:
+        """Return the rows whose ties in apply_product_relu may depend on their omitted values."""
+        energies, factor = sum_row_squares(arguments), self._tolerance / sqrt(arguments.shape[1])
+        low_norms = (1 - NORM_TOLERANCE) * np.sqrt(energies)
+        high_limits = factor * (1 + NORM_TOLERANCE) * (np.sqrt(energies) + rows.max_distances)
+        is_certain = CANCELLATION_RATIO * low_norms * low_norms >= term_energies
+        is_certain &= high_limits < rows.slacks
+        for row in np.flatnonzero(is_certain & (find_row_minima(arguments) < high_limits)):
+            magnitudes = np.abs(arguments[row])
+            is_certain[row] = (
+                magnitudes[magnitudes < high_limits[row]].max() < factor * low_norms[row]
+            )
+        return np.flatnonzero(~is_certain)
+
+    def apply_product_relu(self, term_energies: NDArray[np.float64], arguments: FloatArray) -> None:
+        """Like apply_relu, given the sum of squares of the terms of each row of arguments.
 
         In a row whose sums cancel, the rounding error follows the size of their terms.
         """
-        matrix_energy = multiplier * multiplier * sum_row_squares(matrix).cumsum()[-1]
-        term_energies = matrix_energy / len(matrix) * sum_row_squares(state)
         rows = np.flatnonzero(CANCELLATION_RATIO * sum_row_squares(arguments) < term_energies)
-        limits = self._tolerance * np.sqrt(term_energies[rows] / matrix.shape[1])
+        limits = self._tolerance * np.sqrt(term_energies[rows] / arguments.shape[1])
         is_tie = np.abs(arguments[rows]) < limits[:, None]
         ties = rectify_rows(arguments, self._tolerance, self._workspace)
         has_tie, is_other = is_tie.any(axis=1), ~np.isin(ties.rows, rows)

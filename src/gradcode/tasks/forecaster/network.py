@@ -16,17 +16,19 @@ from numpy.typing import NDArray
 from gradcode._native import compute_layer
 from gradcode._native.arrays import Workspace
 from gradcode._native.branches import Ties, multiply_float64
+from gradcode._native.screening import create_screen_pool
 from gradcode._native.sparse import expand_factors, multiply_sparse, try_multiply_sparse
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import run_in_chunks
 from gradcode.schema.config import QUANTILES, Precision
 from gradcode.schema.job import Region
-from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
+from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart, WeightsCache
 from gradcode.tasks.forecaster.backward import BackwardPass, get_dense_precision
 from gradcode.tasks.forecaster.branches import BranchResolver
 from gradcode.tasks.forecaster.cancellation import CancellationMeter
 from gradcode.tasks.forecaster.features import FeatureSpec, ForecastBatch
 from gradcode.tasks.forecaster.sparsity import select_sparse_kernels
+from gradcode.tasks.forecaster.up_products import UpProducts
 
 WIDTH_MULTIPLE = 32
 MAX_EMBEDDING_WIDTH = 16
@@ -90,7 +92,7 @@ class Network:
 
     jump_limit is that of BranchResolver. With None, gradients take the branches of the products.
     detects_cancellation selects BranchResolver.apply_product_relu and cancellation_meter, the rules
-    from job revision 4.
+    from job revision 4. allows_input_fusion is JobRules.fuses_input_layer.
     """
 
     def __init__(
@@ -98,12 +100,15 @@ class Network:
         architecture: Architecture,
         jump_limit: float | None = None,
         detects_cancellation: bool = False,
+        allows_input_fusion: bool = False,
     ) -> None:
         self.architecture, self._jump_limit = architecture, jump_limit
         self._detects_cancellation = detects_cancellation
+        self._allows_input_fusion = allows_input_fusion and detects_cancellation
         self.cancellation_meter = CancellationMeter()
         self._workspace = Workspace()
         width, hidden_width = architecture.width, architecture.hidden_width
+        self._screen_pool = create_screen_pool((width, hidden_width), architecture.block_count)
         self._feature_count = architecture.features.feature_count
         self._quantiles = np.array(architecture.quantiles, np.float32)
         self._output_quantiles = np.tile(self._quantiles, architecture.features.horizon)
@@ -125,6 +130,12 @@ class Network:
             WEIGHT_DEVIATION * width * WEIGHT_DEVIATION * hidden_width
         )
         self.output_multiplier = OUTPUT_GAIN / (WEIGHT_DEVIATION * width * sqrt(width))
+
+    def fuses_input_layer(self, sample_count: int) -> bool:
+        """Return whether a gradient computes block 0's arguments as inputs @ (input @ up)."""
+        input_width, width = self.shapes["input"]
+        is_cheaper = input_width * (width + sample_count) < sample_count * width
+        return self._allows_input_fusion and is_cheaper
 
     def split_weights(self, weights: NDArray) -> dict[str, NDArray]:
         """Return a named view of each matrix in the flat weights."""
@@ -184,6 +195,7 @@ class Network:
         batch: ForecastBatch,
         precision: Precision,
         resolver: BranchResolver | None = None,
+        cache: WeightsCache | None = None,
     ) -> tuple[FloatArray, list[FloatArray]]:
         """Return [sample, horizon, quantile] and the input of each matrix product.
 
@@ -193,6 +205,11 @@ class Network:
         activations = [inputs]
         multiply = partial(compute_layer, precision=get_dense_precision(precision))
 
+        up_products = None
+        if resolver and self._detects_cancellation:
+            memory = {} if cache is None else cache, self._screen_pool, self._workspace
+            up_products = UpProducts(matrices, self.block_multiplier, resolver, *memory)
+
         def get_output(name: str) -> FloatArray:
             return self._workspace.get_array(f"{name} output", (len(inputs), self.shapes[name][1]))
 
@@ -200,12 +217,15 @@ class Network:
         for block in range(self.architecture.block_count):
             up, down = f"block{block}.up", f"block{block}.down"
             hidden = get_output(up)
-            multiplier = self.block_multiplier
-            multiply(state, matrices[up], hidden, multiplier=multiplier, relu=resolver is None)
-            if resolver and self._detects_cancellation:
-                resolver.apply_product_relu(state, matrices[up], multiplier, hidden)
-            elif resolver:
-                resolver.apply_relu(hidden)
+            if up_products and block == 0 and self.fuses_input_layer(len(inputs)):
+                up_products.activate_fused(up, inputs, state, hidden)
+            elif up_products:
+                up_products.activate_units(up, state, hidden)
+            else:
+                operands = state, matrices[up], hidden
+                multiply(*operands, multiplier=self.block_multiplier, relu=resolver is None)
+                if resolver:
+                    resolver.apply_relu(hidden)
             activations += [state, hidden]
             operands = hidden, matrices[down], get_output(down)
             if precision == "mixed":
@@ -280,14 +300,21 @@ class Network:
         return loss
 
     def compute_gradient_parts(
-        self, weights: FloatArray, batch: ForecastBatch, batch_size: int, precision: Precision
+        self,
+        weights: FloatArray,
+        batch: ForecastBatch,
+        batch_size: int,
+        precision: Precision,
+        cache: WeightsCache | None = None,
     ) -> tuple[list[GradientPart], float]:
         """Return the result of compute_gradient, valid until this thread computes another."""
 
         def get_gradient(name: str) -> FloatArray:
             return self._workspace.get_array(f"{name} gradient", self.shapes[name])
 
-        loss, parts = self._start_gradient(weights, batch, batch_size, precision, get_gradient)
+        loss, parts = self._start_gradient(
+            weights, batch, batch_size, precision, get_gradient, cache
+        )
         parts_by_name = dict(parts)
         return [parts_by_name[name] for name in self.shapes if name in parts_by_name], loss
 
@@ -298,6 +325,7 @@ class Network:
         batch_size: int,
         precision: Precision,
         get_gradient: Callable[[str], FloatArray],
+        cache: WeightsCache | None = None,
     ) -> tuple[float, Iterator[tuple[str, GradientPart]]]:
         """Return the loss and the backward pass, which yields each matrix's gradient."""
         matrices = self.split_weights(weights)
@@ -305,7 +333,7 @@ class Network:
         if self._jump_limit is not None:
             compute = partial(self.compute_float64_layers, matrices, batch)
             resolver = BranchResolver(compute, self.sum_depth, self._jump_limit, self._workspace)
-        outputs, activations = self.run_forward(matrices, batch, precision, resolver)
+        outputs, activations = self.run_forward(matrices, batch, precision, resolver, cache)
         outputs = outputs.reshape(len(outputs), -1)
         targets, has_target = self.expand_targets(batch)
         errors = outputs - targets

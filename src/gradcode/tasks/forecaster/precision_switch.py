@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from gradcode.schema.config import Precision
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import BlobReader, FloatArray, GradientPart
+from gradcode.schema.task import BlobReader, FloatArray, GradientPart, WeightsCache
 from gradcode.tasks.forecaster.features import ForecastBatch
 from gradcode.tasks.forecaster.task import ForecastTask
 
@@ -39,9 +39,9 @@ class PrecisionSwitchTask(ForecastTask):
         return self._select_task(batch).compute_gradient(weights, batch.values, gradient)
 
     def compute_gradient_parts(
-        self, weights: FloatArray, batch: Any
+        self, weights: FloatArray, batch: Any, cache: WeightsCache | None = None
     ) -> tuple[list[GradientPart], float]:
-        return self._select_task(batch).compute_gradient_parts(weights, batch.values)
+        return self._select_task(batch).compute_gradient_parts(weights, batch.values, cache)
 
     def get_cancelled_term_rms(self) -> float:
         task: ForecastTask = self._thread_state.task

@@ -7,6 +7,7 @@ from math import inf
 from typing import NamedTuple
 
 from gradcode._native import get_instruction_set
+from gradcode._native.kernels import MAX_SCREEN_DEPTH
 from gradcode._native.sparse import estimate_density
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray
@@ -40,6 +41,14 @@ def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
     if hidden_width >= WIDE_HIDDEN_WIDTH:
         mask_limit *= 1.4
     return DensityLimits(limit, limit, mask_limit if hidden_width >= MIN_MASKED_WIDTH else -inf)
+
+
+def get_screen_limit(sample_count: int, width: int, hidden_width: int) -> float:
+    """Return the largest fraction of active units at which screening the `up` product is faster."""
+    # Without VNNI, an int8 product takes half of the float32 product's time instead of a quarter.
+    has_vnni = get_instruction_set() == "avx512vnni"
+    is_large = sample_count >= 2 * MIN_SAMPLE_COUNT and hidden_width >= MIN_MASKED_WIDTH
+    return 0.17 if has_vnni and is_large and width <= MAX_SCREEN_DEPTH else -inf
 
 
 def select_sparse_kernels(hidden: FloatArray, precision: Precision) -> SparseKernels:

@@ -14,7 +14,7 @@ from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import WindowReader, Windows
 from gradcode.ingest.sources import create_export_config
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import BlobReader, FloatArray, GradientPart
+from gradcode.schema.task import BlobReader, FloatArray, GradientPart, WeightsCache
 from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.forecast_model import (
     NEWEST_VERSION,
@@ -48,7 +48,9 @@ class ForecastTask:
         self._manifest = read_manifest(spec.inputs, read_blob)
         self.features = self._manifest.architecture.features
         architecture, jump_limit = self._manifest.architecture, choose_jump_limit(spec)
-        self.network = Network(architecture, jump_limit, spec.rules.has_rounding_floor)
+        self.network = Network(
+            architecture, jump_limit, spec.rules.has_rounding_floor, spec.rules.fuses_input_layer
+        )
         self.dataset = join_dataset(
             Dataset(self._manifest.dataset, read_blob), self.features.covariate_join
         )
@@ -72,10 +74,10 @@ class ForecastTask:
         return self.network.compute_gradient(weights, batch, gradient, batch_size, precision)
 
     def compute_gradient_parts(
-        self, weights: FloatArray, batch: ForecastBatch
+        self, weights: FloatArray, batch: ForecastBatch, cache: WeightsCache | None = None
     ) -> tuple[list[GradientPart], float]:
         batch_size, precision = self._spec.batch_size, self._spec.precision
-        return self.network.compute_gradient_parts(weights, batch, batch_size, precision)
+        return self.network.compute_gradient_parts(weights, batch, batch_size, precision, cache)
 
     def get_cancelled_term_rms(self) -> float:
         return self.network.cancellation_meter.max_term_rms
