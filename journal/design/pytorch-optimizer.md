@@ -36,3 +36,19 @@ with coupled decay, for SGD with momentum and a step schedule, and for clipped N
 `examples/faults/bad_night.toml`, with two liars excluded and a leader killed. Plain PyTorch reached
 0.7033 on the same batches (one seed). Besides compression, the two differ in that each shard averages
 over its own tokens.
+
+## Cycled momentum, and an average of the weights
+
+`OneCycleLR` changes the momentum by default. It is recorded like the rate, as `1 - momentum`, so that the relative
+tolerance applies to the averaging window. Adam's bias correction uses the current beta, as PyTorch's does.
+
+| Where the average lives | Outcome |
+| --- | --- |
+| In the coordinators' optimizer state | Exact and without traffic, but it changes snapshots, the restore, owners' slices and the best weights. Not built. |
+| An average of stored versions at the export | Retention deletes them, and the gate would score other weights than the export has. |
+| **A state region of the flat weights** | Chosen. It is verified, saved and validated like a buffer. It doubles the vector. After 20 steps its error was 0.2% of its distance from the last weights. |
+
+A shard sees the weights before its step, so the stored average lags by one version; evaluation adds the last term.
+
+`torch.compile` would bypass the operator policy, so it returns its argument. `set_stance("force_eager")` does the same,
+but imports the compiler and keeps the `_orig_mod.` prefix in the export.

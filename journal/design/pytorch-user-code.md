@@ -67,3 +67,12 @@ standard samplers are translated and others are refused.
 
 A dictionary has no marked target. The model gets the keys that its `forward` names, and the loss
 gets the whole batch. A loss of `torch.nn` cannot take a dictionary, so it gets the one remaining key.
+
+## Exports for from_pretrained
+
+The export's `model.safetensors` already has the layout that transformers reads, so only the configuration is added.
+A peft model writes its adapter itself.
+
+Omitting a LoRA's frozen base by default would break the documented strict `load_state_dict`, and lose a base that the
+factory initializes at random. It is therefore declared by `model.omit_frozen_parameters`. A parameter is omitted only
+if it equals the factory's own value, which a warm start may have replaced, and its digest is stored.

@@ -29,6 +29,7 @@ COMPUTE_PATTERNS = [
     "tests/pytorch/test_named_covariates.py",
     "tests/pytorch/test_numerics.py",
     "tests/pytorch/test_operators.py",
+    "tests/pytorch/test_pretrained_export.py",
 ]
 
 

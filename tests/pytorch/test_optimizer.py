@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 import torch
 from safetensors.torch import load_file
-from torch_jobs import draw_indices, prepare_job, train_job
+from torch_jobs import draw_indices, load_task, prepare_job, train_job
 
 from gradcode.errors import InputError
+from gradcode.training import chain
+from gradcode.training.numerics import Numerics
 
 SOURCE = """
 import torch
@@ -46,6 +48,8 @@ def prepare_optimizer(directory, optimizer, scheduler=None, **training):
         ("Adam(every, 0.02, eps=0.1, weight_decay=0.5)", None, None),
         ("SGD(every, 0.01, momentum=0.9, weight_decay=0.3)", "StepLR(optimizer, 10, 0.3)", None),
         ("SGD(last, 0.1, momentum=0.5, nesterov=True)", None, 0.2),
+        ("SGD(every, 0.01)", "OneCycleLR(optimizer, 0.02, 30, base_momentum=0.1)", None),
+        ("AdamW(every)", "OneCycleLR(optimizer, 0.03, 30)", None),
     ],
 )  # fmt: skip
 def test_weights_follow_plain_pytorch(tmp_path, optimizer, scheduler, max_norm):
@@ -109,7 +113,6 @@ def test_inputs_do_not_depend_on_the_step_count(tmp_path):
         ("SGD(every); optimizer.register_step_post_hook(print)", None, {}, "step hook"),
         ("Adam(every); model(inputs).sum().backward(); optimizer.step()", None, {}, "has state"),
         ("Adam(every)", "ReduceLROnPlateau(optimizer)", {}, "scheduler ReduceLROnPlateau"),
-        ("Adam(every)", "OneCycleLR(optimizer, 0.1, 30)", {}, "cycle_momentum=False"),
         ("Adam(every)", "LambdaLR(optimizer, lambda i: 9 - i)", {}, "fails at step 11"),
         ("Adam(every)", "StepLR(SGD(every), 5)", {}, "another optimizer"),
         ("Adam(every)", None, {"learning_rate": 0.5}, r"training\.learning_rate has no effect"),
@@ -118,3 +121,39 @@ def test_inputs_do_not_depend_on_the_step_count(tmp_path):
 def test_unsupported_option_is_refused_by_name(tmp_path, optimizer, scheduler, settings, reason):
     with pytest.raises(InputError, match=reason):
         prepare_optimizer(tmp_path, optimizer, scheduler, **settings)
+
+
+def test_export_has_the_moving_average_of_the_weights(tmp_path):
+    (file := tmp_path / "model.py").write_text(
+        SOURCE.format(optimizer="SGD(every, 0.02)", scheduler=None)
+    )
+    model = {"factory": f"{file}:create", "weight_average_decay": 0.9}
+    spec = prepare_job(tmp_path, "create", model=model, training={"batch_size": 128})
+    task, numerics = load_task(spec), Numerics(spec)
+    checkpoint = chain.create_checkpoint(numerics, task)
+    module = runpy.run_path(file)["create"]().model
+    count = sum(parameter.numel() for parameter in module.parameters())
+    expected = checkpoint.state.weights[:count].copy()
+    for _ in range(20):
+        payload = chain.compute_step(numerics, task, checkpoint).payload
+        checkpoint = chain.advance_checkpoint(numerics, checkpoint, payload)
+        expected = 0.9 * expected + 0.1 * checkpoint.state.weights[:count]
+    task.export(checkpoint.state.weights, tmp_path / "export")
+    module.load_state_dict(load_file(tmp_path / "export" / "model.safetensors"))
+    actual = torch.nn.utils.parameters_to_vector(module.parameters()).detach().numpy()
+    lag = np.linalg.norm(checkpoint.state.weights[:count] - expected)
+    assert np.linalg.norm(actual - expected) < 0.02 * lag
+
+
+@pytest.mark.parametrize(
+    "statement", ["model = torch.compile(model)", "model.compile(mode='default')"]
+)
+def test_compiled_model_has_the_weights_of_the_eager_one(tmp_path, statement):
+    source, results = SOURCE.format(optimizer=None, scheduler=None), []
+    for text in (source, source.replace("    inputs =", f"    {statement}\n    inputs =")):
+        (file := tmp_path / "model.py").write_text(text)
+        train_job(prepare_job(tmp_path, "create", file=file, training={"steps": 2}), tmp_path / "m")
+        tensors = load_file(tmp_path / "m" / "model.safetensors")
+        results.append({name: tensor.tolist() for name, tensor in tensors.items()})
+    assert results[0] == results[1]
+    assert torch.compile.__module__ == "torch"

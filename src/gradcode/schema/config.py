@@ -35,6 +35,12 @@ class ModelConfig(Section, frozen=True):
     files: tuple[str, ...] = ()
     # None selects the whole batch's loss, and "shard_mean" the mean of the shards' own losses.
     loss_reduction: Literal["shard_mean"] | None = None
+    # Validate and export an exponential moving average of a PyTorch model's parameters. It is off
+    # because it doubles the traffic of a step (journal/design/pytorch-optimizer.md).
+    weight_average_decay: DecayFactor | None = None
+    # Omit from the export the frozen parameters that the factory creates, such as a LoRA's base.
+    # It is off because a strict load_state_dict needs them (journal/design/pytorch-user-code.md).
+    omit_frozen_parameters: bool = False
 
 
 class TrainingConfig(Section, frozen=True):

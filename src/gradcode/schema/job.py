@@ -42,6 +42,8 @@ class OptimizerSettings(Struct, frozen=True, omit_defaults=True):
     epsilon: float | None = None
     momentum: float | None = None  # Of SGD, without dampening.
     is_nesterov: bool = False
+    # Like rate_schedule, with values of 1 - momentum, or of 1 - betas[0]. It replaces that setting.
+    momentum_schedule: tuple[tuple[int, float], ...] = ()
 
 
 class Region(Struct, frozen=True, omit_defaults=True):

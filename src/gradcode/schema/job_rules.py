@@ -60,6 +60,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     calls_train_overrides: bool = True
     tracks_tied_tensors: bool = True
     mixes_series_for_batch_norm: bool = True
+    disables_torch_compile: bool = True
 
     # Storage.
     has_current_table_reader: bool = True  # An unchanged table gives the job's dataset again.
@@ -73,6 +74,7 @@ _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
     checks_series=False,
     fuses_input_layer=False,
+    disables_torch_compile=False,
     has_current_table_reader=False,
     joins_covariates=False,
     hides_sparse_covariates=True,

@@ -6,6 +6,7 @@ from math import inf, pi, sqrt
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.compression.layout import Layout
@@ -101,6 +102,10 @@ def compute_region_step(
     else:
         rate = compute_learning_rate(config, version)
     rate *= settings.rate_factor
+    if settings.momentum_schedule:
+        momentum = 1 - _interpolate_schedule(settings.momentum_schedule, version)
+        betas = settings.betas and (momentum, settings.betas[1])
+        settings = replace(settings, momentum=momentum, betas=betas)
     weight_decay = spec.weight_decay if settings.weight_decay is None else settings.weight_decay
     step = SegmentStep(
         is_nesterov=settings.is_nesterov,

@@ -1,7 +1,7 @@
 """The export of a PyTorch model: its state dict, its factory and what it knows of the history."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +20,9 @@ from gradcode.stores.blobs import find_file, read_file, write_file
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.forecaster.features import FeatureSpec
 from gradcode.tasks.pytorch.interface import SeriesEmbedding
-from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, copy_tensors
+from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, copy_tensors
+from gradcode.tasks.pytorch.numerics import compute_tensor_digest
+from gradcode.tasks.pytorch.pretrained import list_pretrained_files
 from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import (
     decode_extra_state,
@@ -56,6 +58,7 @@ class ExportDescription(Struct, frozen=True):
     seed: int = 0  # Of the job.
     file_digests: dict[str, str] = {}  # Of the files that hold tensors, by name.
     probe_forecast: tuple[float, ...] = ()  # Only if a secret of arguments is redacted.
+    omitted_digests: dict[str, str] = {}  # Of the frozen parameters that the factory supplies.
 
 
 class Export(Struct, frozen=True):
@@ -85,6 +88,16 @@ def check_file_names(factory: Factory) -> None:
             )
 
 
+def list_frozen_digests(module: torch.nn.Module, trained: Tensors) -> dict[str, str]:
+    """Return a digest of each parameter of the state dict that is not in trained."""
+    trained_ids = set(map(id, trained.values()))
+    return {
+        name: compute_tensor_digest(item)
+        for name, item in module.state_dict(keep_vars=True).items()
+        if isinstance(item, torch.nn.Parameter) and id(item) not in trained_ids
+    }
+
+
 def write_export(
     directory: Path,
     module: torch.nn.Module,
@@ -95,7 +108,9 @@ def write_export(
     seed: int = 0,
     initial_buffers: dict[str, torch.Tensor] | None = None,
     probe_forecast: Sequence[float] = (),
+    factory_digests: Mapping[str, str] = {},
 ) -> None:
+    """factory_digests has the tensors to omit if they are unchanged; see list_frozen_digests."""
     metadata, state = {"format": "pt", "format_version": str(FORMAT_VERSION)}, module.state_dict()
     files = {}
     tensors = {key: value for key, value in state.items() if isinstance(value, torch.Tensor)}
@@ -108,6 +123,12 @@ def write_export(
         files[BUFFERS_FILE] = safetensors.torch.save(buffers, metadata)
     if history and len(encoded_history := msgspec.json.encode(history)) <= MAX_HISTORY_BYTES:
         metadata[HISTORY_KEY] = encoded_history.decode()
+    omitted_digests = {
+        name: digest
+        for name, digest in factory_digests.items()
+        if compute_tensor_digest(tensors[name]) == digest
+    }
+    tensors = {name: item for name, item in tensors.items() if name not in omitted_digests}
     files[WEIGHTS_FILE] = safetensors.torch.save(copy_tensors(tensors), metadata)
     description = ExportDescription(
         FORMAT_VERSION,
@@ -120,7 +141,12 @@ def write_export(
         seed,
         {name: compute_digest(data) for name, data in files.items()},
         tuple(probe_forecast),
+        omitted_digests,
     )
+    pretrained_files = list_pretrained_files(module)
+    for name in pretrained_files.keys() & factory.list_files():
+        logger.warning("The export has the shipped file %s in place of the model's own.", name)
+    files |= pretrained_files
     files |= factory.list_files() | {TORCH_DESCRIPTION_FILE: msgspec.json.encode(description)}
     for name, data in files.items():
         write_file(str(directory), name, data)
@@ -188,6 +214,14 @@ def load_export(
             "the safetensors file has no series ids, so its embedding rows cannot be matched; "
             "set model.warm_start to the directory of its export"
         )
+    state = module.state_dict()
+    for name, digest in export.description.omitted_digests.items() if export.description else ():
+        if name not in state or compute_tensor_digest(state[name]) != digest:
+            raise InputError(
+                f"{export.directory} omits the frozen parameter {name}, and the factory creates "
+                "another value; use the base model and the seed of the exported job"
+            )
+        tensors[name] = state[name]
     _match_series_rows(module, tensors, export, series_ids)
     try:
         module.load_state_dict(tensors)

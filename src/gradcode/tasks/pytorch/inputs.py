@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_object_digest
@@ -155,19 +154,21 @@ def _detect_changing_buffers(
 
 
 def _run_first_trial(
-    model: FlatModel, groups: ParameterGroups | None, tensors: Tensors, policy: OperatorPolicy
+    model: FlatModel,
+    groups: ParameterGroups | None,
+    tensors: Tensors,
+    policy: OperatorPolicy,
+    average_decay: float | None,
 ) -> tuple[ModelLayout, tuple[Region, ...], FloatArray, TrialDigests]:
     """Return the layout, the regions, the flat weights, and digests."""
     source = open_batch_sources(model.training)[0]
     metrics = list_empty_metrics(model.list_modules())
     layout, initialized_values = plan_layout(model, source, tensors, groups is not None, policy)
     regions = model.plan_regions(groups)
-    layout, parameter_weights = (
-        replace(layout, parameters=model.list_shapes()),
-        model.read_weights(),
-    )
+    layout = replace(layout, parameters=model.list_shapes(), weight_average_decay=average_decay)
+    parameter_weights = model.read_weights()
     runner = StatefulPassRunner(model, tensors.copy, layout)
-    weights = np.concatenate([parameter_weights, runner.read_initial_state(initialized_values)])
+    weights = runner.create_weights(parameter_weights, initialized_values)
     regions += runner.list_state_regions()
     has_reporting_state = bool(layout.logging_lists) or any(x.update_called for x in metrics)
     digests = compute_first_digests(runner, source, weights, policy, has_reporting_state)
@@ -280,7 +281,7 @@ def prepare_torch_inputs(
             dataset_digest = compute_dataset_digest(batch_source.dataset)
             policy.overrides = COUNT_OVERRIDES
             layout, regions, weights, trial_digest = _run_first_trial(
-                model, groups, tensors, policy
+                model, groups, tensors, policy, config.model.weight_average_decay
             )
     samples = SampleDigests(sample_count, None, None)
     if layout is not None:

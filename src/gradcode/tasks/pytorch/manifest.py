@@ -40,6 +40,8 @@ class ModelLayout(Struct, frozen=True):
     carries_modes: bool = False  # A pass starts with the modules' modes after the previous step.
     # The lists that passes only append to, by the names of the module and of the attribute.
     logging_lists: tuple[tuple[str, str], ...] = ()
+    # If set, the moving average of the parameters' earlier versions follows the parameters.
+    weight_average_decay: float | None = None
 
 
 class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):

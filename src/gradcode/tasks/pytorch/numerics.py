@@ -291,6 +291,21 @@ def seed_generators(seed: int) -> Iterator[None]:
         yield
 
 
+def _return_uncompiled(model: Any = None, **_: Any) -> Any:
+    return _return_uncompiled if model is None else model
+
+
+@contextmanager
+def _disable_compilation(is_disabled: bool) -> Iterator[None]:
+    """Generated kernels bypass the policy. Unlike set_stance, this does not import the compiler."""
+    original = torch.compile
+    torch.compile = _return_uncompiled if is_disabled else original  # type: ignore[assignment]
+    try:
+        yield
+    finally:
+        torch.compile = original
+
+
 @contextmanager
 def compute_reproducibly(seed: int, policy: OperatorPolicy) -> Iterator[None]:
     """Make the results of PyTorch operators a function of their inputs and of seed only."""
@@ -302,6 +317,7 @@ def compute_reproducibly(seed: int, policy: OperatorPolicy) -> Iterator[None]:
         sdpa_kernel(SDPBackend.MATH),
         # TorchScript's optimizer replaces a function's operators after its first calls.
         torch.jit.optimized_execution(policy.rules.optimizes_torchscript),
+        _disable_compilation(policy.rules.disables_torch_compile),
         intercept_operators(policy),
     ):
         if policy.rules.controls_dataset_code:

@@ -94,35 +94,42 @@ def _read_settings(group: dict[str, Any]) -> OptimizerSettings:
     return replace(settings, algorithm="sgd", momentum=momentum, is_nesterov=group["nesterov"])
 
 
-def _record_rates(
+def _get_momentum(group: dict[str, Any]) -> float:
+    return float(group["betas"][0] if "betas" in group else group["momentum"])
+
+
+def _list_constants(group: dict[str, Any]) -> list[Any]:
+    return [group.get(key) for key in ("weight_decay", "eps", "nesterov")] + [
+        *group.get("betas", ())[1:]
+    ]
+
+
+def _record_schedules(
     optimizer: optim.Optimizer, schedulers: Schedulers, steps: int
-) -> list[list[float]]:
-    """Return the rates of each group from the first step."""
+) -> list[list[tuple[float, float]]]:
+    """Return the rate and the momentum of each group, from the first step."""
     groups = optimizer.param_groups
-    rates: list[list[float]] = [[] for _ in groups]
-    initial_settings = [_read_settings(group) for group in groups]
+    schedules: list[list[tuple[float, float]]] = [[] for _ in groups]
+    constants = [_list_constants(group) for group in groups]
     for index in range(max(steps, MIN_SCHEDULE_LENGTH) if schedulers else 1):
         try:
             for scheduler, period in schedulers:
                 if index and index % period == 0:
                     scheduler.step()
-            values = [float(group["lr"]) for group in groups]
-            if not all(0 <= value < inf for value in values):
-                raise ValueError(f"the rates are {values}")
+            values = [(float(group["lr"]), _get_momentum(group)) for group in groups]
+            if not all(0 <= rate < inf and 0 <= momentum < 1 for rate, momentum in values):
+                raise ValueError(f"the rates and momenta are {values}")
         except Exception as error:
             if index >= steps:
                 break
             raise InputError(
                 f"the scheduler fails at step {index + 1} of training.steps = {steps}: {error}"
             ) from error
-        if [_read_settings(group) for group in groups] != initial_settings:
-            raise InputError(
-                f"the scheduler {type(scheduler).__name__} changes more than the rate, which is "
-                "not supported; for OneCycleLR and CyclicLR, pass cycle_momentum=False"
-            )
-        for group_rates, value in zip(rates, values, strict=True):
-            group_rates.append(value)
-    return rates
+        if [_list_constants(group) for group in groups] != constants:
+            raise InputError("a scheduler may change only the rate, the momentum and betas[0]")
+        for schedule, value in zip(schedules, values, strict=True):
+            schedule.append(value)
+    return schedules
 
 
 def _fit_schedule(factors: list[float], steps: int) -> tuple[tuple[int, float], ...]:
@@ -153,14 +160,17 @@ def translate_optimizer(
         return None
     _check_optimizer(optimizer, config)
     with warnings.catch_warnings(action="ignore"):  # optimizer.step() is never called.
-        rates = _record_rates(optimizer, schedulers, config.steps)
+        schedules = _record_schedules(optimizer, schedulers, config.steps)
     groups = []
-    for group, group_rates in zip(optimizer.param_groups, rates, strict=True):
+    for group, schedule in zip(optimizer.param_groups, schedules, strict=True):
         base_rate = float(group.get("initial_lr", group["lr"])) or 1.0
         settings = replace(
             _read_settings(group),
             rate_factor=base_rate / config.learning_rate,
-            rate_schedule=_fit_schedule([rate / base_rate for rate in group_rates], config.steps),
+            rate_schedule=_fit_schedule([rate / base_rate for rate, _ in schedule], config.steps),
         )
+        if len({momentum for _, momentum in schedule}) > 1:
+            complements = [1 - momentum for _, momentum in schedule]
+            settings = replace(settings, momentum_schedule=_fit_schedule(complements, config.steps))
         groups.append((settings, group["params"]))
     return groups

@@ -153,7 +153,9 @@ class StatefulPassRunner(PassRunner):
         self, model: FlatModel, read_tensors: Callable[[], Tensors], layout: ModelLayout
     ) -> None:
         self.model, self._read_tensors, self._layout = model, read_tensors, layout
-        self._offset = sum(parameter.numel() for parameter in model.parameters.values())
+        parameter_count = sum(parameter.numel() for parameter in model.parameters.values())
+        self._offset = parameter_count * (2 if layout.weight_average_decay else 1)
+        self._weight_average = slice(parameter_count, self._offset)
         tensors = read_tensors()
         for name, tensor in (model.list_frozen_parameters() | model.list_buffers()).items():
             if name in model.tied_names:
@@ -187,7 +189,10 @@ class StatefulPassRunner(PassRunner):
 
     def list_state_regions(self) -> tuple[Region, ...]:
         averages = list(self._list_averages(list_state(self.model)).items())
-        index, regions = len(averages) - self._layout.sporadic_count, []
+        index = len(averages) - self._layout.sporadic_count
+        size = self._weight_average.stop - self._weight_average.start
+        shapes = list_matrix_shapes(self.model.parameters)
+        regions = [Region("weight average", size, shapes=shapes, kind="state")]
         for name, items in [("state", averages[:index]), ("sporadic state", averages[index:])]:
             size = sum(tensor.numel() for _, tensor in items)
             regions.append(Region(name, size, shapes=list_matrix_shapes(dict(items)), kind="state"))
@@ -195,12 +200,18 @@ class StatefulPassRunner(PassRunner):
         regions.append(Region("step count", int(bool(self._layout.counters)), kind="state"))
         return tuple(region for region in regions if region.size)
 
-    def read_initial_state(self, initialized_values: Tensors) -> FloatArray:
-        """Return the end of the flat weights. No pass may have run."""
+    def create_weights(self, parameters: FloatArray, initialized_values: Tensors) -> FloatArray:
+        """Return the initial flat weights. No pass may have run."""
+        copies = [parameters] * (self._offset // len(parameters))
         averages = self._list_averages(list_state(self.model) | initialized_values).values()
         arrays = [tensor.detach().float().numpy().reshape(-1) for tensor in averages]
         zero_count = self._modes.stop - self._modes.start + bool(self._layout.counters)
-        return np.concatenate([*arrays, np.zeros(zero_count, np.float32)])
+        return np.concatenate([*copies, *arrays, np.zeros(zero_count, np.float32)])
+
+    def _compute_average_change(self, weights: FloatArray) -> FloatArray:
+        """Return what the moving average loses when it includes the parameters of weights."""
+        difference = weights[self._weight_average] - weights[: self._weight_average.start]
+        return difference * np.float32(1 - (self._layout.weight_average_decay or 0))
 
     def _restore_requires_grad(self) -> list[str]:
         """Undo each change to the flag, and describe those that the trial did not see."""
@@ -229,7 +240,11 @@ class StatefulPassRunner(PassRunner):
     def load_state(self, weights: FloatArray, step_count: int | None = None) -> Iterator[None]:
         is_training = step_count is not None
         with seed_generators(0):
-            self.model.load_weights(weights, is_training)
+            if self._layout.weight_average_decay and not is_training:
+                average = weights[self._weight_average] - self._compute_average_change(weights)
+                self.model.load_weights(average, is_training)
+            else:
+                self.model.load_weights(weights, is_training)
             if is_training and self._layout.carries_modes:
                 self.model.load_mode_changes(weights[self._modes] > CHANGED_MODE_VALUE / 2)
             state, offset = list_state(self.model), self._offset
@@ -280,6 +295,9 @@ class StatefulPassRunner(PassRunner):
         for name in self._layout.masks:
             if not torch.equal(state[name], state[name].round()):
                 raise InputError(f"{name} has a fraction, but held only integers in the trial")
+        if self._layout.weight_average_decay:
+            change = self._compute_average_change(weights)
+            gradient[self._weight_average] = change / np.float32(shard_count)
         old_values, changes = weights[self._offset :], gradient[self._offset :]
         for tensor, view in split_vector(self._list_averages(state), changes):
             view[...] = tensor.detach().float().numpy()

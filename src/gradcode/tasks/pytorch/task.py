@@ -34,7 +34,7 @@ from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
 from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
-from gradcode.tasks.pytorch.export import HistoryDescription, write_export
+from gradcode.tasks.pytorch.export import HistoryDescription, list_frozen_digests, write_export
 from gradcode.tasks.pytorch.forecasts import (
     compute_probe_forecast,
     evaluate_batch,
@@ -123,6 +123,7 @@ class TorchTask:
         )
         self._source, self._validation_source = open_batch_sources(self._training)
         self._model = FlatModel(self._training, spec.revision)
+        self._factory_digests: dict[str, str] = {}
         self._runner = self._create_runner()
         self._sample_count = self._source.count_samples()
         # A layer would otherwise normalize away whatever the series of one shard have in common.
@@ -149,6 +150,8 @@ class TorchTask:
                 return PassRunner(model, read_tensors)
         else:
             model.select_parameters(list(manifest.layout.parameters))
+            if self._spec.config.model.omit_frozen_parameters:  # Before the runner replaces them.
+                self._factory_digests = list_frozen_digests(model.module, model.parameters)
             model.discard_reporting_state(manifest.layout.logging_lists)
             if model.list_shapes() == manifest.layout.parameters:
                 return StatefulPassRunner(model, read_tensors, manifest.layout)
@@ -338,6 +341,7 @@ class TorchTask:
                 spec.config.seed,
                 buffers,
                 probe_forecast,
+                self._factory_digests,
             )
 
     def _list_loss_state(self) -> Tensors:
