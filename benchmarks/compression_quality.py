@@ -92,7 +92,10 @@ def create_job(arguments, directory):
         "data": {"path": arguments.data},
         "model": {"parameters": arguments.parameters},
         "training": arguments.training,
-        "coding": {"shards_per_group": arguments.shards_per_group},
+        "coding": {
+            "shards": arguments.groups * arguments.shards_per_group,
+            "shards_per_group": arguments.shards_per_group,
+        },
         "compression": {
             "prime": arguments.prime or None,
             "reference": arguments.reference,
@@ -112,7 +115,7 @@ def parse_arguments():
     parser.add_argument("--prime", type=int, default=251)
     parser.add_argument("--update-bits", type=int, choices=[2, 4])
     parser.add_argument("--groups", type=int, default=1)
-    parser.add_argument("--shards-per-group", type=int)
+    parser.add_argument("--shards-per-group", type=int, default=4)
     parser.add_argument("--parameters", type=int, default=2_000_000)
     parser.add_argument("--reference", choices=["none", "diana"], default="none")
     parser.add_argument("--training", type=json.loads, default={}, help="[training] keys as JSON")

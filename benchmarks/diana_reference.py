@@ -45,7 +45,7 @@ def measure_distance(optimizer, sampling_noise, prime, reference, step_count):
     settings = {
         "model": {"precision": "float32"},
         "training": {"optimizer": optimizer, "learning_rate": learning_rate},
-        "coding": {"shards_per_group": 4},
+        "coding": {"shards": 16},
         "compression": {"prime": prime, "reference": reference, "bit_budget": 16},
     }
     inputs = JobInputs("", (Region("dense", PARAMETER_COUNT),), "")

@@ -43,6 +43,7 @@ def main() -> None:
         run, samples, started_at = RunDirectory(Path(directory) / "run"), [], time.time()
         arguments = [f"--workers={options.workers}", f"--steps={options.steps}"]
         arguments += ["--set=training.batch_size=2048"]  # The default grows with the fleet.
+        arguments += [f"--set=coding.shards={2 * max(options.workers // 8, 1)}"]
         arguments += [f"--set={setting}" for setting in options.set]
         with ThreadPoolExecutor() as executor:
             training = executor.submit(

@@ -61,7 +61,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=15)
     arguments = parser.parse_args()
     set_thread_count(arguments.threads)
-    settings = [f"model.parameters={arguments.parameters}", "coding.shards_per_group=2"]
+    settings = [f"model.parameters={arguments.parameters}", "coding.shards=2"]
     config = load_job_config(None, settings)
     with tempfile.TemporaryDirectory() as directory:
         spec = create_job_spec("shard", config, prepare_inputs(config, Path(directory)), 16)

@@ -21,7 +21,7 @@ def measure_job(job_file, settings, sample_count, directory):
     settings = [
         *settings,
         f"training.batch_size={SHARD_COUNT * sample_count}",
-        f"coding.shards_per_group={SHARD_COUNT}",
+        f"coding.shards={SHARD_COUNT}",
     ]
     config = load_job_config(job_file, settings)
     spec = create_job_spec("benchmark", config, prepare_inputs(config, directory), 16)

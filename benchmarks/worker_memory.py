@@ -43,7 +43,7 @@ def main() -> None:
         f"training.steps={options.steps + 10}",  # The nodes are measured while the job runs.
         f"training.batch_size={shard_count * SAMPLES_PER_SHARD}",
         f"coding.group_size={options.workers}",
-        f"coding.shards_per_group={shard_count}",
+        f"coding.shards={shard_count}",
         "coding.trusted_audits=false",
     ]
     config = load_job_config(None, [*settings, *options.set])

@@ -188,14 +188,14 @@ def test_wait_for_an_earlier_job_reports_its_events(client, prepare_job, call_ma
     assert "the job is finished" in (tmp_path / "report.html").read_text()
 
 
-def test_resume_needs_no_connected_worker(client, prepare_job, monkeypatch):
+def test_submission_needs_no_connected_worker(client, prepare_job, monkeypatch):
     job = client.submit(prepare_job(ENDLESS))
     client.stop()
     monkeypatch.setattr("gradcode.client.submission.READY_STATES", ())
     resumed = prepare_remote_job(client, job.spec.config, None, resume=True)
     assert resumed.expected_worker_count == job.expected_worker_count
-    with pytest.raises(InputError, match="no worker is connected"):
-        prepare_remote_job(client, job.spec.config, None)
+    new = prepare_remote_job(client, job.spec.config, None).spec
+    assert (new.shard_count, new.code) == (job.spec.shard_count, job.spec.code)
 
 
 def test_verification_compares_the_inputs_and_resumes_nothing(

@@ -5,12 +5,12 @@ from pathlib import Path
 
 import pytest
 from cluster.cluster_fixtures import RunningJob
+from fleet_specs import create_fitted_spec
 from msgspec.structs import replace
 
 from gradcode.ingest.synthetic import generate_history, write_history
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
-from gradcode.schema.job import create_job_spec
 from gradcode.storage.run_directory import RunDirectory
 from gradcode.tasks.registry import prepare_inputs
 from gradcode.testing import local_job
@@ -45,7 +45,7 @@ def start_job(tmp_path, history_file, monkeypatch):
         with RunDirectory(directory).hold_lock():  # Only a run may already hold inputs.
             inputs = prepare_inputs(config, directory / "inputs")
         config = replace(config, model=replace(config.model, arguments=arguments or {}))
-        spec = create_job_spec("job", config, inputs, workers)
+        spec = create_fitted_spec("job", config, inputs, workers)
         fault_file = parse_faults({"seed": 1, "faults": faults})
         if arguments:
             options.setdefault("preload_modules", []).append("cluster.preload_irregular_task")

@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import psutil
+from fleet_specs import create_fitted_spec
 from history.power_loss import PowerLoss
 
 from gradcode.client import ClusterUnavailable
@@ -16,7 +17,6 @@ from gradcode.ingest.synthetic import generate_history, write_history
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.pki.credentials import read_cluster_config
-from gradcode.schema.job import create_job_spec
 from gradcode.storage.mark import DEFAULT_MARK_DIRECTORY, MarkFile
 from gradcode.storage.run_directory import COORDINATOR_NAMES
 from gradcode.tasks.registry import prepare_inputs
@@ -46,7 +46,7 @@ class Stall(Exception):
 def create_spec(directory, worker_count, settings=()):
     write_history(directory / "table.parquet", generate_history(40, 200, 0))
     config = load_job_config(None, [*SETTINGS, f"data.path={directory}/table.parquet", *settings])
-    return create_job_spec(
+    return create_fitted_spec(
         "job", config, prepare_inputs(config, directory / "inputs"), worker_count
     )
 

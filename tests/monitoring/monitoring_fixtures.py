@@ -49,7 +49,10 @@ def create_status(worker_count, saved_version, text="example", job_id="job-1"):
     states = {3: "excluded", 11: "slow", 40: "gone", 41: "syncing", 77: "probation"}
     nodes = []
     for index in range(worker_count):
-        group, state = index % spec.group_count, states.get(index % 97, "active")
+        group, state = (
+            index % spec.count_worker_groups(worker_count),
+            states.get(index % 97, "active"),
+        )
         site = f"{text}-site-{group % 3}"
         nodes.append(NodeStatus(f"{text}-{index}", "worker", site, state, group, text, 0.05))
     nodes.append(NodeStatus("relay-0", "relay", f"{text}-site-0", "active"))

@@ -64,6 +64,7 @@ class AuditedJob:
 def job(request, tmp_path):
     job_file = getattr(request, "param", None)
     settings = ["training.batch_size=64", *([] if job_file else ["model.parameters=20000"])]
+    settings.append("coding.shards=4")
     audited_job = AuditedJob(load_job_config(job_file, settings), tmp_path)
     yield audited_job
     audited_job.resources.stop_pool()

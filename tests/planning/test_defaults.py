@@ -24,7 +24,7 @@ def test_batch_grows_with_a_large_fleet(worker_count, expected):
     spec = create_spec(worker_count)
     assert spec.config.training.batch_size == expected
     assert spec.get_sample_count(spec.shard_count - 1) >= 128
-    assert list_setting_warnings(spec.config.training, spec.shard_count) == []
+    assert list_setting_warnings(spec.config.training, worker_count, 11 * spec.shard_count) == []
 
 
 def test_resumed_job_keeps_its_schedule_and_batch():
@@ -38,11 +38,11 @@ def test_resumed_job_keeps_its_schedule_and_batch():
 @pytest.mark.parametrize(
     ("worker_count", "overrides", "expected"),
     [
-        (480, ["training.batch_size=2048"], "each of 120 shards only 17 samples"),
+        (480, ["training.batch_size=2048"], "occupy at most 88 of 480 workers"),
         (16, ["training.steps=5000", "training.decay_steps=180"], "from step 200 of 5000"),
     ],
 )
 def test_wasteful_setting_is_kept_and_gets_a_warning(worker_count, overrides, expected):
     spec = create_spec(worker_count, *overrides)
-    [warning] = list_setting_warnings(spec.config.training, spec.shard_count)
+    [warning] = list_setting_warnings(spec.config.training, worker_count, 11 * spec.shard_count)
     assert expected in warning

@@ -250,6 +250,7 @@ def test_large_job_is_projected_to_end_within_six_hours(run_plan):
 
 def test_memory_of_1000_workers_covers_the_measured_relay_and_leader(run_plan):
     """journal/design/stand-in.md has the run."""
-    options = "--workers 1000 --relays 16 --set training.batch_size=2048 --json"
+    options = "--workers 1000 --relays 16 --set training.batch_size=2048 --set coding.shards=248"
+    options += " --json"
     resources = run_plan(options)["resources"]
     assert resources["relay_memory_bytes"] >= 326e6 and resources["leader_memory_bytes"] >= 687e6

@@ -153,6 +153,7 @@ def compute_validation_loss(training):
 def test_transformers_example_matches_plain_pytorch_on_a_bad_night(tmp_path):
     directory = EXAMPLES_DIRECTORY / "transformers_llama"
     options = ["--workers=8", "--faults", EXAMPLES_DIRECTORY / "faults" / "bad_night.toml"]
+    options.append("--set=coding.shards=2")
     result = run_gradcode("train", directory / "job.toml", "--output-dir", tmp_path, *options)
     assert result.returncode == 0, result.stderr
     assert len(json.loads((tmp_path / "summary.json").read_text())["excluded_workers"]) == 2

@@ -148,7 +148,8 @@ def create():
     dataset = TensorDataset(*[torch.arange(4.0)[:, None]] * 2)
     return nn.Linear(1, 1), nn.L1Loss(), DataLoader(dataset, sampler={sampler})
 """
-    task = load_task(prepare_source(tmp_path, source, training={"batch_size": 8000}))
+    sections = {"training": {"batch_size": 8000}, "coding": {"shards": 2}}
+    task = load_task(prepare_source(tmp_path, source, **sections))
     counts = Counter(task.load_batch(1, 0).values[1].flatten().tolist())
     fractions = {value: count / 4000 for value, count in counts.items()}
     assert fractions == pytest.approx(expected_fractions, abs=0.03)

@@ -128,9 +128,9 @@ class Schedule:
             and relay_bits * inputs.parameter_count / MIN_BUDGETED_PARAMETERS,
             prime=code.prime,
         )
-        config = JobConfig(
-            self.seed, training=training, coding=self.coding, compression=compression
-        )
+        group_size = self.coding.group_size or self.group_size
+        coding = msgspec.structs.replace(self.coding, group_size=group_size)
+        config = JobConfig(self.seed, training=training, coding=coding, compression=compression)
         return JobSpec(
             "job", config, inputs, code, self.group_count, self.shards_per_group, self.revision
         )

@@ -63,7 +63,7 @@ def add_commands(subparsers: Subparsers) -> None:
         "--workers",
         metavar="N",
         type=parse_positive_integer,
-        help="the fleet size that the shards are fixed for (default: the connected workers)",
+        help="the workers that the first step waits for briefly (default: the connected ones)",
     )
     parser.add_argument("--resume", action="store_true", help="continue a job up to --steps")
     parser.add_argument(

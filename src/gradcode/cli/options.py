@@ -174,10 +174,11 @@ def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
-def print_setting_warnings(spec: "JobSpec") -> None:
+def print_setting_warnings(spec: "JobSpec", worker_count: int) -> None:
     from gradcode.schema.defaults import list_setting_warnings
 
-    warnings = list_setting_warnings(spec.config.training, spec.shard_count)
+    copy_count = spec.shard_count * spec.config.coding.signer_count
+    warnings = list_setting_warnings(spec.config.training, worker_count, copy_count)
     if (precision := spec.config.model.precision) not in (None, "float32"):
         warnings.append(f"model.precision = {precision!r} is ignored; the job computes in float32")
     for text in warnings:

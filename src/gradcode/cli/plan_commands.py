@@ -108,7 +108,7 @@ def run_plan(arguments: argparse.Namespace) -> int:
     config, fleet = load_settings(arguments).config, _create_fleet(arguments)
     spec, costs = _create_spec(config, fleet, _load_costs(arguments.costs))
     plan = create_plan(spec, fleet, costs)
-    print_setting_warnings(spec)
+    print_setting_warnings(spec, fleet.worker_count)
     if (arguments.colluders or 0) > plan.max_colluders:
         print(
             f"{arguments.colluders} colluders can get a wrong step saved; to stop them, set "

@@ -52,7 +52,7 @@ def submit_job(args: argparse.Namespace) -> int:
         if args.resume:
             first_version += client.get_ledger(job.spec.job_id).saved_version
         print_coalition_size(config.coding)
-        print_setting_warnings(job.spec)
+        print_setting_warnings(job.spec, job.expected_worker_count)
         if args.resume:
             stack.enter_context(reporter)
         job = client.submit(job, name=args.name, queue=args.queue)

@@ -114,7 +114,7 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
                 file=sys.stderr,
             )
             print_coalition_size(config.coding)
-            print_setting_warnings(spec)
+            print_setting_warnings(spec, worker_count)
             earlier_events = client.get_status().events if ledger.job else []
             if ledger.job is not None:
                 stack.enter_context(reporter)
@@ -154,10 +154,11 @@ def _prepare_spec(
         inputs = _relocate_inputs(prepare_inputs(config, run.inputs), run)
         return create_job_spec(submission.create_job_id(), config, inputs, worker_count)
     stored = ledger.job.spec
-    if worker_count < stored.group_count * stored.min_group_size:
+    group_count = stored.count_worker_groups(worker_count)
+    if worker_count < group_count * stored.min_group_size:
         raise InputError(
             f"--workers {worker_count} is too few to resume job {stored.job_id}: each of its "
-            f"{stored.group_count} groups needs {stored.min_group_size} workers"
+            f"{group_count} groups needs {stored.min_group_size} workers"
         )
     spec = submission.prepare_resumed_spec(Client(run.path), stored, config, run.inputs)
     return replace(spec, inputs=_relocate_inputs(spec.inputs, run))

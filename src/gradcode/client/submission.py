@@ -27,7 +27,14 @@ from gradcode.jobs.export_archive import add_export_archive
 from gradcode.jobs.queue import check_direct_start
 from gradcode.redaction import MASK
 from gradcode.schema.config import CodingConfig, JobConfig
-from gradcode.schema.job import JobSpec, choose_code, create_job_spec, raise_signer_count
+from gradcode.schema.job import (
+    JobSpec,
+    choose_code,
+    count_least_workers,
+    create_job_spec,
+    get_worker_group_size,
+    raise_signer_count,
+)
 from gradcode.schema.job_rules import get_job_rules
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.stores.blobs import (
@@ -182,20 +189,19 @@ def prepare_remote_job(
 ) -> JobRecord:
     """Prepare and upload the inputs of config. With resume, continue job_id or the latest job."""
     deadline = resolve_deadline(config)
-    choose_code(config)
+    code = choose_code(config)
     provenance = read_warm_start_provenance(config)
     status = client.get_status()
     if not (resume or queue):  # The leader checks again, but only after the upload.
         check_direct_start(ControlState(status.job), "")
     stored = client.get_ledger(job_id).get_job().spec if resume else None
     latest = client.get_ledger().job if resume else None
-    worker_count = worker_count or sum(
-        node.role == "worker" and node.state in READY_STATES for node in status.nodes
-    )
-    if worker_count == 0 and resume:  # The job's shards are fixed, so it can wait for workers.
-        worker_count = client.get_ledger(job_id).get_job().expected_worker_count
-    if worker_count == 0:
-        raise InputError("no worker is connected; start the workers first or pass --workers")
+    if worker_count is None:
+        worker_count = sum(n.role == "worker" and n.state in READY_STATES for n in status.nodes)
+        if worker_count == 0 and resume:
+            worker_count = client.get_ledger(job_id).get_job().expected_worker_count
+        elif worker_count < count_least_workers(config.coding, code) and not resume:
+            worker_count = get_worker_group_size(config.coding, code)  # The others come later.
     with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:
         if stored is None:
             prepare = partial(prepare_inputs, config, Path(work_directory))

@@ -62,7 +62,7 @@ def _estimate_bits(spec: JobSpec, work: Workload, costs: Costs) -> Bits:
 
 def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
     coding, training = spec.config.coding, spec.config.training
-    group_sizes = list_group_sizes(spec.group_count, fleet)
+    group_sizes = list_group_sizes(spec.count_worker_groups(fleet.worker_count), fleet)
     work = predict_workload(spec, fleet, costs)
     step_time = predict_step_time(spec, fleet, work, costs)
     return Plan(

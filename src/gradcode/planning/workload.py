@@ -39,7 +39,7 @@ def _count_relays(spec: JobSpec, fleet: Fleet) -> tuple[int, int]:
     config = spec.config
     if config.compression.reference != "none" or not (fleet.relay_count or fleet.has_hosted_relays):
         return 0, 0
-    set_count = min(fleet.site_count, spec.group_count)
+    set_count = min(fleet.site_count, spec.count_worker_groups(fleet.worker_count))
     if fleet.relay_count:
         return min(set_count, fleet.relay_count), max(1, fleet.relay_count // fleet.site_count)
     return set_count, min(
@@ -51,11 +51,12 @@ def _count_relays(spec: JobSpec, fleet: Fleet) -> tuple[int, int]:
 def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Workload:
     """The leader recomputes trusted_count shards, or all if the fleet lacks the signers."""
     coding, code, worker_count = spec.config.coding, spec.code, fleet.worker_count
-    group_size = worker_count // spec.group_count
+    group_count = spec.count_worker_groups(worker_count)
+    group_size = worker_count // group_count
     # Every worker computes its team's bundle, and the first of each team send it.
-    bundle_count = count_bundles(spec, group_size)
+    bundle_count = count_bundles(spec, ceil(spec.shard_count / group_count), group_size)
     copy_count = min(code.stripe_count + coding.spare_senders, group_size // bundle_count)
-    critical_count = worker_count * spec.shards_per_group / bundle_count
+    critical_count = worker_count * spec.shard_count / group_count / bundle_count
     audit_count = max(0, coding.signer_count - copy_count)
     if coding.signer_count > worker_count:
         audit_count, trusted_count = 0, spec.shard_count
@@ -63,14 +64,14 @@ def measure_workload(spec: JobSpec, fleet: Fleet, trusted_count: int = 0) -> Wor
     total_count = critical_count + (spec.shard_count - trusted_count) * remaining_per_shard
     set_count, set_size = _count_relays(spec, fleet)
     _, update_offsets = create_update_formats(spec, Layout(spec.inputs.regions))
-    lane_count = min(fleet.site_count, spec.group_count)
+    lane_count = min(fleet.site_count, spec.count_worker_groups(fleet.worker_count))
     return Workload(
         copy_count=copy_count,
         audit_count=audit_count,
         trusted_count=trusted_count,
         critical_per_worker=critical_count / worker_count,
         copies_per_worker=total_count / worker_count,
-        sender_count=spec.group_count * bundle_count * copy_count,
+        sender_count=group_count * bundle_count * copy_count,
         message_bytes=spec.inputs.parameter_count * code.symbol_bits / code.stripe_count / 8,
         update_bytes=update_offsets[-1],
         slice_count=count_slices(spec, [set_size or 1]),

@@ -283,6 +283,7 @@ class AttestationRequest(Message, frozen=True):
     step_id: bytes
     key: bytes
     group: int  # The worker's own.
+    group_count: int  # Of this attempt.
 
 
 class Attestation(Message, frozen=True):

@@ -92,6 +92,7 @@ class CodingConfig(Section, frozen=True):
     stripes: Annotated[int, Meta(ge=1, le=16)] | None = None
     copies: PositiveCount | None = None  # A lower limit of JobSpec.contributor_count.
     group_size: PositiveCount | None = None
+    shards: Annotated[int, Meta(ge=2, le=16_384, multiple_of=2)] | None = None
     shards_per_group: Annotated[int, Meta(ge=2, le=1024, multiple_of=2)] | None = None
     max_colluders: Count = 10
     trusted_audits: bool = True

@@ -16,8 +16,11 @@ from gradcode.schema.job_rules import JOB_REVISION, JobRules, get_float32_rules,
 DEFAULT_GROUP_SIZE = 16
 PRECISE_PRIME = 4093
 PRECISE_STRIPE_COUNTS = range(3, 9)
-TARGET_SHARD_SAMPLES = 512
-MAX_SHARD_FACTOR = 8
+# A job has a shard for each MIN_SHARD_SAMPLES of its batch (journal/design/elastic-groups.md).
+MIN_SHARD_SAMPLES, DEFAULT_SHARDS_PER_GROUP = 256, 4
+MAX_GROUP_COUNT, SITE_COUNT = 60, 3
+# Beyond MAX_GROUP_COUNT, a group has up to this multiple of the shards, of this many samples.
+MAX_SHARD_FACTOR, TARGET_SHARD_SAMPLES = 8, 512
 # Between the measured sizes: "merged" is faster at 200M parameters (journal/design/sum-routing.md).
 MIN_MERGED_PARAMETER_COUNT = 64_000_000
 # Bits per parameter that every budget reserves for framing, progress reports and fingerprints.
@@ -114,6 +117,8 @@ class JobSpec(Struct, frozen=True):
     config: JobConfig
     inputs: JobInputs
     code: CodeParameters
+    # The groups of the arithmetic: the scales and the value limit are set for the sum of one.
+    # The groups of workers are runtime state; see count_worker_groups.
     group_count: int
     shards_per_group: int
     revision: int = 1  # Selects the rules.
@@ -215,6 +220,29 @@ class JobSpec(Struct, frozen=True):
     def get_group_shards(self, group: int) -> range:
         return range(group * self.shards_per_group, (group + 1) * self.shards_per_group)
 
+    @property
+    def has_elastic_groups(self) -> bool:
+        """Whether the number of groups of workers follows the fleet. Else it is group_count."""
+        return self.rules.has_elastic_groups and self.config.compression.reference != "diana"
+
+    @property
+    def worker_group_size(self) -> int:
+        return get_worker_group_size(self.config.coding, self.code)
+
+    def count_worker_groups(self, worker_count: int) -> int:
+        if not self.has_elastic_groups:
+            return self.group_count
+        return min(max(worker_count // self.worker_group_size, 1), self.shard_count)
+
+    def get_served_shards(self, group: int, worker_group_count: int) -> range:
+        """Return the shards whose bundles and b + 1 signers come from one group of workers."""
+        count, shard_count = worker_group_count, self.shard_count
+        return range(shard_count * group // count, shard_count * (group + 1) // count)
+
+    def find_serving_group(self, shard: int, worker_group_count: int) -> int:
+        """The inverse of get_served_shards."""
+        return ((shard + 1) * worker_group_count - 1) // self.shard_count
+
     def get_sample_count(self, shard: int) -> int:
         """Return the number of samples that shard contributes to each global batch."""
         quotient, remainder = divmod(self.batch_size, self.shard_count)
@@ -305,7 +333,7 @@ def choose_code(config: JobConfig, padding_ratio: float = 1) -> CodeParameters:
     )
 
 
-def _count_least_workers(coding: CodingConfig, code: CodeParameters) -> int:
+def count_least_workers(coding: CodingConfig, code: CodeParameters) -> int:
     fault_count, missing_count = coding.max_stragglers + coding.max_liars, code.max_missing_senders
     return max(
         max(code.stripe_count - missing_count, coding.max_liars + 1) + fault_count,
@@ -333,28 +361,44 @@ def choose_job_code(config: JobConfig, worker_count: int, padding_ratio: float) 
         # The one liar then leaves too few senders only if all stragglers are missing too.
         if coding.max_liars == 1 and group_size == stripe_count + coding.max_stragglers:
             code = replace(code, max_missing_senders=1)
-        has_workers = _count_least_workers(coding, code) <= group_size
+        has_workers = count_least_workers(coding, code) <= group_size
         if has_workers and compute_required_bits(code, padding_ratio) <= compression.bit_budget:
             return code
     return choose_code(config, padding_ratio)
 
 
-def _count_least_shards(code: CodeParameters, groups: int, workers: int) -> int:
-    return 2 * max(1, round(workers / groups / (code.copy_count + 1) / 2 - 0.01))
+def get_worker_group_size(coding: CodingConfig, code: CodeParameters) -> int:
+    return coding.group_size or max(DEFAULT_GROUP_SIZE, code.holder_count)
 
 
-def choose_shard_count(config: JobConfig, code: CodeParameters, groups: int, workers: int) -> int:
-    """Return an even number of shards per group.
+def choose_shards(config: JobConfig, batch_size: int) -> tuple[int, int]:
+    """Return group_count and shards_per_group. Digests depend on them, so the fleet is no input.
 
-    Each shard costs time per parameter whatever its size, and every signer pays it. So there are
-    only enough for each worker to compute one, with one spare copy of each. A large batch has a
-    multiple of that, because smaller shards balance unequal workers.
+    Each shard costs time per parameter whatever its size, and every signer pays it. So shards are
+    only as small as leaves that cost a minor part, which lets the most workers share the batch.
     """
-    batch_size = config.training.batch_size or MIN_DEFAULT_BATCH_SIZE
-    least_count = _count_least_shards(code, groups, workers)
-    factor = round(batch_size / groups / least_count / TARGET_SHARD_SAMPLES)
-    shard_count = least_count * min(max(factor, 1), MAX_SHARD_FACTOR)
-    return 2 * max(1, min(shard_count // 2, batch_size // groups // 2))
+    coding = config.coding
+    size = coding.shards_per_group or DEFAULT_SHARDS_PER_GROUP
+    if coding.shards:
+        if coding.shards % size and coding.shards_per_group:
+            raise InputError(
+                f"coding.shards = {coding.shards} is not a multiple of "
+                f"coding.shards_per_group = {size}"
+            )
+        size = 2 if coding.shards % size else size
+        return coding.shards // size, size
+    group_count = min(max(batch_size // (size * MIN_SHARD_SAMPLES), 1), MAX_GROUP_COUNT)
+    if config.compression.reference == "diana":  # Each group needs workers of its own.
+        group_count = 1
+    elif group_count > 2 * SITE_COUNT:  # Equal sites then serve equal numbers of shards.
+        group_count -= group_count % SITE_COUNT
+    if coding.shards_per_group:
+        return group_count, size
+    # A sample of a PyTorch model may cost as much as a whole shard of the forecaster.
+    if batch_size < (size if config.model.factory else 3 * MIN_SHARD_SAMPLES):
+        return 1, 2
+    factor = round(batch_size / group_count / size / TARGET_SHARD_SAMPLES)
+    return group_count, size * min(max(factor, 1), MAX_SHARD_FACTOR)
 
 
 def resolve_precision(config: JobConfig, default: Precision) -> JobConfig:
@@ -365,10 +409,14 @@ def resolve_precision(config: JobConfig, default: Precision) -> JobConfig:
 def create_job_spec(
     job_id: str, config: JobConfig, inputs: JobInputs, worker_count: int
 ) -> JobSpec:
-    """Fix the shards, groups and code of a job for an expected fleet of worker_count."""
+    """Fix the shards and the code of a job.
+
+    worker_count, the expected fleet, selects the batch if config has none, and must suffice for
+    the code. It does not change the shards.
+    """
     coding, code = config.coding, choose_job_code(config, worker_count, inputs.padding_ratio)
-    least_workers = _count_least_workers(coding, code)
-    group_size = coding.group_size or max(DEFAULT_GROUP_SIZE, code.holder_count)
+    least_workers = count_least_workers(coding, code)
+    group_size = get_worker_group_size(coding, code)
     if min(worker_count, group_size) < least_workers:
         raise InputError(
             f"coding.max_stragglers = {coding.max_stragglers} and coding.max_liars = "
@@ -377,20 +425,21 @@ def create_job_spec(
         )
     if code.holder_count + code.terminal_stripe_count > code.repair_prime:
         raise InputError(f"compression.prime = {code.prime} is too small for coding.max_liars")
-    group_count = max(1, worker_count // group_size)
-    least_count = coding.shards_per_group or _count_least_shards(code, group_count, worker_count)
-    training = resolve_training_defaults(config.training, group_count * least_count)
+    training = resolve_training_defaults(config.training, worker_count)
     if any(region.optimizer.rate_schedule for region in inputs.regions):
         training = replace(training, decay_steps=None)  # The model has its own schedule.
     config = replace(config, training=training)
-    shards_per_group = coding.shards_per_group or choose_shard_count(
-        config, code, group_count, worker_count
-    )
+    group_count, shards_per_group = choose_shards(config, training.batch_size or 0)
     config = resolve_precision(config, "float32")
     spec = JobSpec(job_id, config, inputs, code, group_count, shards_per_group, JOB_REVISION)
     if spec.batch_size < spec.shard_count:
         raise InputError(
             f"training.batch_size = {config.training.batch_size} is below the job's "
             f"{spec.shard_count} shards"
+        )
+    if not spec.has_elastic_groups and worker_count < group_count * least_workers:
+        raise InputError(
+            f'compression.reference = "diana" needs {least_workers} workers for each of the '
+            f"{group_count} groups of coding.shards = {coding.shards}, but there are {worker_count}"
         )
     return spec

@@ -22,6 +22,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     allows_int16_products: bool = False  # Nothing bounds their rounding.
     selects_branches_in_float64: bool = True  # In the gradient that the error bound refers to.
     fuses_input_layer: bool = True  # Block 0 of a large shard takes inputs @ (input @ up).
+    has_elastic_groups: bool = True  # Otherwise each group of shards has workers of its own.
     refines_scales: bool = True
     raises_embedding_variances: bool = True
     has_rounding_floor: bool = True  # Scales stay above the float32 rounding of the gradient.
@@ -75,6 +76,7 @@ _RULES[4] = replace(  # Release 0.3.0.
     checks_series=False,
     fuses_input_layer=False,
     disables_torch_compile=False,
+    has_elastic_groups=False,
     has_current_table_reader=False,
     joins_covariates=False,
     hides_sparse_covariates=True,

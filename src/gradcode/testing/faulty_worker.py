@@ -73,7 +73,7 @@ class FaultyWorkerCore(SlowWorkerCore):
         tasks = []
         for step_id, step in self.steps.items():
             if (lie := self.find_lie(step)) and lie.strategy == "answer_first":
-                shards = self.job.spec.get_group_shards(group)
+                shards = self.job.spec.get_served_shards(group, self.group_count)
                 tasks += [Task(step_id, shard, True) for shard in shards]
                 for shard in shards if step not in self._claimed_steps else ():
                     super().send_frame(step, LEADER, Progress(step_id, shard, b""))

@@ -62,7 +62,8 @@ class SlowWorkerCore(WorkerCore):
         self.effects = effects
         self.draw = VictimDraw(faults, "worker", worker_names)
         self.group: int | None = None  # Inferred from the assigned shards.
-        if job.spec.group_count == 1:
+        self.group_count = job.spec.count_worker_groups(len(worker_names))
+        if self.group_count == 1:
             self.group = 0
             self.draw.set_groups(dict.fromkeys(worker_names, 0))
         self._step_faults: WeakKeyDictionary[WorkerStep, StepFaults] = WeakKeyDictionary()
@@ -84,14 +85,16 @@ class SlowWorkerCore(WorkerCore):
             self._stopped_by = None
         if isinstance(message, Assign):
             if self.group is None and message.tasks and not message.tasks[0].is_audit:
-                self.group = message.tasks[0].shard // self.job.spec.shards_per_group
+                self.group = self.job.spec.find_serving_group(
+                    message.tasks[0].shard, self.group_count
+                )
         elif step := self.steps.get(message.step_id):
             if isinstance(message, Encode):
                 order = (self.environment.get_time(), sum(map(len, message.routes.values())))
                 self.get_faults(step).orders[message.bundle] = order
                 self._enter_phase(step, "cut")
             elif isinstance(message, AttestationRequest):
-                self.group = message.group
+                self.group, self.group_count = message.group, message.group_count
                 self._enter_phase(step, "vouch")
             if self.get_faults(step).is_silent:
                 return

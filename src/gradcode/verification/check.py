@@ -40,7 +40,8 @@ class Check:
         """Record a valid signature, after the summaries that came with it."""
         signers = self._signers[shard].setdefault(digest, set())
         signers.add(name)
-        members = self._members_by_group[shard // self._spec.shards_per_group]
+        groups = self._members_by_group
+        members = groups[self._spec.find_serving_group(shard, len(groups))]
         if digest in self._summaries and is_shard_verified(
             self._spec.config.coding, signers, members
         ):

@@ -46,7 +46,8 @@ class ColludingWorker(WorkerCore):
         step = self.steps.get(message.step_id) if isinstance(message, AttestationRequest) else None
         if step and step.parent_id in self.coalition.simulation.weights:
             plot = self._get_plot(step)  # The leader counts signatures that it has not asked for.
-            for shard in (*self.job.spec.get_group_shards(message.group), plot.shard):
+            own_shards = self.job.spec.get_served_shards(message.group, message.group_count)
+            for shard in (*own_shards, plot.shard):
                 if isinstance(result := self._claim_shard(plot, shard), ShardResult):
                     step.results[shard] = result
                     step.reported.add(shard)

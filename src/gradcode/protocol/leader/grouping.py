@@ -5,6 +5,7 @@ from collections.abc import Sequence, Set
 
 from gradcode.common.hashing import derive_seed
 from gradcode.protocol.leader.fleet import Member, find_majority_site
+from gradcode.schema.job import JobSpec
 
 # A group is refilled only below this fraction of the mean size, so a reconnection moves no worker.
 REFILL_FRACTION = 0.8
@@ -30,6 +31,23 @@ def _count_remote_members(groups: dict[str, int], members: Set[Member]) -> int:
     for member in members:
         sites[groups[member.group_key]][member.identity.site] += 1
     return sum(counts.total() - max(counts.values()) for counts in sites.values())
+
+
+def choose_group_count(
+    spec: JobSpec, groups: dict[str, int], present: Set[Member], expected_count: int
+) -> int:
+    """Return the number of groups for the present workers, given the current groups.
+
+    It rises once enough workers hold the weights, and falls only if the groups are half empty, so
+    a fleet that fluctuates keeps its groups.
+    """
+    if not spec.has_elastic_groups:
+        return spec.group_count
+    count = max(groups.values()) + 1 if groups else spec.count_worker_groups(expected_count)
+    least_size = max(spec.worker_group_size / 2, spec.min_group_size)
+    if spec.min_group_size <= len(present) < count * least_size:
+        return spec.count_worker_groups(len(present))
+    return max(count, spec.count_worker_groups(sum(member.has_synced for member in present)))
 
 
 def assign_groups(

@@ -60,10 +60,10 @@ class Placement:
 
 
 def select_group_members(
-    spec: JobSpec, fleet: Fleet, groups: Mapping[str, int], now: float
+    spec: JobSpec, fleet: Fleet, groups: Mapping[str, int], group_count: int, now: float
 ) -> list[list[Member]] | str:
     """Return the workers of each group that take part in a step, or why a group must wait."""
-    ranked: list[list[tuple[int, Member]]] = [[] for _ in range(spec.group_count)]
+    ranked: list[list[tuple[int, Member]]] = [[] for _ in range(group_count)]
     for member in fleet.list_compatible_workers():
         is_responsive = fleet.is_reachable(member.name) and not fleet.is_silent(member, now)
         if is_responsive and member.group_key in groups:
@@ -89,16 +89,19 @@ def _draw_order(seed: int, member: Member) -> tuple[int, str]:
     return member.host_draw, member.name
 
 
-def count_bundles(spec: JobSpec, member_count: int) -> int:
+def count_bundles(spec: JobSpec, shard_count: int, member_count: int) -> int:
     """Return how many bundles a group has: the smallest with enough members in each team."""
     if spec.config.compression.reference == "diana":  # A reference belongs to a whole group.
         return 1
-    size = ceil(spec.shards_per_group / max(member_count // spec.contributor_count, 1))
-    return ceil(spec.shards_per_group / size)
+    size = ceil(shard_count / max(member_count // spec.contributor_count, 1))
+    return ceil(shard_count / size)
 
 
-def form_bundles(spec: JobSpec, group: int, members: Sequence[Member]) -> list[Bundle]:
-    shards, count = spec.get_group_shards(group), count_bundles(spec, len(members))
+def form_bundles(
+    spec: JobSpec, group: int, group_count: int, members: Sequence[Member]
+) -> list[Bundle]:
+    shards = spec.get_served_shards(group, group_count)
+    count = count_bundles(spec, len(shards), len(members))
     bounds = [len(shards) * index // count for index in range(count + 1)]
     return [
         Bundle(shards[bounds[index] : bounds[index + 1]], group, list(members[index::count]))
@@ -122,7 +125,7 @@ def place_step(
         if (key := group if is_diana else site) not in lanes:
             relays = [] if is_diana else fleet.select_relays(site, now)
             lanes[key] = Lane(len(lanes), [], relays[: max_slice_count + SPARE_RELAY_COUNT])
-        for bundle in form_bundles(spec, group, members):
+        for bundle in form_bundles(spec, group, len(groups), members):
             bundle.lane = lanes[key].index
             lanes[key].bundles.append(bundle)
     first_lane = next(iter(lanes.values()))

@@ -6,7 +6,7 @@ from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.protocol.leader.attempt import Attempt, Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.fleet import Member
-from gradcode.protocol.leader.grouping import assign_groups
+from gradcode.protocol.leader.grouping import assign_groups, choose_group_count
 from gradcode.protocol.leader.placement import (
     SPARE_RELAY_COUNT,
     place_step,
@@ -61,12 +61,20 @@ class Planner:
             m for m in workers if fleet.is_reachable(m.name) and not fleet.is_silent(m, now)
         }
         usable = {member for member in responsive if fleet.is_dependable(member.name, now)}
-        if len(usable) < spec.group_count * spec.min_group_size:
+        job = self._control.latest.job
+        count = choose_group_count(
+            spec, groups, responsive, job.expected_worker_count if job else 0
+        )
+        if spec.has_elastic_groups and count != max(groups.values(), default=0) + 1:
+            groups = {}
+        if len(usable) < count * spec.min_group_size:
             usable = responsive
-        arguments = (spec.group_count, spec.code.holder_count, spec.config.seed)
-        if workers and (assigned := assign_groups(groups, workers, usable, *arguments)) != groups:
-            self._control.update(groups=assigned)
-        return select_group_members(spec, fleet, self._control.latest.groups, now)
+        arguments = (count, spec.code.holder_count, spec.config.seed)
+        if workers:
+            groups = assign_groups(groups, workers, usable, *arguments)
+            if groups != self._control.latest.groups:
+                self._control.update(groups=groups)
+        return select_group_members(spec, fleet, self._control.latest.groups, count, now)
 
     def select_owners(self, parent: Parent, now: float) -> list[str]:
         """Return the leader, and the dependable followers that hold or are building parent."""

@@ -36,6 +36,7 @@ class StepTasks:
     ) -> None:
         self.spec, self.step_id, self.version = spec, step_id, version
         self.groups = {m.name: g for g, members in enumerate(placement.groups) for m in members}
+        self.group_count = len(placement.groups)
         self.active = set(self.groups)  # They may get further tasks.
         shards = range(spec.shard_count)
         self.assigned: list[set[str]] = [set() for _ in shards]
@@ -54,6 +55,9 @@ class StepTasks:
         self.cohort = Cohort(len(self.groups), now)  # Of each worker's first report.
         self.share = spec.shard_count * spec.config.coding.signer_count / len(self.groups)
         self.max_held_count = ceil(MAX_HELD_SHARES * self.share)
+
+    def find_group(self, shard: int) -> int:
+        return self.spec.find_serving_group(shard, self.group_count)
 
     def record_checksum(self, name: str, shard: int, checksum: bytes) -> None:
         """The majority changes only if another checksum has strictly more copies."""
@@ -75,7 +79,7 @@ class StepTasks:
         checksums, majority = self.checksums[shard], self.majority[shard]
         names = self.counted[shard] - self.conflicting[shard]
         groups = [self.groups[n] for n in names if checksums.get(n, majority) == majority]
-        coding, group = self.spec.config.coding, shard // self.spec.shards_per_group
+        coding, group = self.spec.config.coding, self.find_group(shard)
         local_count = max(coding.max_liars + 1 - groups.count(group), 0)
         return max(coding.signer_count - len(groups) - local_count, 0), local_count
 
@@ -83,7 +87,7 @@ class StepTasks:
         if name in self.assigned[shard]:
             return False
         any_count, local_count = self.count_missing(shard)
-        is_local = self.groups[name] == shard // self.spec.shards_per_group
+        is_local = self.groups[name] == self.find_group(shard)
         if not (any_count or local_count):
             self.short.pop(shard, None)
         return bool(any_count or (local_count and is_local))
@@ -206,7 +210,7 @@ class Scheduler:
     def recruit_worker(self, step: StepTasks, shards: range, names: Iterable[str]) -> str | None:
         """Give shards, ahead of all audits, to the one of names that is likely to finish first."""
         queues = [self._queues[n] for n in names if n in step.active and n in self._queues]
-        group = shards.start // step.spec.shards_per_group
+        group = step.find_group(shards.start)
 
         def estimate_cost(queue: Queue) -> tuple[int, bool, int]:
             urgent_count = sum(not entry.task.is_audit for entry in queue.entries)
@@ -273,7 +277,7 @@ class Scheduler:
         for shard in shards:
             used = [step.groups[name] for name in step.assigned[shard] & available]
             any_count, local_count = step.count_missing(shard)
-            group = shard // step.spec.shards_per_group
+            group = step.find_group(shard)
             has_few = sizes[group] - used.count(group) < local_count
             if has_few or len(available) - len(used) < any_count + local_count:
                 result.append(shard)

@@ -121,7 +121,7 @@ class Verifier:
         current = KeyRound(Check(attempt.spec, key, members), awaited, environment.get_time())
         self.round = self._rounds[key[:KEY_PREFIX_SIZE]] = current
         for name, group in tasks.groups.items():
-            environment.send(name, AttestationRequest(attempt.step_id, key, group))
+            environment.send(name, AttestationRequest(attempt.step_id, key, group, len(members)))
         tasks.is_sum_fixed = True
         self._services.scheduler.settle_shards(tasks, self.trusted)
 
@@ -276,7 +276,8 @@ class Verifier:
         spec, size, shards = self._attempt.spec, self._summary_size, message.shards
         if not shards or len(shards) != len(message.digests) or len(set(shards)) < len(shards):
             return None
-        own_shards = spec.get_group_shards(self._attempt.tasks.groups[name])
+        tasks = self._attempt.tasks
+        own_shards = spec.get_served_shards(tasks.groups[name], tasks.group_count)
         digests = [
             d for shard, d in zip(shards, message.digests, strict=True) if shard in own_shards
         ]

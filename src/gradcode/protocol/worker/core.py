@@ -312,7 +312,7 @@ class WorkerCore:
         summaries = {n: self.summarize_shard(step, key, n, result) for n, result in results.items()}
         fields = (tuple(summaries), tuple(map(compute_short_digest, summaries.values())))
         signature = self.environment.sign(encode_attestation_statement(step_id, key, *fields))
-        own_shards = self.job.spec.get_group_shards(request.group)
+        own_shards = self.job.spec.get_served_shards(request.group, request.group_count)
         payload = b"".join(summary for shard, summary in summaries.items() if shard in own_shards)
         # The placeholder has the wire size of any count that send_frame puts there.
         return Attestation(step_id, key[:KEY_PREFIX_SIZE], *fields, signature, 2**40), payload

@@ -15,6 +15,7 @@ from gradcode.protocol import messages
 from gradcode.protocol.messages import Attestation, JobOffer, Message, Plan
 from gradcode.protocol.relay.blobs import SHORT_LENGTH
 from gradcode.protocol.worker.core import WorkerCore
+from gradcode.schema.job import JobSpec
 from gradcode.testing.faults import FaultFile
 from gradcode.testing.faulty_worker import FaultyWorkerCore, ForgedShard
 from gradcode.testing.history.rows import (
@@ -51,7 +52,7 @@ class RecordedStep:
         self.unwritten: StepTraffic | None = StepTraffic()
         self.total_sent_bytes = 0
         self.is_live = True
-        self.group: int | None = None  # The worker's own.
+        self.own_shards = range(0)  # Those of the worker's group.
         self.forged_shards: set[int] = set()
 
     def get_traffic(self) -> StepTraffic:
@@ -67,7 +68,8 @@ class FrameRecorder:
         self._writer = writer
         self._max_bytes = max_bytes
         self._steps: OrderedDict[bytes, RecordedStep] = OrderedDict()
-        self._job_id, self._shards_per_group = "", 1
+        self._job_id = ""
+        self._spec: JobSpec | None = None
         self._plan_count = self._peak_bytes = 0
         self._is_truncated = self._is_lying = False
 
@@ -76,14 +78,14 @@ class FrameRecorder:
             self._drop_steps((), [])
             if message.spec:
                 self._job_id = message.spec.job_id
-                self._shards_per_group = message.spec.shards_per_group
+                self._spec = message.spec
         elif isinstance(message, Plan):
             self._add_plan(message)
         if step := self._find_step(message):
             step.get_traffic().received_frames += 1
             step.get_traffic().received_bytes += wire_size
-            if isinstance(message, messages.AttestationRequest):
-                step.group = message.group
+            if isinstance(message, messages.AttestationRequest) and self._spec:
+                step.own_shards = self._spec.get_served_shards(message.group, message.group_count)
 
     def record_sent(self, message: Message, payload: Buffer) -> None:
         if (step := self._find_step(message)) is None:
@@ -94,7 +96,7 @@ class FrameRecorder:
         step.total_sent_bytes += wire_size
         if isinstance(message, Attestation):
             for shard in message.shards:
-                is_own = shard // self._shards_per_group == step.group
+                is_own = shard in step.own_shards
                 (traffic.vouched_shards if is_own else traffic.audited_shards).append(shard)
             traffic.is_forged |= not step.forged_shards.isdisjoint(message.shards)
         if not step.is_live:
