@@ -31,6 +31,7 @@ class Table:
     season_length: int
     dates: np.ndarray | None = None  # Of every series; None if the series have no dates.
     covariates: dict[str, dict[str, np.ndarray]] = field(default_factory=dict)  # By series id.
+    labels: dict[str, str] = field(default_factory=dict)  # By series id: one static column.
 
 
 def load_flights():
