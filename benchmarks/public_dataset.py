@@ -39,7 +39,10 @@ def forecast_with_gradcode(table, histories, overrides, directory):
             targets = [*history, *[""] * table.horizon * bool(columns)]
             times = range(len(targets)) if table.dates is None else table.dates
             covariates = [table.covariates[series_id][column] for column in columns]
-            rows, label = zip(times, targets, *covariates, strict=False), table.labels.get(series_id)
+            rows, label = (
+                zip(times, targets, *covariates, strict=False),
+                table.labels.get(series_id),
+            )
             writer.writerows((series_id, *row, label) for row in rows)
     settings = [f"data.path={path}", f"data.horizon={table.horizon}"]
     settings += [f"data.future_columns={columns}"]

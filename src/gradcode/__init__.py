@@ -1,17 +1,17 @@
 """Fault-tolerant, verified, compressed data-parallel training."""
 
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
+    from gradcode.api import predict
     from gradcode.client import Client
 
-__all__ = ["Client"]
+__all__ = ["Client", "predict"]
 
 
 def __getattr__(name: str) -> object:
-    """Import Client on first use, so that importing the package loads no dependency."""
-    if name != "Client":
+    """Import a name on first use, so that importing the package loads no dependency."""
+    if name not in __all__:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    from gradcode.client import Client
-
-    return Client
+    return getattr(import_module("gradcode.client" if name == "Client" else "gradcode.api"), name)

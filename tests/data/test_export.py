@@ -52,7 +52,7 @@ def test_export_gives_the_same_forecasts_in_a_new_process(tmp_path, revision):
     script = "import sys; from gradcode.cli.main import main; sys.exit(main())"
     subprocess.run([sys.executable, "-c", script, *arguments], cwd=tmp_path, check=True)
     rows = read_csv(tmp_path / "out.csv")
-    assert list(rows[0]) == ["unique_id", "ds", "forecast", "q10", "q50", "q90"]
+    assert list(rows[0]) == ["unique_id", "ds", "forecast", "q10", "q50", "q90", "mean"]
     assert [(row["unique_id"], row["ds"]) for row in rows] == [
         (name, str(get_date(day))) for name in "ab" for day in range(32, 46)
     ]
@@ -89,7 +89,7 @@ def test_quantiles_and_context_length_reach_the_forecast_and_the_warm_start(tmp_
     spec = create_spec(tmp_path / "run", table, model={"context_length": 10, **options})
     export_model(spec, model)
     rows = predict_rows(model, build_rows())
-    assert list(rows[0])[2:] == ["forecast", "q2.5", "q50", "q75", "q99", "flag"]
+    assert list(rows[0])[2:] == ["forecast", "q2.5", "q50", "q75", "q99", "mean", "flag"]
     assert rows == predict_rows(model, build_rows(days=range(50, 60)))
     assert rows != predict_rows(model, build_rows(days=range(51, 60)))
     spec = create_spec(tmp_path / "next", table, model={"warm_start": str(model), **options})

@@ -9,7 +9,13 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from gradcode.cli.options import ExitStatus, Subparsers, add_command, create_integer_type
+from gradcode.cli.options import (
+    ExitStatus,
+    Subparsers,
+    add_command,
+    create_integer_type,
+    use_all_cores,
+)
 from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.job_file import load_job_settings
 from gradcode.redaction import redact_text
@@ -126,7 +132,25 @@ def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "predict", run_predict, "forecast every series of a table")
     parser.add_argument("model", metavar="MODEL", help="an exported model or a run directory")
     parser.add_argument("--data", required=True, metavar="TABLE", help="a table or a dataset")
-    parser.add_argument("--output", required=True, type=Path, metavar="FILE.csv")
+    parser.add_argument(
+        "--output",
+        required=True,
+        metavar="FILE",
+        help="a path or URL that ends in .csv, .csv.gz or .parquet",
+    )
+    parser.add_argument(
+        "--group-by",
+        action="append",
+        default=[],
+        metavar="COLUMN",
+        help="write the total mean for each value of this static column; repeatable",
+    )
+    parser.add_argument(
+        "--part",
+        type=_parse_part,
+        metavar="K/N",
+        help="forecast only the K-th of N ranges of the series, as one of N machines",
+    )
     parser.add_argument(
         "--raw-ids",
         action="store_true",
@@ -252,37 +276,28 @@ def run_prepare(arguments: argparse.Namespace) -> int:
 
 
 def run_predict(arguments: argparse.Namespace) -> int:
-    from gradcode.common.parallel import get_core_count, set_thread_count
-    from gradcode.tasks.forecast_model import is_torch_export, load_model
-    from gradcode.tasks.forecast_predict import predict_table
+    from gradcode.ingest.table_scan import Part
+    from gradcode.tasks.forecast_predict import PredictOptions, write_forecasts
+    from gradcode.tasks.prediction.output_files import OutputFile
+    from gradcode.tasks.registry import load_forecaster
 
     settings, output = load_job_settings(arguments.job, arguments.set), arguments.output
-    if output.resolve() == Path(arguments.data).resolve():
-        raise InputError(f"--output {output} would overwrite --data")
-    set_thread_count(min(get_core_count(), 8))
-    if not is_torch_export(arguments.model):
+    output_file = OutputFile(output)
+    use_all_cores()
+    if not arguments.run_model_code:
         _skip_pandas_import()
-        model = load_model(arguments.model)
-    elif arguments.run_model_code:
-        from gradcode.tasks.pytorch.inputs import load_torch_model
-
-        model = load_torch_model(arguments.model)
-    else:
-        raise InputError(
-            f"{arguments.model} is a PyTorch export, and loading it executes its Python file; "
-            "pass --run-model-code if you trust that file"
-        )
+    model = load_forecaster(arguments.model, arguments.run_model_code)
+    options = PredictOptions(
+        settings.config.data,
+        settings.explicit_keys,
+        escapes_formulas=not arguments.raw_ids,
+        includes_ended=arguments.include_ended,
+        replaces_flagged=not arguments.no_fallback,
+        group_columns=tuple(arguments.group_by),
+        part=arguments.part and Part(*arguments.part),
+    )
     with _convert_storage_errors(output):
-        summary = predict_table(
-            model,
-            arguments.data,
-            output,
-            settings.config.data,
-            not arguments.raw_ids,
-            arguments.include_ended,
-            settings.explicit_keys,
-            not arguments.no_fallback,
-        )
+        summary = write_forecasts(model, arguments.data, output_file, options)
     if count := summary.unknown_series_count:
         print(f"{count:,} series are new to the model and have no embedding", file=sys.stderr)
     if count := summary.partial_series_count:
@@ -306,5 +321,9 @@ def run_predict(arguments: argparse.Namespace) -> int:
             f"{count:,} rows are left out: their series skip that time of the week", file=sys.stderr
         )
     horizon = model.description.architecture.features.horizon
-    print(f"Wrote {horizon} time steps for each of {summary.series_count:,} series to {output}")
+    subject = "the totals of" if arguments.group_by else "each of"
+    print(
+        f"Wrote {horizon} time steps for {subject} {summary.series_count:,} series to "
+        f"{redact_text(output)}"
+    )
     return ExitStatus.DONE

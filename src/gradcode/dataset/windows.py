@@ -386,8 +386,17 @@ class WindowReader:
         """Yield the window after the last target of each series of every stride-th panel."""
         return map(self.fill_forecast_windows, self.iterate_unfilled_forecast_windows(stride))
 
-    def iterate_unfilled_forecast_windows(self, stride: int = 1) -> Iterator[Windows]:
-        def cut_panel(panel: Panel) -> list[Windows]:
-            return self._cut_spread_windows(panel, np.arange(len(panel.ends)), panel.ends)
+    def _cut_forecast_windows(self, panel: Panel) -> list[Windows]:
+        return self._cut_spread_windows(panel, np.arange(len(panel.ends)), panel.ends)
 
-        return chain.from_iterable(self.dataset.map_panels(cut_panel, stride))
+    def iterate_unfilled_forecast_windows(self, stride: int = 1) -> Iterator[Windows]:
+        return chain.from_iterable(self.dataset.map_panels(self._cut_forecast_windows, stride))
+
+    def read_unfilled_forecast_windows(self, panel_indices: range) -> Iterator[Windows]:
+        """Threads only load the blobs, since they would slow each other down in Python code."""
+        self.dataset.prefetch_panels(panel_indices[::PARTS_PER_BATCH])
+        panels = list(map(self.dataset.read_panel, panel_indices))
+        self.dataset.prefetch_values(
+            (panel, *self._get_span(panel.ends.max(keepdims=True))) for panel in panels
+        )
+        return chain.from_iterable(map(self._cut_forecast_windows, panels))

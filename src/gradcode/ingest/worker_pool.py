@@ -12,15 +12,18 @@ import multiprocessing
 import os
 import pickle
 import signal
-from collections.abc import Callable, Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ProcessPoolExecutor, ThreadPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from contextlib import contextmanager
+from itertools import islice
 from multiprocessing.sharedctypes import Synchronized
 from typing import Any, Generic, TypeVar
 
 from gradcode.common.limits import name_shared_memory_in_errors
 from gradcode.common.memory_files import create_memory_file
-from gradcode.common.parallel import get_core_count
+from gradcode.common.parallel import get_core_count, get_thread_count, set_thread_count
 from gradcode.errors import GradcodeError
 
 Result = TypeVar("Result")
@@ -33,8 +36,7 @@ THREAD_COUNT = 4
 _worker: tuple[Callable[..., Any], int]  # In a worker process: its function and its memory file.
 
 
-def _start_worker(function: Callable[..., Any], files: list[int], count: Synchronized) -> None:
-    global _worker
+def _configure_process() -> None:
     library = ctypes.CDLL(None)
     library.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     # The arrays of one call are reused by the next in place of being faulted in again.
@@ -43,6 +45,11 @@ def _start_worker(function: Callable[..., Any], files: list[int], count: Synchro
     gc.freeze()  # A collection would copy every inherited page.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+def _start_worker(function: Callable[..., Any], files: list[int], count: Synchronized) -> None:
+    global _worker
+    _configure_process()
     with count.get_lock():
         _worker = function, files[count.value]
         count.value += 1
@@ -59,6 +66,48 @@ def _call_function(*arguments: object) -> tuple[bytes, int, list[tuple[int, int]
             start = file.tell()
             ranges.append((start, start + file.write(buffer.raw())))
     return data, descriptor, ranges
+
+
+def _start_mapper(function: Callable[..., Any], thread_count: int) -> None:
+    global _worker
+    _configure_process()
+    set_thread_count(thread_count)
+    _worker = function, -1
+
+
+def _call_mapper(item: object) -> Any:
+    return _worker[0](item)
+
+
+@contextmanager
+def map_in_processes(
+    function: Callable[[Any], Result], items: Sequence[Any], process_count: int
+) -> Iterator[Iterator[Result]]:
+    """Yield the results for items in order, of which at most two per process are pending.
+
+    function is inherited by a fork. The processes share the threads of this one's kernels.
+    """
+    process_count = min(process_count, len(items))
+    if process_count < 2 or multiprocessing.current_process().daemon:
+        yield map(function, items)
+        return
+    arguments = function, max(get_thread_count() // process_count, 1)
+    context = multiprocessing.get_context("fork")
+    with name_shared_memory_in_errors():
+        executor = ProcessPoolExecutor(process_count, context, _start_mapper, arguments)
+    submissions = (executor.submit(_call_mapper, item) for item in items)
+
+    def iterate_results(futures: deque[Future[Result]]) -> Iterator[Result]:
+        while futures:
+            yield futures.popleft().result()
+            futures.extend(islice(submissions, 1))
+
+    try:
+        yield iterate_results(deque(islice(submissions, 2 * process_count)))
+    except BrokenProcessPool:
+        raise GradcodeError("a child process was killed, perhaps because memory ran out") from None
+    finally:
+        executor.shutdown(cancel_futures=True)
 
 
 def choose_worker_count(cpu_seconds: float) -> int:

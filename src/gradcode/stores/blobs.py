@@ -29,6 +29,7 @@ OBJECT_STORE_SCHEMES = ("s3", "s3a", "gs", "gcs")
 MIN_RENEWAL_INTERVAL_SECONDS = 1.0
 DELETE_THREAD_COUNT = 16
 MAX_PUT_SIZE = 5 << 30  # Of S3. The parts of a multipart upload would have no Content-MD5.
+MAX_BUFFERED_UPLOAD_SIZE = 128 << 20
 PROTECTED_SUFFIX = ".protected"  # Of the copy of a blob that a stalled prune may still delete.
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _renewal_times: dict[type, float] = {}  # By the class of a file system.
@@ -276,6 +277,15 @@ def write_file(location: str, relative_path: str, data: Buffer) -> None:
         put_object(location, relative_path, bytes(data))
     else:
         call_store(location, relative_path, lambda store, key: store.pipe_file(key, bytes(data)))
+
+
+def upload_file(path: Path, url: str) -> None:
+    """Copy a local file to url, in parts if it exceeds MAX_BUFFERED_UPLOAD_SIZE."""
+    location, _, name = url.rpartition("/")
+    if (size := path.stat().st_size) <= MAX_BUFFERED_UPLOAD_SIZE:
+        return write_file(location, name, path.read_bytes())
+    options = {"method": "put", "headers": {"Content-Length": str(size)}} if is_http_url(url) else {}
+    call_store(location, name, lambda store, key: store.put_file(str(path), key, **options))
 
 
 def write_immutable_file(location: str, relative_path: str, data: Buffer) -> None:

@@ -2,10 +2,12 @@
 
 from pathlib import Path
 
+from gradcode.errors import InputError
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, JobSpec
 from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.schema.task import BlobReader, Task
+from gradcode.tasks.forecast_model import ForecastModel, is_torch_export, load_model
 from gradcode.tasks.forecaster.inputs import (
     MANIFEST_PREFIX,
     list_forecast_blobs,
@@ -54,6 +56,20 @@ def create_local_task(spec: JobSpec, read_blob: BlobReader) -> Task:
     from gradcode.tasks.pytorch.inputs import create_torch_task
 
     return create_torch_task(spec, read_blob)
+
+
+def load_forecaster(location: str, runs_model_code: bool) -> ForecastModel:
+    """Load an export of either task, from its directory or URL or from its run directory."""
+    if not is_torch_export(location):
+        return load_model(location)
+    if not runs_model_code:
+        raise InputError(
+            f"{location} is a PyTorch export, and loading it executes its Python file; "
+            "pass --run-model-code if you trust that file"
+        )
+    from gradcode.tasks.pytorch.inputs import load_torch_model
+
+    return load_torch_model(location)
 
 
 def list_blobs(inputs: JobInputs, read_blob: BlobReader) -> tuple[list[str], list[str]]:

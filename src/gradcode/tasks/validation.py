@@ -1,7 +1,7 @@
 """The validation metrics of a model, beside those of the baselines that it must match."""
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from gradcode.schema.records import JobRecord
 from gradcode.schema.task import FloatArray, Task, WarmStartTask
 from gradcode.tasks.forecaster.effects import CovariateEffects, forecast_covariate_baseline
 from gradcode.tasks.forecaster.features import FeatureSpec, forecast_seasonal_naive
+from gradcode.tasks.forecaster.means import estimate_means
 from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, find_extreme_runs
 from gradcode.tasks.forecaster.series_check import SeriesChecker
 
@@ -104,12 +105,13 @@ def _count_flagged_series(
 
 
 class ForecastValidation:
-    """Collects the metrics of the quality gate from a model's median forecasts."""
+    """Collects the metrics of the quality gate from a model's forecasts."""
 
     def __init__(self, features: FeatureSpec) -> None:
         self._features, arguments = features, (features.season_length, features.covariate_effects)
         self._errors, self._trimmed_errors = ForecastErrors(*arguments), ForecastErrors(*arguments)
         self._validated_level, self._has_outliers = LevelRatio(), False
+        self._bias_sums = np.zeros(3)  # The errors of the mean and of the median, and the volume.
 
     def _find_affected_targets(self, values: FloatArray) -> np.ndarray:
         """Return which targets lie in a run of extreme values, or get seasonal naive from one."""
@@ -117,6 +119,18 @@ class ForecastValidation:
         flags = np.where(np.isnan(values), values, is_extreme)[:, : -features.horizon]
         naive_flags = forecast_seasonal_naive(flags, features.season_length, features.horizon)
         return np.asarray(is_extreme[:, -features.horizon :] | (naive_flags > 0))
+
+    def add_quantiles(
+        self, window_index: int, windows: Windows, quantiles: FloatArray, levels: Sequence[float]
+    ) -> None:
+        """quantiles is [sample, horizon, level]."""
+        medians = quantiles[:, :, levels.index(0.5)]
+        self.add_forecasts(window_index, windows, medians)
+        targets, is_present = windows.targets, ~np.isnan(windows.targets)
+        with np.errstate(invalid="ignore", over="ignore"):  # The model may have diverged.
+            means = estimate_means(self._features, windows, quantiles, levels)
+            terms = means - targets, medians - targets, np.abs(targets)
+            self._bias_sums += [term[is_present].sum(dtype=np.float64) for term in terms]
 
     def add_forecasts(self, window_index: int, windows: Windows, forecasts: FloatArray) -> None:
         self._errors.add_forecasts(window_index, windows, forecasts)
@@ -140,6 +154,9 @@ class ForecastValidation:
         metrics = self._errors.compute_metrics()
         if "validation_wape" not in metrics:
             return metrics
+        if volume := self._bias_sums[-1]:
+            biases = (self._bias_sums[:-1] / volume).tolist()
+            metrics["validation_bias"], metrics["validation_median_bias"] = biases
         for key, value in self._trimmed_errors.compute_metrics().items():
             if self._has_outliers and not key.startswith(WINDOW_PREFIX):
                 metrics[TRIMMED_PREFIX + key] = value

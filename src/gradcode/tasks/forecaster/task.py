@@ -107,11 +107,11 @@ class ForecastTask:
 
     def evaluate(self, weights: FloatArray) -> dict[str, float]:
         """Return the WAPEs of the median and seasonal naive, and the outer quantiles' coverage."""
-        median_index = self.network.architecture.quantiles.index(0.5)
+        median_index = (levels := self.network.architecture.quantiles).index(0.5)
         validation, covered_count, target_count = ForecastValidation(self.features), 0, 0
         for window_index, windows, forecasts in self.iterate_validation_forecasts(weights):
             targets = windows.targets
-            validation.add_forecasts(window_index, windows, forecasts[:, :, median_index])
+            validation.add_quantiles(window_index, windows, forecasts, levels)
             is_covered = (forecasts[:, :, 0] <= targets) & (targets <= forecasts[:, :, -1])
             covered_count += int(is_covered.sum())
             target_count += int((~np.isnan(targets)).sum())

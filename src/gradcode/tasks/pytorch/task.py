@@ -295,10 +295,11 @@ class TorchTask:
             total_loss += loss * len(windows.ids)
             sample_count += len(windows.ids)
             if forecasts is not None:
-                median = forecasts[:, :, median_index]
                 has_negative_value = is_signed | (windows.history < 0).any(axis=1, keepdims=True)
-                median = np.where(has_negative_value, median, np.maximum(median, 0))
-                validation.add_forecasts(index, windows, median)
+                forecasts = np.maximum(
+                    forecasts, np.where(has_negative_value, -np.inf, 0)[..., None], dtype=np.float32
+                )
+                validation.add_quantiles(index, windows, forecasts, get_quantiles(self._training))
         metrics = validation.compute_metrics(
             dataset.reader,
             lambda windows: self._call_job_code(forecast_medians, windows),

@@ -1,0 +1,104 @@
+"""The planner's commands as functions, with Arrow or pandas tables. See docs/python-api.md."""
+
+import json
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet
+
+from gradcode.common.hash_seed import call_with_fixed_hash_seed
+from gradcode.common.parallel import get_core_count, get_thread_count, set_thread_count
+from gradcode.errors import InputError
+from gradcode.job_file import load_job_settings
+from gradcode.tasks.forecast_model import is_torch_export
+from gradcode.tasks.forecast_predict import PredictOptions, compute_forecasts, write_forecasts
+from gradcode.tasks.prediction.output_files import OutputFile
+from gradcode.tasks.registry import load_forecaster
+
+# A path, a URL, or whatever pyarrow.table accepts, such as an Arrow table or a pandas DataFrame.
+TableLike = Any
+
+
+@contextmanager
+def _use_all_cores() -> Iterator[None]:
+    thread_count = get_thread_count()
+    set_thread_count(get_core_count())
+    try:
+        yield
+    finally:
+        set_thread_count(thread_count)
+
+
+def _store_table(table: TableLike, name: str, directory: str) -> str:
+    """Return the location of table. One in memory becomes a file, whose name errors mention."""
+    if isinstance(table, str | Path):
+        return str(table)
+    try:
+        pyarrow.parquet.write_table(pa.table(table), path := f"{directory}/{name}.parquet")
+    except (pa.ArrowException, TypeError, ValueError) as error:
+        raise InputError(
+            f"{name} is neither a path nor an Arrow or pandas table: {error}"
+        ) from None
+    return path
+
+
+def _list_overrides(
+    settings: Sequence[str], covariates: Sequence[TableLike] | None, directory: str
+) -> list[str]:
+    if isinstance(settings, str):
+        raise InputError(f"settings = {settings!r} must be a list of KEY=VALUE strings")
+    if covariates is None:
+        return list(settings)
+    tables = covariates if isinstance(covariates, list | tuple) else [covariates]
+    paths = [_store_table(table, f"covariates-{i}", directory) for i, table in enumerate(tables)]
+    return [*settings, f"data.covariate_paths={json.dumps(paths, ensure_ascii=False)}"]
+
+
+def _list_columns(columns: str | Sequence[str]) -> tuple[str, ...]:
+    return (columns,) if isinstance(columns, str) else tuple(columns)
+
+
+def _run_prediction(
+    model: str, table: str, output: OutputFile | None, options: PredictOptions, runs_code: bool
+) -> pa.Table | None:
+    with _use_all_cores():
+        forecaster = load_forecaster(model, runs_code)
+        if output is None:
+            return compute_forecasts(forecaster, table, options)
+        write_forecasts(forecaster, table, output, options)
+    return None
+
+
+def predict(
+    model: str | Path,
+    data: TableLike,
+    output: str | Path | None = None,
+    *,
+    job: str | Path | None = None,
+    settings: Sequence[str] = (),
+    covariates: Sequence[TableLike] | None = None,
+    group_by: str | Sequence[str] = (),
+    include_ended: bool = False,
+    fallback: bool = True,
+    run_model_code: bool = False,
+) -> pa.Table | None:
+    """Return the forecasts of `gradcode predict`, or write them to output and return None."""
+    output_file = None if output is None else OutputFile(output)
+    with tempfile.TemporaryDirectory(prefix="gradcode-tables-") as directory:
+        loaded = load_job_settings(job, _list_overrides(settings, covariates, directory))
+        options = PredictOptions(
+            loaded.config.data,
+            loaded.explicit_keys,
+            includes_ended=include_ended,
+            replaces_flagged=fallback,
+            group_columns=_list_columns(group_by),
+        )
+        table = _store_table(data, "data", directory)
+        run = partial(_run_prediction, str(model), table, output_file, options, run_model_code)
+        is_user_code = run_model_code and is_torch_export(str(model))
+        return call_with_fixed_hash_seed(run) if is_user_code else run()
