@@ -26,6 +26,7 @@ import gradcode
 from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest.worker_pool import map_in_processes
 from gradcode.stores import blobs
+from gradcode.tasks.forecaster.idle_phases import find_idle_steps
 from gradcode.tasks.forecaster.means import compute_integral_weights
 from gradcode.tasks.prediction import columns, predictor
 
@@ -123,6 +124,13 @@ def test_killed_process_is_an_error():
 def test_integral_of_normal_quantiles_is_their_mean(levels):
     quantiles = list(map(NormalDist(7, 3).inv_cdf, levels))
     assert compute_integral_weights(levels) @ quantiles == pytest.approx(7, rel=1e-5)
+
+
+def test_phase_is_idle_only_if_neither_chance_nor_an_event_explains_it():
+    history = np.tile(np.float32([5, 5, 5, 5, 5, 5, 0]), (4, 8))
+    history[1, 7:], history[2, :35] = 0, np.nan  # A sparse series, and one of three weeks.
+    medians = np.float32([[1], [0], [0], [3]]).repeat(14, axis=1)
+    assert np.argwhere(find_idle_steps(history, medians, 7)).tolist() == [[0, 6], [0, 13]]
 
 
 def test_means_of_shipment_rows_add_up_to_the_volume(tmp_path):

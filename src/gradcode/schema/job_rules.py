@@ -42,6 +42,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     regularizes_small_tables: bool = True
     blends_seasonal_naive: bool = False  # In the export, although the gate scores the network.
     masks_earlier_levels: bool = True  # A context starts at its last change of level.
+    zeroes_idle_phases: bool = True  # Such as a weekday that is zero in the whole context.
     filters_outliers: bool = True
     fits_covariate_effects: bool = True
     joins_covariates: bool = True  # Otherwise a gap has the mean, and closures are inferred.
@@ -81,6 +82,7 @@ _RULES[4] = replace(  # Release 0.3.0.
     joins_covariates=False,
     hides_sparse_covariates=True,
     masks_earlier_levels=False,
+    zeroes_idle_phases=False,
 )
 _RULES[3] = _RULES[2] = replace(  # Release 0.2.0. No release created revision 2.
     _RULES[4],

@@ -284,7 +284,9 @@ def upload_file(path: Path, url: str) -> None:
     location, _, name = url.rpartition("/")
     if (size := path.stat().st_size) <= MAX_BUFFERED_UPLOAD_SIZE:
         return write_file(location, name, path.read_bytes())
-    options = {"method": "put", "headers": {"Content-Length": str(size)}} if is_http_url(url) else {}
+    options = (
+        {"method": "put", "headers": {"Content-Length": str(size)}} if is_http_url(url) else {}
+    )
     call_store(location, name, lambda store, key: store.put_file(str(path), key, **options))
 
 

@@ -19,6 +19,7 @@ from gradcode.tasks.forecaster.features import (
     build_batch,
     forecast_seasonal_naive,
 )
+from gradcode.tasks.forecaster.idle_phases import find_idle_steps
 from gradcode.tasks.forecaster.network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
@@ -82,9 +83,11 @@ def forecast_windows(
         forecasts = network.predict_windows(windows)
     else:
         forecasts = network.predict_quantiles(weights, build_batch(features, windows))
+    medians = forecasts[:, :, network.architecture.quantiles.index(0.5)]
+    if features.zeroes_idle_phases:
+        forecasts[find_idle_steps(windows.history, medians, features.season_length)] = 0
     if seasonal_naive_weight:
         naive = forecast_seasonal_naive(windows.history, features.season_length, features.horizon)
-        medians = forecasts[:, :, network.architecture.quantiles.index(0.5)]
         forecasts = forecasts + seasonal_naive_weight * (naive - medians)[:, :, None]
     is_signed = has_negative_target | windows.is_signed | (windows.history < 0).any(axis=1)
     return np.where(is_signed[:, None, None] | ~(forecasts <= 0), forecasts, np.float32(0))

@@ -51,6 +51,7 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     covariate_effects: CovariateEffects | None = None
     has_robust_baseline: bool = False  # See _limit_outliers.
     masks_earlier_levels: bool = False  # See mask_earlier_levels.
+    zeroes_idle_phases: bool = False  # In forecasts; see find_idle_steps.
     min_outlier_ratio: float | None = None  # Of replace_outliers. None: outliers are kept.
     hides_sparse_covariates: bool = False  # Only in revision 4; see _hide_sparse_covariates.
     covariate_join: CovariateJoin | None = None  # From revision 5, with future columns.
@@ -94,6 +95,7 @@ def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpe
     return replace(
         spec,
         masks_earlier_levels=trained.masks_earlier_levels,
+        zeroes_idle_phases=trained.zeroes_idle_phases,
         min_outlier_ratio=trained.min_outlier_ratio,
         hides_sparse_covariates=trained.hides_sparse_covariates,
     )

@@ -142,6 +142,7 @@ def _adapt_model(
         static_covariates=static_covariates,
         covariate_effects=features.covariate_effects if uses_effects else None,
         masks_earlier_levels=features.masks_earlier_levels,
+        zeroes_idle_phases=features.zeroes_idle_phases,
         min_outlier_ratio=features.min_outlier_ratio,
         hides_sparse_covariates=features.hides_sparse_covariates,
         covariate_join=features.covariate_join,
@@ -213,6 +214,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     effects = fit_covariate_effects(dataset, features, size.target_count, revision)
     features = replace(features, covariate_effects=effects)
     features = replace(features, masks_earlier_levels=rules.masks_earlier_levels)
+    features = replace(features, zeroes_idle_phases=rules.zeroes_idle_phases)
     if rules.filters_outliers:
         ratio = 1.0 if size.is_small else fit_outlier_ratio(dataset, features.context_length)
         features = replace(features, min_outlier_ratio=ratio)
