@@ -171,7 +171,13 @@ def test_export_with_future_covariates_gives_the_released_forecasts(
 ):
     options = ["--run-model-code"] if run.startswith("pytorch") else []
     run_command("predict", f"{run}/model", f"--data={source}", "--output=actual.csv", *options)
-    assert Path("actual.csv").read_text() == Path(expected_file).read_text()
+    assert remove_mean_column("actual.csv") == Path(expected_file).read_text()
+
+
+def remove_mean_column(path):
+    lines = Path(path).read_text().splitlines()
+    assert lines[0].endswith(",mean")
+    return "".join(line.rpartition(",")[0] + "\n" for line in lines)
 
 
 def read_targets(location):
@@ -190,7 +196,7 @@ def test_sum_dataset_skips_a_stored_file_and_adds_a_new_one(digests):
 def test_export_gives_the_released_forecasts(digests, source):
     shutil.rmtree("table/replicas")
     assert main(["predict", "table/model", f"--data={source}", "--output=actual.csv"]) == 0
-    assert Path("actual.csv").read_text() == Path("forecast.csv").read_text()
+    assert remove_mean_column("actual.csv") == Path("forecast.csv").read_text()
 
 
 @pytest.mark.parametrize("name", ["operator", "worker-0", "worker-1"])

@@ -208,8 +208,8 @@ def test_predict_writes_each_quantile(tmp_path):
     header, first_row, *_ = csv.reader((tmp_path / "out.csv").read_text().splitlines())
     past = np.loadtxt(data["path"], delimiter=",", skiprows=1, usecols=2)[-28:]
     expected = past.mean() + np.abs(past - past.mean()).mean() * np.array([0, -1, 0, 2])
-    assert header[2:] == ["forecast", "q5", "q50", "q97.5", "flag"]
-    assert list(map(float, first_row[2:-1])) == pytest.approx(expected, rel=1e-4)
+    assert header[2:] == ["forecast", "q5", "q50", "q97.5", "mean", "flag"]
+    assert list(map(float, first_row[2:-2])) == pytest.approx(expected, rel=1e-4)
 
 
 @pytest.mark.parametrize(
