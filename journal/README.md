@@ -107,6 +107,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Dataset format 2, and a parallel prepare](design/dataset-format-2.md)
 - [Writes to a dataset's store](design/store-writes.md)
 - [The check of each series](design/series-check.md)
+- [A mean beside the quantiles](design/forecast-mean.md)
 - [Batches that reuse their blocks](design/batch-reads.md)
 
 ### PyTorch
