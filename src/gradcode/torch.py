@@ -12,9 +12,11 @@ from gradcode.tasks.pytorch.interface import (
     WindowDataset,
     mask_loss,
 )
+from gradcode.tasks.pytorch.parquet import ParquetDataset
 
 __all__ = [
     "History",
+    "ParquetDataset",
     "SeriesEmbedding",
     "Training",
     "WindowDataset",

@@ -165,7 +165,7 @@ def create():
         ("DataLoader(SAMPLES, sampler=WeightedRandomSampler([1], 1, False))", "replacement=False"),
         ("[(torch.ones(1), torch.ones(1))], [(x, x) for x in SAMPLES]", "cannot be stacked"),
         ("open(__file__ + '.csv')", r"FileNotFoundError.*model\.py\.csv"),
-        ("DataLoader(ChainDataset([]))", "ChainDataset, not a map-style"),
+        ("DataLoader(ChainDataset([]))", "ChainDataset, an IterableDataset that cannot"),
         ("[dict(values=torch.ones(1), a=1, b=2)]", r"those are \['a', 'b'\]"),
     ],
 )

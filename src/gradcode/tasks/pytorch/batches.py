@@ -12,7 +12,9 @@ from torch.utils import data
 from torch.utils._pytree import tree_leaves, tree_map_only
 from torch.utils.data._utils.collate import collate, default_collate_fn_map
 
+from gradcode.common.hashing import derive_seed
 from gradcode.errors import InputError
+from gradcode.schema.job import JobSpec
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
 from gradcode.tasks.pytorch.read_timeout import read_samples
@@ -21,7 +23,7 @@ VALIDATION_BATCH_SIZE = 256
 WHOLE_BATCH = slice(None)
 
 
-def _collate_by_default(samples: list[Any]) -> Any:
+def collate_by_default(samples: list[Any]) -> Any:
     """Like default_collate, but a field that is None in every sample stays None."""
 
     def collate_none(values: list[Any], **_: Any) -> None:
@@ -41,6 +43,10 @@ def list_tensors(tree: Any) -> list[torch.Tensor]:
     return [leaf for leaf in leaves if isinstance(leaf, torch.Tensor)]
 
 
+def unwrap_loader(dataset: Any) -> Any:
+    return dataset.dataset if isinstance(dataset, data.DataLoader) else dataset
+
+
 class BatchSource:
     """A dataset with its collate function and sampling weights, which a DataLoader may supply."""
 
@@ -52,13 +58,13 @@ class BatchSource:
             if collate_fn is not None:
                 raise InputError("collate_fn does not apply to history.create_windows")
             return
-        self._check_dataset(dataset.dataset if isinstance(dataset, data.DataLoader) else dataset)
+        self._check_dataset(unwrap_loader(dataset))
         if isinstance(dataset, data.DataLoader):
             self._adopt_loader(dataset)
 
     def _check_dataset(self, dataset: Any) -> None:
         is_map_style = hasattr(dataset, "__len__") and hasattr(dataset, "__getitem__")
-        if not is_map_style or isinstance(dataset, data.IterableDataset):
+        if not is_map_style:
             kind = type(dataset).__name__
             raise InputError(f"the {self._field} is a {kind}, not a map-style dataset")
         if not len(dataset):
@@ -79,6 +85,8 @@ class BatchSource:
             if self._field == "dataset" and self.collate_fn not in (None, loader.collate_fn):
                 raise InputError(f"{subject} and Training have different values of collate_fn")
             self.collate_fn = loader.collate_fn
+        if isinstance(self.dataset, data.IterableDataset):  # It has no sampler.
+            return
         if type(sampler) is data.WeightedRandomSampler and self._field == "dataset":
             weights = sampler.weights.numpy()
             if not sampler.replacement:
@@ -99,10 +107,22 @@ class BatchSource:
             self._check_dataset(self.dataset)
 
     def count_samples(self) -> int | None:
+        """Return None unless read_batch can read every sample."""
         return None if isinstance(self.dataset, WindowDataset) else len(self.dataset)
 
+    def describe_files(self) -> dict[str, str]:
+        """Return what identifies the samples without a read of them."""
+        return {}
+
+    def read_shard(
+        self, spec: JobSpec, version: int, shard: int, policy: OperatorPolicy, call_job_code: Any
+    ) -> Any:
+        """Return a batch of the job. call_job_code(function, *arguments) selects the thread."""
+        seed = derive_seed("batch", spec.config.seed, version, shard)
+        return call_job_code(self.draw_batch, spec.get_sample_count(shard), seed, policy)
+
     def read_batch(self, indices: list[int], seed: int, policy: OperatorPolicy) -> Any:
-        dataset, collate_fn = self.dataset, self.collate_fn or _collate_by_default
+        dataset, collate_fn = self.dataset, self.collate_fn or collate_by_default
         is_controlled = policy.rules.controls_dataset_code
         with compute_reproducibly(seed, policy) if is_controlled else seed_generators(seed):
             if type(dataset) is data.TensorDataset and self.collate_fn is None:
@@ -154,7 +174,7 @@ class BatchSource:
             if not isinstance(samples, list) or len(samples) != sample_count:
                 return self.draw_batch(sample_count, seed, policy, part, 1 + collate_seed)
             with compute_reproducibly(collate_seed, policy):
-                return (self.collate_fn or _collate_by_default)(
+                return (self.collate_fn or collate_by_default)(
                     tree_map_only(torch.Tensor, torch.clone, samples[part])
                 )
 
@@ -165,17 +185,6 @@ class BatchSource:
         for start in range(0, len(self.dataset), self._batch_size):
             indices = list(range(start, min(start + self._batch_size, len(self.dataset))))
             yield self.read_batch(indices, start, policy), len(indices)
-
-
-def open_batch_sources(training: Training) -> tuple[BatchSource, BatchSource | None]:
-    """Return the sources for training and for validation."""
-    source = BatchSource(training.dataset, training.collate_fn, "dataset")
-    if training.validation is None:
-        return source, None
-    # The collate function of the training loader may augment, and a loader has its own.
-    is_loader = isinstance(training.validation, data.DataLoader)
-    collate_fn = training.collate_fn if is_loader else source.collate_fn
-    return source, BatchSource(training.validation, collate_fn, "validation dataset")
 
 
 @cache

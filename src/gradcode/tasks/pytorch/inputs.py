@@ -32,7 +32,7 @@ try:
 except ModuleNotFoundError as error:
     raise InputError("a PyTorch model needs: pip install 'gradcode[torch]'") from error
 
-from gradcode.tasks.pytorch.batches import open_batch_sources
+from gradcode.tasks.pytorch.batch_sources import open_batch_sources
 from gradcode.tasks.pytorch.dataset_digest import (
     SampleDigests,
     compute_constant_digest,
@@ -262,7 +262,7 @@ def prepare_torch_inputs(
         first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
         check_file_names(factory)
         batch_source = open_batch_sources(model.training)[0]
-        sample_count = batch_source.count_samples()
+        sample_count, dataset_files = batch_source.count_samples(), batch_source.describe_files()
         constant_digest: str | None = None
         if rules.has_model_layout:
             constant_digest = compute_constant_digest(model, batch_source, first_package)
@@ -303,8 +303,10 @@ def prepare_torch_inputs(
             first_samples = samples
             samples = digest_samples(batch_source, scan_timeout=scan_timeout)
             is_scanned = sample_count is None or bool(samples.scan and first_samples.scan)
-            if samples.contradicts(first_samples) or (
-                selection.unlisted_paths and not is_memory_equal and not is_scanned
+            if (
+                samples.contradicts(first_samples)
+                or batch_source.describe_files() != dataset_files
+                or (selection.unlisted_paths and not is_memory_equal and not is_scanned)
             ):
                 raise InputError("the datasets of two calls of the function have different samples")
             if selection.unlisted_paths and constant_digest is None:
@@ -339,6 +341,7 @@ def prepare_torch_inputs(
         sample_digest=samples.spaced,
         constant_digest=constant_digest,
         scan_digest=samples.scan,
+        dataset_files=dataset_files,
     )
     if export and export.history and features and rules.describes_previous_model:
         previous_features = restore_input_filters(features, export.history.features)

@@ -21,7 +21,7 @@ from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 logger = logging.getLogger("gradcode.data")
 
 PACKAGES = ("lightning.pytorch", "pytorch_lightning")
-DEFAULT_EPOCH_LENGTH = 100  # In steps, for data without a DataLoader.
+DEFAULT_EPOCH_LENGTH = 100  # In steps, without a DataLoader that has a length.
 VALIDATION_LOSS_NAMES = ("val_loss", "val/loss", "valid_loss", "validation_loss")
 BATCH_HOOKS = ("on_before_batch_transfer", "on_after_batch_transfer")
 # These replace a part of the step that the coordinators compute.
@@ -90,7 +90,12 @@ class TrainerStub:
 
     @property
     def num_training_batches(self) -> int:
-        return DEFAULT_EPOCH_LENGTH if self.train_dataloader is None else len(self.train_dataloader)
+        loader = self.train_dataloader
+        return (
+            len(loader)
+            if loader is not None and hasattr(loader.dataset, "__len__")
+            else DEFAULT_EPOCH_LENGTH
+        )
 
     @property
     def current_epoch(self) -> int:

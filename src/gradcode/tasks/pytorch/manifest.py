@@ -85,6 +85,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     constant_digest: str | None = None  # Of other arrays. None if two calls of the factory differ.
     scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
     loss_counts: LossCounts | None = None  # None: shards are weighted by their samples.
+    dataset_files: dict[str, str] = {}  # See BatchSource.describe_files.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:

@@ -15,7 +15,7 @@ from gradcode.errors import InputError
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader
 from gradcode.stores.blobs import read_chunks
-from gradcode.tasks.pytorch.batches import open_batch_sources
+from gradcode.tasks.pytorch.batch_sources import open_batch_sources
 from gradcode.tasks.pytorch.dataset_digest import (
     compute_constant_digest,
     compute_dataset_digest,
@@ -74,6 +74,8 @@ def _describe_data_change(
     source = open_batch_sources(model.training)[0]
     if (sample_count := source.count_samples()) != manifest.sample_count:
         return f"the dataset had {manifest.sample_count} samples and now has {sample_count}"
+    if source.describe_files() != manifest.dataset_files:
+        return "the dataset has other files"
     if manifest.sample_digest is not None:
         # If the submission read every sample, so does a resume, however slow its machine is.
         samples = compute_sample_digests(source, OperatorPolicy(revision), inf if is_scanned else 0)

@@ -31,7 +31,8 @@ from gradcode.tasks.forecaster.features import (
     restore_input_filters,
 )
 from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
-from gradcode.tasks.pytorch.batches import compute_loss, open_batch_sources
+from gradcode.tasks.pytorch.batch_sources import open_batch_sources
+from gradcode.tasks.pytorch.batches import compute_loss
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
 from gradcode.tasks.pytorch.export import HistoryDescription, list_frozen_digests, write_export
@@ -122,6 +123,11 @@ class TorchTask:
             function, arguments, history, spec.config.seed, self._factory_policy
         )
         self._source, self._validation_source = open_batch_sources(self._training)
+        if (files := self._source.describe_files()) != manifest.dataset_files:
+            raise GradcodeError(
+                f"the dataset of {self._factory} has {files} on this machine, but "
+                f"{manifest.dataset_files} when the job was prepared"
+            )
         self._model = FlatModel(self._training, spec.revision)
         self._factory_digests: dict[str, str] = {}
         self._runner = self._create_runner()
@@ -194,9 +200,9 @@ class TorchTask:
             values = dataset.build_tensors(dataset.build_batch(windows))
         else:
             batch_version = 0 if config.training.fixed_batches else version
-            seed = derive_seed("batch", config.seed, batch_version, shard)
-            arguments = (sample_count, seed, self._training_policy)
-            values = self._call_job_code(self._source.draw_batch, *arguments)
+            values = self._source.read_shard(
+                spec, batch_version, shard, self._training_policy, self._call_job_code
+            )
         seed = derive_seed("dropout", config.seed, version, shard)
         return Batch(values, sample_count, seed, version - 1)
 
@@ -256,13 +262,14 @@ class TorchTask:
         if source is None:
             return self._evaluate_windows(dataset, weights, previous_features)
         runner = self._call_job_code(self._calibrate_buffers, weights)
-        policy, total_loss = self._validation_policy, 0.0
+        policy, total_loss, total_count = self._validation_policy, 0.0, 0
         batches = source.iterate_batches(policy)
         while batch := self._call_job_code(lambda: next(batches, None)):
             values, sample_count = batch
             loss = self._call_job_code(runner.compute_validation_loss, weights, values, policy)
             total_loss += loss * sample_count
-        return {"validation_loss": total_loss / len(source.dataset)}
+            total_count += sample_count
+        return {"validation_loss": total_loss / total_count}
 
     def _evaluate_windows(
         self, dataset: WindowDataset, weights: FloatArray, previous_features: FeatureSpec | None

@@ -1,0 +1,19 @@
+# Datasets larger than memory
+
+A map-style adapter over Parquet decodes one row group for each random index: 1.8 s a step, where plain streaming
+takes 1 ms. But a stream has a position, and any worker, auditor or leader must be able to compute any shard.
+
+| Option | Outcome |
+| --- | --- |
+| All shards draw from the same few row groups | Every cache is warm for every shard, but each worker reads the whole dataset, so reads grow with the fleet. Rejected by reasoning. |
+| Each shard iterates over its files | A new signer must skip from the start, and uneven files weigh rows unevenly. This is what an `IterableDataset` gets. |
+| **Each shard draws a row group for a period of steps** | Chosen. Its rows are a function of the seed, the version and the shard, and a cold read costs one row group. |
+
+A group is chosen by its row count, so all rows are equally likely. The period is the steps that would consume the group,
+so reads cost what streaming does, but at most 32, so that a short job still sees many groups. Only the drawn rows are kept.
+
+The first cache was one LRU of 256 MiB. It filled with finished draws (633 MB in the process), and a worker with more shards
+than fit would have missed on every read. Each shard now keeps its current and its next draw.
+
+The scan that digests a map-style dataset would read everything at each submission, so the footers identify the files.
+They hold each column chunk's size and statistics; a rewrite that keeps all of those goes unnoticed.

@@ -1,0 +1,215 @@
+"""A dataset over Parquet files that need not fit in memory (journal/design/parquet-datasets.md)."""
+
+import io
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from os import PathLike, fspath
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import torch
+
+from gradcode.common.hashing import compute_digest, compute_object_digest, derive_seed
+from gradcode.errors import InputError
+from gradcode.redaction import redact_text
+from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import convert_to_store_error, is_http_url, open_location
+from gradcode.stores.cache import BoundedCache
+from gradcode.tables.table_files import TableFile, list_table_files
+
+# A shard draws the rows of up to this many steps, and of this size, from one read of a row group.
+MAX_REUSE_COUNT, MAX_DRAW_BYTES = 32, 8 << 20
+MAX_IDLE_STEPS = 8  # Then a shard's draws are freed.
+DECODED_ROW_COUNT = 16_384  # At a time, so that no whole row group is decoded in memory.
+FOOTER_THREAD_COUNT = 16
+MAGIC = b"PAR1"
+
+
+class _RowGroup(NamedTuple):
+    file: TableFile
+    footer_digest: str
+    group_index: int
+    row_count: int
+
+
+@contextmanager
+def _open_file(file: TableFile) -> Iterator[tuple[Any, bytes]]:
+    """Yield the stream and its footer, as the bytes of a Parquet file without rows."""
+    filesystem = open_location(file.location)[0]
+    with convert_to_store_error(file.name):
+        stream = filesystem.open(file.path, "rb", cache_type="none")
+    with stream:
+        with convert_to_store_error(file.name):
+            stream.seek(max((size := stream.seek(0, io.SEEK_END)) - 8, 0))
+            tail = stream.read(8)
+        if tail[4:] != MAGIC or (length := int.from_bytes(tail[:4], "little") + 8) > size:
+            raise InputError(f"{file.name} is not a Parquet file")
+        with convert_to_store_error(file.name):
+            stream.seek(size - length)
+            footer = MAGIC + stream.read(length)
+        yield stream, footer
+
+
+def _read_metadata(file: TableFile) -> tuple[str, Any]:
+    with _open_file(file) as (_, footer):
+        return compute_digest(footer), pyarrow.parquet.read_metadata(pa.BufferReader(footer))
+
+
+def _convert_column(column: pa.Array) -> Any:
+    """Return numbers, and lists of numbers of one fixed size, as a tensor; others as a list."""
+    values, shape = column, [len(column)]
+    while pa.types.is_fixed_size_list(values.type) and not values.null_count:
+        values, shape = values.flatten(), [*shape, values.type.list_size]
+    kind = values.type
+    if not (pa.types.is_floating(kind) or pa.types.is_integer(kind) or pa.types.is_boolean(kind)):
+        return column.to_pylist()
+    if pa.types.is_floating(kind):
+        values = values.cast(pa.float32(), safe=False)
+    elif values.null_count:
+        raise InputError("it has a null; store it as floats, whose nulls become NaN")
+    return torch.from_numpy(values.to_numpy(zero_copy_only=False).copy()).reshape(shape)
+
+
+class ParquetDataset:
+    """The rows of a Parquet file, or of a directory of them, at a path or a URL.
+
+    A batch is a dictionary of columns, or what transform makes of it.
+    """
+
+    def __init__(
+        self,
+        location: str | PathLike[str],
+        columns: Sequence[str] | None = None,
+        transform: Callable[[dict[str, Any]], Any] | None = None,
+    ) -> None:
+        self.transform, self.reader = transform, RowGroupReader(fspath(location), columns)
+
+    def __len__(self) -> int:
+        return self.reader.row_count
+
+    def __getitem__(self, index: int) -> Any:
+        raise InputError(
+            "a ParquetDataset is read by row group, so it cannot be indexed, split or weighted; "
+            "put the validation rows in other files"
+        )
+
+    def collate_rows(self, rows: pa.Table, collate_fn: Callable[..., Any] | None) -> Any:
+        if collate_fn is not None:
+            batch = collate_fn(rows.to_pylist())
+        else:
+            batch = {}
+            for name, column in zip(rows.column_names, rows.columns, strict=True):
+                try:
+                    batch[name] = _convert_column(column.combine_chunks())
+                except InputError as error:
+                    raise InputError(f"the Parquet column {name!r}: {error}") from error
+        return batch if self.transform is None else self.transform(batch)
+
+
+class RowGroupReader:
+    """Runs none of the job's code, so any thread may call it."""
+
+    def __init__(self, location: str, columns: Sequence[str] | None) -> None:
+        if is_http_url(location):
+            files = [TableFile(redact_text(location), location, location)]
+        else:
+            files = list_table_files(location, DataConfig(), Path(), output_location="")
+        self._groups: list[_RowGroup] = []
+        digests, byte_count, schema = [], 0, None
+        with ThreadPoolExecutor(FOOTER_THREAD_COUNT) as executor:
+            for file, (digest, metadata) in zip(
+                files, executor.map(_read_metadata, files), strict=True
+            ):
+                fields = {item.name: item.type for item in metadata.schema.to_arrow_schema()}
+                schema = schema or {name: fields.get(name) for name in columns or fields}
+                for name, kind in schema.items():
+                    if name not in fields:
+                        raise InputError(f"{file.name} has no column {name!r}")
+                    if fields[name] != kind:
+                        raise InputError(
+                            f"column {name!r} is {fields[name]} in {file.name}, but {kind} in "
+                            f"{files[0].name}"
+                        )
+                digests.append(digest)
+                for index in range(metadata.num_row_groups):
+                    if (group := metadata.row_group(index)).num_rows:
+                        self._groups.append(_RowGroup(file, digest, index, group.num_rows))
+                        byte_count += group.total_byte_size
+        if not self._groups:
+            raise InputError(f"{redact_text(location)} has no rows")
+        self._columns = list(schema or ())
+        self.digest = compute_object_digest([self._columns, digests])
+        self._group_ends = np.cumsum([group.row_count for group in self._groups])
+        self.row_count = int(self._group_ends[-1])
+        self._row_bytes = -(-byte_count // self.row_count)
+        self._trial_draws = BoundedCache(self._read_draw, 1)
+        self._prefetcher = ThreadPoolExecutor(1, "parquet prefetch")
+        # By shard: the version that was read last, and the current and the next draw.
+        self._shards: dict[int, tuple[int, BoundedCache[tuple[int, int, int], pa.Table]]] = {}
+
+    def _iterate_group(self, group: _RowGroup, batch_size: int) -> Iterator[pa.RecordBatch]:
+        with _open_file(group.file) as (stream, footer):
+            if compute_digest(footer) != group.footer_digest:
+                raise InputError(f"{group.file.name} has changed since the job started")
+            metadata = pyarrow.parquet.read_metadata(pa.BufferReader(footer))
+            with convert_to_store_error(group.file.name):
+                file = pyarrow.parquet.ParquetFile(
+                    stream, metadata=metadata, page_checksum_verification=True
+                )
+                yield from file.iter_batches(
+                    batch_size, [group.group_index], self._columns, use_threads=False
+                )
+
+    def _read_rows(self, group: _RowGroup, indices: np.ndarray) -> pa.Table:
+        order = np.argsort(indices, kind="stable")
+        pending, parts = indices[order], []
+        for batch in self._iterate_group(group, DECODED_ROW_COUNT):
+            count = int(np.searchsorted(pending, len(batch)))
+            parts.append(batch.take(pending[:count]))
+            if not len(pending := pending[count:] - len(batch)):
+                break
+        return pa.Table.from_batches(parts).take(np.argsort(order))
+
+    def _read_draw(self, key: tuple[int, int, int]) -> pa.Table:
+        """Return rows of groups that are chosen by their size, so all rows are equally likely."""
+        seed, row_count, group_count = key
+        numbers = np.random.PCG64(seed).random_raw(group_count + row_count) >> np.uint64(1)
+        first_rows, row_numbers = np.split(numbers.astype(np.int64), [group_count])
+        indices = self._group_ends.searchsorted(first_rows % self.row_count, side="right")
+        parts = [
+            self._read_rows(self._groups[index], part % self._groups[index].row_count)
+            for index, part in zip(indices, np.array_split(row_numbers, group_count), strict=True)
+        ]
+        return pa.concat_tables(parts, promote_options="default").combine_chunks()
+
+    def read_shard(self, seed: int, version: int, shard: int, sample_count: int) -> pa.Table:
+        """Return a function of the arguments and the files, and prefetch the shard's next draw."""
+        group_size = self.row_count // len(self._groups)
+        row_limit = min(group_size, MAX_DRAW_BYTES // self._row_bytes)
+        reuse_count = min(max(row_limit // sample_count, 1), MAX_REUSE_COUNT)
+        period, index = divmod(version + shard, reuse_count)  # Shards read in different steps.
+        shape = reuse_count * sample_count, -(-sample_count // group_size)
+        key, next_key = ((derive_seed("rows", seed, shard, period + i), *shape) for i in (0, 1))
+        last_version, draws = self._shards.get(shard) or (None, BoundedCache(self._read_draw, 2))
+        self._shards[shard] = version, draws
+        for other_shard, (other_version, _) in self._shards.copy().items():
+            if other_version < version - MAX_IDLE_STEPS:
+                self._shards.pop(other_shard, None)
+        rows = draws.get_value(key).slice(index * sample_count, sample_count)
+        if last_version == version - 1:  # An auditor may not return to the shard.
+            self._prefetcher.submit(draws.get_value, next_key)
+        return rows
+
+    def read_trial_rows(self, indices: list[int]) -> pa.Table:
+        """Map any indices to the rows of one draw, so that all trial batches cost one read."""
+        row_count = max(min(4096, MAX_DRAW_BYTES // self._row_bytes), 64)
+        return self._trial_draws.get_value((0, row_count, 4)).take(np.array(indices) % row_count)
+
+    def iterate_rows(self, batch_size: int) -> Iterator[pa.Table]:
+        for group in self._groups:
+            for batch in self._iterate_group(group, batch_size):
+                yield pa.Table.from_batches([batch])

@@ -1,0 +1,60 @@
+"""Reads the shards of an IterableDataset that has the shard and skip methods of Hugging Face's."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+from typing import Any
+
+from gradcode.errors import InputError
+
+
+def check_stream(dataset: Any) -> None:
+    if not (hasattr(dataset, "shard") and hasattr(dataset, "skip")):
+        raise InputError(
+            f"the dataset is a {type(dataset).__name__}, an IterableDataset that cannot be split "
+            "and positioned; use gradcode.torch.ParquetDataset or a map-style dataset, or add "
+            "the methods shard(num_shards, index) and skip(n) of datasets.IterableDataset"
+        )
+
+
+@dataclass
+class _Cursor:
+    iterator: Iterator[Any]
+    position: int
+
+
+class StreamReader:
+    """A split repeats when it ends. A read that continues the shard's last one needs no skip."""
+
+    def __init__(self, dataset: Any) -> None:
+        self._dataset = dataset
+        self._cursors: dict[int, _Cursor] = {}  # By shard.
+        self._lengths: dict[int, int] = {}  # By split, once a read has reached its end.
+
+    def read_shard(self, version: int, shard: int, sample_counts: list[int]) -> list[Any]:
+        """If the dataset has fewer splits than the job has shards, those take turns in a split."""
+        split_count = min(
+            getattr(self._dataset, "num_shards", len(sample_counts)), len(sample_counts)
+        )
+        turn, index = divmod(shard, split_count)
+        counts = sample_counts[index::split_count]
+        split = self._dataset.shard(split_count, index)
+        start = max(version - 1, 0) * sum(counts) + sum(counts[:turn])
+        samples: list[Any] = []
+        while missing_count := counts[turn] - len(samples):
+            position = start + len(samples)
+            position %= self._lengths.get(index, position + 1)
+            cursor = self._cursors.pop(shard, None)  # A failed read must not leave it.
+            if cursor is None or cursor.position > position:
+                cursor = _Cursor(iter(split.skip(position) if position else split), position)
+            gap = position - cursor.position
+            samples += (part := list(islice(cursor.iterator, gap, gap + missing_count)))
+            if len(part) == missing_count:
+                self._cursors[shard] = _Cursor(cursor.iterator, position + missing_count)
+            elif part:
+                self._lengths[index] = position + len(part)
+            elif index in self._lengths or not (length := sum(1 for _ in split)):
+                raise InputError(f"split {index} of the dataset is empty, or changes its length")
+            else:
+                self._lengths[index] = length
+        return samples

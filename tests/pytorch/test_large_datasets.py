@@ -1,0 +1,175 @@
+"""Parquet files and IterableDatasets, of which a process holds only a part."""
+
+import random
+from collections import Counter
+from importlib.util import find_spec
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+import torch
+from torch_jobs import load_task, prepare_job, train_job
+
+from gradcode.errors import GradcodeError, InputError
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks.pytorch import parquet
+from gradcode.tasks.pytorch.resume import describe_torch_change
+from gradcode.tasks.pytorch.streams import StreamReader
+from gradcode.torch import ParquetDataset
+
+FACTORY = """
+import itertools, torch
+from torch.utils.data import DataLoader, IterableDataset, random_split
+from gradcode.torch import ParquetDataset
+
+class Stream(IterableDataset):
+    def __init__(self, rows=range(500), noise=0):
+        self.rows, self.noise = rows, noise
+    def __iter__(self):
+        return ((torch.ones(2) * row / 500 + self.noise * torch.rand(2), torch.ones(1)) for row in self.rows)
+
+class SplitStream(Stream):
+    def shard(self, num_shards, index):
+        return SplitStream(self.rows[index::num_shards], self.noise)
+    def skip(self, n):
+        return SplitStream(self.rows[n:], self.noise)
+
+def create_model(path):
+    rows = ParquetDataset(path, ["x", "y"], lambda batch: (batch["x"], batch["y"][:, None]))
+    return torch.nn.Linear(2, 1), torch.nn.MSELoss(), {datasets}
+"""  # noqa: E501
+
+
+def write_rows(directory, group_sizes=(100, 400, 1500), row_count=3000):
+    """Write one file for each of group_sizes, with consecutive ids and y = x[0] - x[1]."""
+    directory.mkdir(exist_ok=True)
+    for index, group_size in enumerate(group_sizes):
+        values = np.random.default_rng(index).normal(size=(row_count, 2))
+        columns = {
+            "id": np.arange(row_count) + index * row_count,
+            "x": pa.FixedSizeListArray.from_arrays(values.reshape(-1), 2),
+            "y": values[:, 0] - values[:, 1],
+        }
+        pyarrow.parquet.write_table(pa.table(columns), directory / f"{index}.parquet", group_size)
+    (directory / "_SUCCESS").touch()
+    return directory
+
+
+def prepare_datasets(directory, datasets, **training):
+    (file := directory / "model.py").write_text(FACTORY.format(datasets=datasets))
+    arguments, training = (
+        {"path": str(write_rows(directory / "rows"))},
+        {"batch_size": 65} | training,
+    )
+    return prepare_job(directory / "job", "create_model", arguments, file=file, training=training)
+
+
+def read_ids(reader, version, shard, sample_count=50):
+    return reader.read_shard(0, version, shard, sample_count)["id"].to_pylist()
+
+
+def test_rows_do_not_depend_on_earlier_reads(tmp_path, monkeypatch):
+    monkeypatch.setattr(parquet, "DECODED_ROW_COUNT", 64)
+    keys = [(version, shard) for version in range(1, 20) for shard in range(3)]
+    reader = ParquetDataset(write_rows(tmp_path)).reader
+    expected = {key: read_ids(reader, *key) for key in keys}
+    assert len({tuple(ids) for ids in expected.values()}) == len(keys)
+    monkeypatch.setattr(parquet, "MAX_IDLE_STEPS", 0)
+    monkeypatch.setattr(parquet, "DECODED_ROW_COUNT", 1000)
+    random.Random(0).shuffle(keys)
+    reader = ParquetDataset(f"file://{tmp_path}").reader
+    assert {key: read_ids(reader, *key) for key in keys} == expected
+
+
+def test_rows_of_small_and_large_groups_are_equally_likely(tmp_path):
+    reader = ParquetDataset(write_rows(tmp_path)).reader
+    ids = [row for version in range(30) for row in read_ids(reader, version, 0, 9000)]
+    shares = np.array(list(Counter(row // 1500 for row in ids).values())) / len(ids)
+    assert len(set(ids)) > 8900 and shares == pytest.approx([1 / 6] * 6, abs=0.04)
+
+
+def test_next_row_group_is_read_before_a_step_needs_it(tmp_path, monkeypatch):
+    reader, groups = ParquetDataset(write_rows(tmp_path, [500] * 3)).reader, []
+    read_rows = reader._read_rows
+    monkeypatch.setattr(reader, "_read_rows", lambda *x: groups.append(x[0]) or read_rows(*x))
+    for version in range(1, 30):
+        read_ids(reader, version, 0)
+        reader._prefetcher.submit(int).result()
+        assert len(groups) == version // 10 + 1 + (version > 1)
+
+
+def test_parquet_job_trains_and_validates_every_row(tmp_path):
+    datasets = "DataLoader(rows, 32, shuffle=True), rows"
+    spec = prepare_datasets(tmp_path, datasets, steps=60, learning_rate=0.1)
+    task, weights = train_job(spec, tmp_path / "export")
+    assert task.evaluate(weights)["validation_loss"] < 0.01
+    targets = pyarrow.parquet.read_table(tmp_path / "rows")["y"].to_numpy()
+    assert task.evaluate(0 * weights)["validation_loss"] == pytest.approx(np.mean(targets**2))
+
+
+def test_changed_files_stop_a_read_a_load_and_a_resume(tmp_path):
+    task = load_task(spec := prepare_datasets(tmp_path, "rows"))
+    assert describe_torch_change(spec, None, open_input_reader(spec.inputs)) is None
+    write_rows(tmp_path / "rows", row_count=3001)
+    with pytest.raises(InputError, match="has changed since the job started"):
+        task.load_batch(1, 0)
+    with pytest.raises(GradcodeError, match="when the job was prepared"):
+        load_task(spec)
+    assert "other files" in describe_torch_change(spec, None, open_input_reader(spec.inputs))
+
+
+def test_columns_become_tensors_or_lists(tmp_path):
+    columns = {"a": [1.5, None], "b": [1, 2], "c": ["x", None], "d": [[1], [2, 3]], "e": [1, None]}
+    pyarrow.parquet.write_table(pa.table(columns), path := tmp_path / "rows.parquet")
+    dataset = ParquetDataset(path, list("abcd"))
+    batch = dataset.collate_rows(rows := next(dataset.reader.iterate_rows(9)), None)
+    assert batch["a"].dtype is torch.float32 and batch["a"].isnan().tolist() == [False, True]
+    assert [batch["b"].tolist(), batch["c"], batch["d"]] == [columns[name] for name in "bcd"]
+    assert dataset.collate_rows(rows, lambda samples: samples[1]["d"]) == [2, 3]
+    with pytest.raises(InputError, match="column 'e': it has a null"):
+        dataset.collate_rows(next(ParquetDataset(path).reader.iterate_rows(9)), None)
+    with pytest.raises(InputError, match=r"rows\.parquet has no column 'f'"):
+        ParquetDataset(path, ["f"])
+    (tmp_path / "other.csv").write_text("a,b\n1,2\n")
+    with pytest.raises(InputError, match=r"other\.csv is not a Parquet file"):
+        ParquetDataset(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("datasets", "message"),
+    [
+        ("random_split(rows, [0.9, 0.1])[0]", "put the validation rows in other files"),
+        ("DataLoader(rows, 4, sampler=[1, 2])", "takes no sampler"),
+        ("Stream()", "use gradcode.torch.ParquetDataset"),
+        ("SplitStream(noise=1)", "other samples after skip"),
+    ],
+)
+def test_unsupported_dataset_is_refused_with_advice(tmp_path, datasets, message):
+    with pytest.raises(InputError, match=message):
+        prepare_datasets(tmp_path, datasets)
+
+
+def test_stream_job_trains_and_validates(tmp_path):
+    spec = prepare_datasets(
+        tmp_path, "DataLoader(SplitStream(), 8), Stream()", steps=40, learning_rate=0.1
+    )
+    task, weights = train_job(spec, tmp_path / "export")
+    assert (
+        task.evaluate(weights)["validation_loss"]
+        < 0.1 * task.evaluate(0 * weights)["validation_loss"]
+    )
+
+
+@pytest.mark.skipif(not find_spec("datasets"), reason="needs datasets")
+@pytest.mark.parametrize("split_count", [1, 2, 3])
+def test_stream_gives_each_sample_once_an_epoch_from_any_position(split_count):
+    import datasets
+
+    stream = datasets.Dataset.from_dict({"id": range(54)}).to_iterable_dataset(split_count)
+    keys, counts = [(version, shard) for version in range(1, 13) for shard in range(3)], [4, 4, 4]
+    reader = StreamReader(stream)
+    expected = {key: reader.read_shard(*key, counts) for key in keys}
+    ids = Counter(sample["id"] for samples in expected.values() for sample in samples)
+    assert len(ids) == 54 and max(ids.values()) <= 4
+    assert {key: StreamReader(stream).read_shard(*key, counts) for key in keys} == expected
