@@ -8,6 +8,7 @@ enum {
   FLOAT64_DEPTH = 32,    /* Rows of b that are converted together. */
   FLOAT64_ROWS = 64,     /* Rows of a that use one conversion. */
   FLOAT64_VECTORS = 8,
+  FLOAT64_TILE_ROWS = LANES == 16 ? 3 : 1, /* Rows with the same zeros share their loads. */
   FLOAT64_COLUMNS = FLOAT64_VECTORS * LANES / 2,
 };
 
@@ -84,6 +85,25 @@ INLINE f64v load_as_float64(const float* values) {
 #endif
 }
 
+INLINE void add_float64_terms(const int row_count, const double* a, long a_stride, uint32_t mask,
+                              f64v (*panel)[FLOAT64_VECTORS], double* output, long output_stride) {
+  f64v sums[3][FLOAT64_VECTORS];
+  UNROLL for (int i = 0; i < row_count; i++) {
+    const f64v* row = (const f64v*)(output + i * output_stride);
+    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) sums[i][v] = row[v];
+  }
+  for (; mask; mask &= mask - 1) {
+    int k = __builtin_ctz(mask);
+    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) {
+      UNROLL for (int i = 0; i < row_count; i++) sums[i][v] += a[i * a_stride + k] * panel[k][v];
+    }
+  }
+  UNROLL for (int i = 0; i < row_count; i++) {
+    f64v* row = (f64v*)(output + i * output_stride);
+    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) row[v] = sums[i][v];
+  }
+}
+
 /* Add the terms from depth k to FLOAT64_COLUMNS columns. Bit n of masks[i] is set if row i of a is
    nonzero at depth k + n, and used_mask is the union of masks. */
 INLINE void multiply_float64_panel(const double* a, long row_count, const uint32_t* masks,
@@ -92,20 +112,21 @@ INLINE void multiply_float64_panel(const double* a, long row_count, const uint32
   f64v panel[FLOAT64_DEPTH][FLOAT64_VECTORS] ALIGNED;
   for (uint32_t bits = used_mask; bits; bits &= bits - 1) {
     const float* row = b.data + (k + __builtin_ctz(bits)) * b.row_stride + column;
-    prefetch_range(row, 8 * FLOAT64_COLUMNS, 4 * FLOAT64_COLUMNS);
+    prefetch_range(row, 4 * FLOAT64_COLUMNS, 4 * FLOAT64_COLUMNS);
     UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) {
       panel[__builtin_ctz(bits)][v] = load_as_float64(row + v * LANES / 2);
     }
   }
-  for (long i = 0; i < row_count; i++) {
-    f64v sums[FLOAT64_VECTORS], *destination = (f64v*)(output + i * b.column_count + column);
-    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) sums[v] = destination[v];
-    for (uint32_t bits = masks[i]; bits; bits &= bits - 1) {
-      double factor = a[i * b.row_count + k + __builtin_ctz(bits)];
-      const f64v* row = panel[__builtin_ctz(bits)];
-      UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) sums[v] += factor * row[v];
-    }
-    UNROLL for (int v = 0; v < FLOAT64_VECTORS; v++) destination[v] = sums[v];
+  for (long i = 0, count; i < row_count; i += count) {
+    for (count = 1; count < MIN(FLOAT64_TILE_ROWS, row_count - i) && masks[i + count] == masks[i];)
+      count++;
+#define FLOAT64_CASE(rows)                                                             \
+  if (rows <= FLOAT64_TILE_ROWS && count == rows)                                      \
+  add_float64_terms(rows, a + i * b.row_count + k, b.row_count, masks[i], panel,       \
+                    output + i * b.column_count + column, b.column_count)
+    FLOAT64_CASE(1);
+    FLOAT64_CASE(2);
+    FLOAT64_CASE(3);
   }
 }
 

@@ -8,11 +8,13 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import Workspace, allocate_array
-from gradcode.common.parallel import run_in_ranges
+from gradcode.common.parallel import run_in_chunks, run_in_ranges
 from gradcode.schema.task import FloatArray
 
 # Fewer values take less time to read than a thread takes to wake.
 MIN_PARALLEL_VALUES = 1 << 18
+MIN_REDUCED_VALUES = 1 << 20
+MIN_FLOAT64_PANELS = 8  # Shorter runs of a row are read slowly.
 PANEL_COLUMNS = 64  # The widest panel of the float64 product.
 
 
@@ -24,7 +26,7 @@ class Ties(NamedTuple):
 def _reduce_rows(
     kernel: Callable[[FloatArray, NDArray], None], a: FloatArray, out: NDArray
 ) -> NDArray:
-    min_row_count = -(-MIN_PARALLEL_VALUES // max(a.shape[1], 1))
+    min_row_count = -(-MIN_REDUCED_VALUES // max(a.shape[1], 1))
     run_in_ranges(lambda start, stop: kernel(a[start:stop], out[start:stop]), len(a), min_row_count)
     return out
 
@@ -62,6 +64,6 @@ def multiply_float64(a: NDArray[np.float64], b: FloatArray) -> NDArray[np.float6
         kernels.multiply_float64(a, len(a), b[:, columns], sums)
         result[:, columns] = sums
 
-    min_panel_count = -(-MIN_PARALLEL_VALUES // (len(b) * PANEL_COLUMNS))
-    run_in_ranges(multiply_columns, -(-b.shape[1] // PANEL_COLUMNS), min_panel_count)
+    min_panel_count = max(-(-MIN_PARALLEL_VALUES // (len(b) * PANEL_COLUMNS)), MIN_FLOAT64_PANELS)
+    run_in_chunks(multiply_columns, -(-b.shape[1] // PANEL_COLUMNS), min_panel_count)
     return result

@@ -82,7 +82,7 @@ static void multiply_float_factors(const FactoredMatrix* matrix, long row, long 
       for (long j = 0; j < count; j += WIDTH) {
 #define MULTIPLY_COLUMNS(width)                                                       \
   multiply_float_tile(width / LANES, tile, panel + j, output + i * output_stride + j, \
-                      output_stride, block > 0, NULL, 0, &cursor)
+                      output_stride, block > 0, &cursor)
         if (count - j >= WIDTH)
           MULTIPLY_COLUMNS(WIDTH);
         else
@@ -119,7 +119,7 @@ static void expand_band(const FactoredMatrix* matrix, long row, long stop_row, f
       continue;
     }
     long count = MIN(step, row_length - j);
-    Prefetcher cursor = {(uintptr_t)(output + j), 0, 4 * count, 4 * row_length, row_count, 4};
+    Prefetcher cursor = {0};
     multiply_factors(matrix, j, count, row, tile[0], BAND_ROWS, &cursor);
     for (long i = 0; i < row_count; i += LANES)
       for (long column = 0; column < count; column += LANES) {

@@ -78,8 +78,9 @@ typedef struct {
   Matrix output;
 } ScreenProduct;
 
-/* SPARSE_FLOAT_FACTOR is SPARSE_FLOAT with the blocks and panels of a FactoredMatrix. */
-enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR };
+/* SPARSE_FLOAT_FACTOR is SPARSE_FLOAT with the blocks and panels of a FactoredMatrix, and
+   SPARSE_FLOAT_DEEP with deeper blocks, which suit fewer nonzero values. */
+enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR, SPARSE_FLOAT_DEEP };
 
 /* A left operand without its zeros, in the format of sparse_matrix.h. */
 typedef struct {

@@ -6,8 +6,9 @@
 
 enum {
   GROUP_SAMPLES = LANES == 16 ? 32 : LANES,
-  ACCUMULATOR_COUNT = LANES == 16 ? 8 : 4, /* That are in registers together. */
+  ACCUMULATOR_COUNT = LANES == 16 ? 6 : 4, /* That are in registers together. */
   LANE_BITS = LANES == 16 ? 4 : LANES == 8 ? 3 : 2,
+  MASKED_PREFETCH_INTERVAL = 8, /* In steps of depth. */
 };
 
 typedef struct {
@@ -90,7 +91,7 @@ INLINE void advance_accumulators(Accumulator* accumulators, const int32_t* first
   }
   for (long k = 0; k < depth * LANES;) {
     advance_prefetcher(cursor);
-    for (long stop = k + SPARSE_UNIT * LANES; k < stop; k += LANES) {
+    for (long stop = k + MASKED_PREFETCH_INTERVAL * LANES; k < stop; k += LANES) {
       UNROLL for (int n = 0; n < ACCUMULATOR_COUNT; n++) {
         f32v factors = select_samples(a + GROUP_SAMPLES / LANES * k, samples[n]);
         sums[n] = multiply_add(factors, select_units(columns[n] + k, units[n]), sums[n]);
@@ -138,7 +139,7 @@ static int multiply_masked_float(const MaskedFloatProduct* product, float* peak)
   for (long k = 0; k < b.row_count; k += MASKED_FLOAT_DEPTH) {
     long depth = MIN(MASKED_FLOAT_DEPTH, b.row_count - k), index = 0;
     Prefetcher cursor = create_prefetcher(b, k + depth, 0, MASKED_FLOAT_DEPTH, b.column_count,
-                                          end / ACCUMULATOR_COUNT * depth / SPARSE_UNIT);
+                                          end / ACCUMULATOR_COUNT * depth / MASKED_PREFETCH_INTERVAL);
     peaks = get_maximum(peaks, pack_units(b, k, depth, packed));
     for (long group = 0; group < group_count; group++) {
       const float* a = product->a + k * padded_count + group * GROUP_SAMPLES * MASKED_FLOAT_DEPTH;

@@ -112,7 +112,8 @@ BINDING(multiply_masked) {
 
 static int has_valid_shape(const SparseMatrix* a) {
   return 0 < a->row_count && a->row_count < 1 << 30 && 0 < a->depth && a->depth < 1 << 30 &&
-         (a->format == SPARSE_INT16 || (a->format == SPARSE_FLOAT && is_sparse_size(a->depth)) ||
+         (a->format == SPARSE_INT16 ||
+          (is_float_product_format(a->format) && is_sparse_size(a->depth)) ||
           (a->format == SPARSE_FLOAT_FACTOR && is_sparse_size(a->row_count)));
 }
 
@@ -145,7 +146,7 @@ BINDING(pack_sparse_tiles) {
   long start, stop;
   PARSE("Oiw*ll", &source, &packed.format, &views[0], &start, &stop);
   REQUIRE(get_matrix(source, 0, &views[1], &a));
-  REQUIRE(packed.format != SPARSE_FLOAT || a.column_stride == 1);
+  REQUIRE(!is_float_product_format(packed.format) || a.column_stride == 1);
   REQUIRE(packed.format != SPARSE_FLOAT_FACTOR || a.row_stride == 1);
   packed.data = views[0].buf, packed.row_count = a.row_count, packed.depth = a.column_count;
   REQUIRE(has_valid_shape(&packed) && views[0].len == get_sparse_size(&packed));
@@ -171,7 +172,7 @@ BINDING(multiply_sparse) {
   REQUIRE(has_valid_shape(&product.a) && views[0].len == get_sparse_size(&product.a));
   int has_dense_bits;
   WITHOUT_GIL(has_dense_bits = kernels->multiply_sparse(&product));
-  return PyBool_FromLong(has_dense_bits);
+  return has_dense_bits == OUT_OF_MEMORY ? PyErr_NoMemory() : PyBool_FromLong(has_dense_bits);
 }
 
 /* Convert a FactoredMatrix of sparse.py. view holds its tiles and then its panels. */
@@ -180,7 +181,7 @@ static int get_factored_matrix(PyObject* object, Py_buffer* view, FactoredMatrix
   PyObject* data;
   if (!PyArg_ParseTuple(object, "Olllpi", &data, &a->row_count, &a->depth, &matrix->column_count,
                         &matrix->is_transposed, &a->format) ||
-      a->format == SPARSE_FLOAT || PyObject_GetBuffer(data, view, PyBUF_WRITABLE) < 0)
+      is_float_product_format(a->format) || PyObject_GetBuffer(data, view, PyBUF_WRITABLE) < 0)
     return 0;
   if (!has_valid_shape(a) || !is_sparse_size(a->row_count) || !is_sparse_size(matrix->column_count))
     return 0;

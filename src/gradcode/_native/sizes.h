@@ -12,8 +12,9 @@ enum {
       32, /* The weight matrix of a sparse product has sizes that are multiples of this. */
   SPARSE_TILE_ROWS = 64,
   SPARSE_PANEL_COLUMNS = 64,
-  SPARSE_FLOAT_DEPTH = 96, /* A float32 panel of this depth fits in the first-level cache. */
+  SPARSE_FLOAT_DEPTH = 64, /* A float32 panel of this depth fits in the first-level cache. */
   FLOAT_FACTOR_DEPTH = 160, /* The same for a panel of SPARSE_PANEL_COLUMNS columns. */
+  DEEP_FLOAT_DEPTH = 192,   /* The rows of the most active units still fit. */
   MASKED_FLOAT_DEPTH = 128,
   SCREEN_PANEL_COLUMNS = 64,
   SCREEN_SLACK_DIVISOR = 4,
@@ -39,8 +40,13 @@ static inline long get_int16_block_depth(long depth) {
   return choose_block_size(depth, MAX_BLOCK_DEPTH, DEPTH_UNIT);
 }
 
+static inline int is_float_product_format(int format) {
+  return format == SPARSE_FLOAT || format == SPARSE_FLOAT_DEEP;
+}
+
 static inline long get_sparse_block_depth(const SparseMatrix *a) {
   if (a->format == SPARSE_FLOAT_FACTOR) return choose_block_size(a->depth, FLOAT_FACTOR_DEPTH, 16);
+  if (a->format == SPARSE_FLOAT_DEEP) return DEEP_FLOAT_DEPTH;
   return a->format == SPARSE_INT16 ? get_int16_block_depth(a->depth) : SPARSE_FLOAT_DEPTH;
 }
 

@@ -16,6 +16,7 @@ from gradcode._native.arrays import Workspace
 from gradcode._native.kernels import (
     MASKED_FLOAT_DEPTH,
     SPARSE_FLOAT,
+    SPARSE_FLOAT_DEEP,
     SPARSE_FLOAT_FACTOR,
     SPARSE_INT16,
     SPARSE_TILE_ROWS,
@@ -28,6 +29,7 @@ COLUMN_UNIT = 128  # The widest panel.
 # Fewer tiles or panels take less time to pack than a thread takes to wake.
 MIN_PACKED_COUNT = 16
 SAMPLED_ROW_COUNT = 16
+MAX_DEEP_DENSITY = 0.16  # Above it, SPARSE_FLOAT_DEEP misses the first-level cache too often.
 # A larger product of two float32 values is a multiple of 2^-149, so no sum underflows to -0.
 MIN_TERM_MAGNITUDE = 2.0**-100
 MAX_SUM_MAGNITUDE = 2.0**100  # No sum below this overflows through its rounding errors.
@@ -38,6 +40,10 @@ def estimate_density(a: FloatArray) -> float:
     """Return the fraction of values other than +0 in a sample of the rows of a."""
     sample = a[:: max(len(a) // SAMPLED_ROW_COUNT, 1)]
     return int(np.count_nonzero(sample.view(np.uint32))) / max(sample.size, 1)
+
+
+def _choose_float_format(a: FloatArray) -> int:
+    return SPARSE_FLOAT_DEEP if estimate_density(a) <= MAX_DEEP_DENSITY else SPARSE_FLOAT
 
 
 def _get_columns(start: int, stop: int) -> tuple[slice, slice]:
@@ -62,7 +68,7 @@ def multiply_sparse(
 
     b has contiguous rows or columns. With "float32", a has contiguous rows.
     """
-    sparse_format = SPARSE_INT16 if precision == "int16" else SPARSE_FLOAT
+    sparse_format = SPARSE_INT16 if precision == "int16" else _choose_float_format(a)
     _run_sparse_product(a, b, out, addend, sparse_format, workspace, other_chunks)
     return out
 
@@ -74,7 +80,7 @@ def try_multiply_sparse(
 
     The result is False if b is not finite, or if out holds -0 or NaN.
     """
-    return _run_sparse_product(a, b, out, addend, SPARSE_FLOAT, workspace, ())
+    return _run_sparse_product(a, b, out, addend, _choose_float_format(a), workspace, ())
 
 
 def _run_sparse_product(

@@ -8,11 +8,12 @@ enum {
   SUM_SET_COUNT = PANEL_VECTORS < 8 ? 2 : 1,
   FLOAT_PANEL_VECTORS = 8,
   FLOAT_PANEL_COLUMNS = FLOAT_PANEL_VECTORS * LANES,
-  FLOAT_STRIP_AREA = 128 * 1024, /* Outputs that stay in the cache over the whole depth. */
+  FLOAT_OFFSET_UNIT = 8,
+  FLOAT_SUM_ROWS = 512, /* Their sums for one panel stay in the second-level cache. */
 };
 
 /* The nonzero values of SPARSE_TILE_ROWS rows within one block of depth. A value's offset is that
-   of the matching row in a panel of b, in bytes. */
+   of the matching row in a panel of b, in bytes for int16 and else in FLOAT_OFFSET_UNIT bytes. */
 typedef struct {
   float* scales;
   uint16_t* ends; /* The index after each row's last entry. */
@@ -77,7 +78,8 @@ INLINE long append_nonzeros(SparseTile tile, long end, const void* source, long 
                             const int format) {
   const int is_int16 = format == SPARSE_INT16;
   const int panel_row_size =
-      (is_int16 ? 2 : 4) * (format == SPARSE_FLOAT ? FLOAT_PANEL_COLUMNS : SPARSE_PANEL_COLUMNS);
+      (format == SPARSE_FLOAT ? FLOAT_PANEL_COLUMNS : SPARSE_PANEL_COLUMNS) * (is_int16 ? 2 : 4) /
+      (is_int16 ? 1 : FLOAT_OFFSET_UNIT);
   i32v all_offsets = (i32v){EACH_LANE(LANE_INDEX, 0)} * panel_row_size;
   for (long k = 0; k < count; k += LANES, all_offsets += LANES * panel_row_size) {
     i32v offsets = all_offsets;
@@ -146,11 +148,10 @@ static void pack_sparse_tiles(Matrix a, const SparseMatrix* packed, long start, 
   }
 }
 
-/* Multiply tile by a panel of vector_count vectors. Each sum starts from output if is_continued;
-   addend, if not NULL, is added last. */
+/* Multiply tile by a panel of vector_count vectors. Each sum starts from output if is_continued. */
 INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const float* panel,
                                 float* output, long output_stride, int is_continued,
-                                const float* addend, long addend_stride, Prefetcher* cursor) {
+                                Prefetcher* cursor) {
   for (long i = 0, entry = 0; i < tile.row_count; i++, output += output_stride) {
     advance_prefetcher(cursor);
     f32v sums[FLOAT_PANEL_VECTORS];
@@ -158,14 +159,12 @@ INLINE void multiply_float_tile(const int vector_count, SparseTile tile, const f
       sums[v] = is_continued ? AT(f32v, output + v * LANES) : (f32v){0};
     }
     for (long end = tile.ends[i]; entry < end; entry++) {
-      const f32v* row = (const f32v*)((const char*)panel + tile.offsets[entry]);
+      const f32v* row =
+          (const f32v*)((const char*)panel + (long)tile.offsets[entry] * FLOAT_OFFSET_UNIT);
       f32v factor = broadcast(((const float*)tile.values)[entry]);
       UNROLL for (int v = 0; v < vector_count; v++) sums[v] = multiply_add(factor, row[v], sums[v]);
     }
-    UNROLL for (int v = 0; v < vector_count; v++) {
-      if (addend) sums[v] += AT(const f32v, addend + i * addend_stride + v * LANES);
-      AT(f32v, output + v * LANES) = sums[v];
-    }
+    UNROLL for (int v = 0; v < vector_count; v++) AT(f32v, output + v * LANES) = sums[v];
   }
 }
 
@@ -204,64 +203,55 @@ static i32v pack_float_panel(Matrix b, long k, long depth, long column, long cou
   return peaks;
 }
 
-/* Continue the sums of count columns with one block of depth. Return as pack_float_panel. */
-static i32v multiply_float_panel(const SparseProduct* product, long block, long column, long count,
-                                 Prefetcher* shared_cursor) {
-  float panel[SPARSE_FLOAT_DEPTH][FLOAT_PANEL_COLUMNS] ALIGNED;
-  Matrix b = product->b, output = product->output, addend = product->addend;
-  Prefetcher cursor = *shared_cursor;
-  long k = block * SPARSE_FLOAT_DEPTH, depth = MIN(SPARSE_FLOAT_DEPTH, b.row_count - k);
-  i32v peaks = pack_float_panel(b, k, depth, column, count, panel);
-  for (long row = 0; row < output.row_count; row += SPARSE_TILE_ROWS) {
-#define FLOAT_CASE(vectors)                                                               \
-  if (vectors * LANES % SPARSE_UNIT == 0 && count == vectors * LANES)                     \
-  multiply_float_tile(vectors, get_sparse_tile(&product->a, block, row), panel[0],        \
-                      get_element(output, row, column), output.row_stride, block > 0,     \
-                      k + depth == b.row_count ? get_element(addend, row, column) : NULL, \
-                      addend.row_stride, &cursor)
-    FLOAT_CASE(8);
-    FLOAT_CASE(6);
-    FLOAT_CASE(4);
-    FLOAT_CASE(2);
-  }
-  *shared_cursor = cursor;
-  return peaks;
-}
-
-/* Return whether the columns from first to stop of a hold -0 or NaN. */
-static int has_negative_zero_or_nan(Matrix a, long first, long stop) {
-  int is_found = 0;
-  for (long i = 0; i < a.row_count; i++)
-    for (long j = first; j < stop; j++) {
-      float value = a.data[i * a.row_stride + j];
-      is_found |= (get_bits(value) == 1u << 31) | (value != value);
+/* Write the sums of row_count rows from first_row, for count columns. Return as pack_float_panel. */
+static i32v multiply_float_panels(const SparseProduct* product, long first_row, long row_count,
+                                  long column, long count, float (*sums)[FLOAT_PANEL_COLUMNS]) {
+  float panel[DEEP_FLOAT_DEPTH][FLOAT_PANEL_COLUMNS] ALIGNED;
+  Matrix b = product->b;
+  i32v peaks = {0};
+  long block_depth = get_sparse_block_depth(&product->a);
+  for (long k = 0, block = 0; k < b.row_count; k += block_depth, block++) {
+    long depth = MIN(block_depth, b.row_count - k), is_last = k + depth == b.row_count;
+    Prefetcher cursor = create_prefetcher(b, is_last ? 0 : k + depth, column + is_last * count,
+                                          block_depth, count, row_count);
+    peaks = get_maximum(peaks, pack_float_panel(b, k, depth, column, count, panel));
+    for (long i = 0; i < row_count; i += SPARSE_TILE_ROWS) {
+#define FLOAT_CASE(vectors)                                                                   \
+  if (vectors * LANES % SPARSE_UNIT == 0 && count == vectors * LANES)                         \
+  multiply_float_tile(vectors, get_sparse_tile(&product->a, block, first_row + i), panel[0], \
+                      sums[i], FLOAT_PANEL_COLUMNS, block > 0, &cursor)
+      FLOAT_CASE(8);
+      FLOAT_CASE(6);
+      FLOAT_CASE(4);
+      FLOAT_CASE(2);
     }
-  return is_found;
+  }
+  return peaks;
 }
 
 /* Return whether the output certainly has the bits of the dense product. A zero times a finite
    value can change only a sum of -0, to +0, and the two sums then differ only while this one is -0.
    The bits of a NaN depend on the order of the instruction's operands. */
 static int multiply_sparse_float(const SparseProduct* product) {
-  Matrix b = product->b;
-  i32v peaks = {0};
-  int has_dense_bits = 1;
-  long row_count = product->a.row_count, block_count = count_sparse_blocks(&product->a);
-  long strip_limit = MAX(FLOAT_STRIP_AREA / row_count, FLOAT_PANEL_COLUMNS);
-  long strip_size = choose_block_size(b.column_count, strip_limit, FLOAT_PANEL_COLUMNS);
-  for (long first = 0; first < b.column_count; first += strip_size)
-    for (long block = 0; block < block_count; block++) {
-      long stop = MIN(first + strip_size, b.column_count), is_last = block == block_count - 1;
-      Prefetcher cursor = create_prefetcher(
-          b, is_last ? 0 : (block + 1) * SPARSE_FLOAT_DEPTH, is_last ? stop : first,
-          SPARSE_FLOAT_DEPTH, strip_size, row_count * divide_up(stop - first, FLOAT_PANEL_COLUMNS));
-      for (long j = first; j < stop; j += FLOAT_PANEL_COLUMNS) {
-        long count = MIN(FLOAT_PANEL_COLUMNS, stop - j);
-        peaks = get_maximum(peaks, multiply_float_panel(product, block, j, count, &cursor));
-      }
-      if (is_last) has_dense_bits &= !has_negative_zero_or_nan(product->output, first, stop);
+  long row_limit = choose_block_size(product->a.row_count, FLOAT_SUM_ROWS, SPARSE_TILE_ROWS);
+  float(*sums)[FLOAT_PANEL_COLUMNS] = aligned_alloc(64, row_limit * sizeof *sums);
+  if (!sums) return OUT_OF_MEMORY;
+  i32v peaks = {0}, is_negative_zero_or_nan = {0};
+  for (long j = 0; j < product->b.column_count; j += FLOAT_PANEL_COLUMNS)
+    for (long row = 0; row < product->a.row_count; row += row_limit) {
+      long count = MIN(FLOAT_PANEL_COLUMNS, product->b.column_count - j);
+      long row_count = MIN(row_limit, product->a.row_count - row);
+      peaks = get_maximum(peaks, multiply_float_panels(product, row, row_count, j, count, sums));
+      for (long i = 0; i < row_count; i++)
+        for (long column = 0; column < count; column += LANES) {
+          f32v values = AT(f32v, sums[i] + column);
+          values += AT(const f32v, get_element(product->addend, row + i, j + column));
+          AT(f32v, get_element(product->output, row + i, j + column)) = values;
+          is_negative_zero_or_nan |= ((i32v)values == INT32_MIN) | (values != values);
+        }
     }
-  return has_dense_bits && isfinite(reduce_magnitudes(peaks));
+  free(sums);
+  return isfinite(reduce_magnitudes(peaks | (is_negative_zero_or_nan & INT32_MAX)));
 }
 
 /* Write tile times panel, plus addend if it is not NULL, to column_count columns of output. */
@@ -325,7 +315,7 @@ static void multiply_sparse_int16(const SparseProduct* product) {
 }
 
 static int multiply_sparse(const SparseProduct* product) {
-  if (product->a.format == SPARSE_FLOAT) return multiply_sparse_float(product);
+  if (product->a.format != SPARSE_INT16) return multiply_sparse_float(product);
   multiply_sparse_int16(product);
   return 0;
 }

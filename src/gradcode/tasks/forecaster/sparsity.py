@@ -13,7 +13,7 @@ from gradcode.schema.config import Precision
 from gradcode.schema.task import FloatArray
 
 # Below these sizes, packing costs more than the skipped terms.
-MIN_SAMPLE_COUNT, MIN_HIDDEN_WIDTH, MIN_MASKED_WIDTH = 64, 512, 896
+MIN_SAMPLE_COUNT, MIN_HIDDEN_WIDTH, MIN_SCREENED_WIDTH = 64, 512, 896
 WIDE_HIDDEN_WIDTH = 2048  # From this width, listing the active units is a minor cost.
 
 
@@ -34,21 +34,23 @@ class SparseKernels(NamedTuple):
 def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
     if sample_count < MIN_SAMPLE_COUNT or hidden_width < MIN_HIDDEN_WIDTH:
         return DensityLimits(-inf, -inf, -inf)
-    # The limits hold for uniformly random zeros with AVX-512, whose dense product is the fastest.
-    limit = 0.4 if sample_count >= 2 * MIN_SAMPLE_COUNT else 0.3
-    # Without AVX-512, a permutation selects from 8 samples instead of 32, so more lanes are unused.
-    mask_limit = 0.18 if get_instruction_set().startswith("avx512") else 0.1
+    # The limits hold for uniformly random zeros on Zen 5. Other CPUs may have slower permutations.
+    has_avx512 = get_instruction_set().startswith("avx512")
+    limit, mask_limit = (0.4, 0.28) if has_avx512 else (0.55, 0.14)
+    if sample_count < 2 * MIN_SAMPLE_COUNT:
+        limit *= 0.75
     if hidden_width >= WIDE_HIDDEN_WIDTH:
         mask_limit *= 1.4
-    return DensityLimits(limit, limit, mask_limit if hidden_width >= MIN_MASKED_WIDTH else -inf)
+    return DensityLimits(limit, limit, mask_limit)
 
 
 def get_screen_limit(sample_count: int, width: int, hidden_width: int) -> float:
     """Return the largest fraction of active units at which screening the `up` product is faster."""
     # Without VNNI, an int8 product takes half of the float32 product's time instead of a quarter.
     has_vnni = get_instruction_set() == "avx512vnni"
-    is_large = sample_count >= 2 * MIN_SAMPLE_COUNT and hidden_width >= MIN_MASKED_WIDTH
-    return 0.17 if has_vnni and is_large and width <= MAX_SCREEN_DEPTH else -inf
+    is_large = sample_count >= 2 * MIN_SAMPLE_COUNT and hidden_width >= MIN_SCREENED_WIDTH
+    limit = 0.15 if hidden_width >= WIDE_HIDDEN_WIDTH else 0.07
+    return limit if has_vnni and is_large and width <= MAX_SCREEN_DEPTH else -inf
 
 
 def select_sparse_kernels(hidden: FloatArray, precision: Precision) -> SparseKernels:
