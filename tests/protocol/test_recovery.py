@@ -126,9 +126,14 @@ def test_a_group_that_leaves_after_the_last_sum_causes_no_refusal():
     assert list_refusals(run_schedule(replace(schedule, faults=(loss,)))) == []
 
 
+def test_standing_orders_need_no_report():
+    fault = Fault("withhold", 2, "plan", tuple(BASE.worker_names), 3, message_type="Progress")
+    assert list_refusals(run_schedule(replace(BASE, faults=(fault,)))) == []
+
+
 def test_an_attempt_whose_frames_were_dropped_is_retried():
     fault = Fault("withhold", 2, "plan", tuple(BASE.worker_names), 3, message_type="Progress")
-    simulation = run_schedule(replace(BASE, faults=(fault,)))
+    simulation = run_schedule(replace(BASE, faults=(fault, replace(fault, message_type="Part"))))
     assert "has 0 senders" in list_refusals(simulation)[0]
 
 
@@ -195,7 +200,7 @@ def test_a_fleet_recovers_after_every_worker_has_seemed_silent(message_type):
     names = tuple(BASE.worker_names)
     withholdings = tuple(
         Fault("withhold", 2, "plan", names, seconds, message_type=name)
-        for name, seconds in ((message_type, 20), ("Progress", 10))
+        for name, seconds in ((message_type, 20), ("Progress", 10), ("Part", 10))
     )
     assert list_refusals(run_schedule(replace(BASE, faults=withholdings)))
 

@@ -2,7 +2,9 @@
 
 from collections import Counter
 from dataclasses import replace
+from itertools import combinations
 
+import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     WITH_RELAYS,
@@ -19,7 +21,7 @@ from simulation.cluster import Simulation
 from simulation.schedule import Schedule
 
 from gradcode.protocol.health.probation import Offense
-from gradcode.protocol.messages import Assign, Encode, Part, Progress
+from gradcode.protocol.messages import Assign, Encode, Part, Progress, Term
 
 TWO_GROUPS = replace(ONE_GROUP, group_count=2)
 
@@ -51,11 +53,9 @@ def test_the_first_workers_that_finish_a_bundle_send_it_without_waiting_for_othe
     for name in set(ONE_GROUP.worker_names) - {worker.name for worker in team[1:]}:
         simulation.clients[name].pause()
     simulation.run_for_seconds(2.5 * ONE_GROUP.shard_seconds)
-    orders = {
-        f.receiver: f.message for f in select_frames(frames, Encode) if f.message.bundle == (0, 1)
-    }
-    assert orders.keys() == {worker.name for worker in team[1:]}
-    assert sorted(order.point for order in orders.values()) == [0, 1, 2]
+    parts = {f.sender: f.message for f in select_frames(frames, Part) if f.message.bundle == (0, 1)}
+    assert parts.keys() == {worker.name for worker in team[1:]}
+    assert len({part.point for part in parts.values()}) == 3
 
 
 def test_a_spare_sender_makes_one_late_message_an_erasure():
@@ -67,9 +67,48 @@ def test_a_spare_sender_makes_one_late_message_an_erasure():
     assert (count_recoveries(simulation, "replaced_senders"), offenses) == (0, {})
 
 
+@pytest.mark.parametrize("stragglers", list(combinations(range(4), 2)))
+def test_a_team_uploads_without_the_leader_and_without_any_two_members(stragglers):
+    simulation, step, team = start_step(WITH_RELAYS)
+    frames = record_frames(simulation)
+    simulation.leader.pause()
+    for index in stragglers:
+        team[index].pause()
+    simulation.run_for_seconds(4 * WITH_RELAYS.shard_seconds)
+    terms = [frame.message for frame in select_frames(frames, Term)]
+    indexes = [term.slice_index for term in terms if term.step_id == step.step_id]
+    assert sorted(indexes) == list(range(len(step.attempt.slices)))
+
+
+def test_a_standing_order_omits_the_routes_that_follow_from_the_directory():
+    simulation = Simulation(WITH_RELAYS)
+    frames = record_frames(simulation)
+    finish_simulation(simulation)
+    orders = [frame.message for frame in select_frames(frames, Encode)]
+    assert {(order.is_standing, len(order.routes)) for order in orders} == {(True, 0)}
+
+
+def test_the_last_member_of_a_team_does_not_send():
+    simulation, step, team = start_step(WITH_RELAYS)
+    team[0].compute_factor, frames = 1.3, record_frames(simulation)
+    finish_simulation(simulation)
+    parts = [f for f in select_frames(frames, Part) if f.message.step_id == step.step_id]
+    assert {f.sender for f in parts if f.message.bundle == (0, 1)} == {w.name for w in team[1:]}
+
+
+def test_a_first_false_checksum_bans_no_honest_sender():
+    simulation, step, team = start_step(WITH_RELAYS)
+    simulation.leader.core.handle_message(
+        team[0].name, Progress(step.step_id, 0, b"false", is_sending=True)
+    )
+    finish_simulation(simulation)
+    assert step.routes.lanes[0].banned_senders == {team[0].name}
+
+
 def test_only_the_late_senders_are_replaced_and_penalized():
     simulation, step, team = start_step(WITH_RELAYS)
     withhold_parts(team[:2])
+    team[3].compute_factor = 1.3  # Its standing order is cancelled.
     offenses = record_offenses(simulation)
     simulation.run_until(lambda: step.candidate)
     assert offenses == {worker.name: [Offense.LATE_MESSAGE] for worker in team[:2]}

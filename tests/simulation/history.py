@@ -19,6 +19,7 @@ from gradcode.protocol.messages import (
     AttestationRequest,
     Encode,
     Message,
+    Part,
     Plan,
     StepContext,
     Trace,
@@ -70,18 +71,16 @@ class History:
         self._trace_hash.update(prefix.encode() + header)
         if self.lines is not None:
             self.lines.append(f"{prefix} {describe_message(message)}")
-        if sender.identity.role == "worker":
-            if step_id := getattr(message, "step_id", None):
-                self.sent_bytes[sender, step_id] += compute_wire_size(len(header), len(payload))
-        else:
-            self.record_order(message)
+        if sender.identity.role == "worker" and (step_id := getattr(message, "step_id", None)):
+            self.sent_bytes[sender, step_id] += compute_wire_size(len(header), len(payload))
+        self.record_order(message)
 
     def record_order(self, message: Message) -> None:
         match message:
             case Plan():
                 self.plans[message.step_id] = message
                 self._reach_phase("plan", message.step_id)
-            case Encode():
+            case Encode(is_standing=False) | Part():
                 self._reach_phase("encode", message.step_id)
             case AttestationRequest():
                 self.keys[message.key[:KEY_PREFIX_SIZE]] = message.key

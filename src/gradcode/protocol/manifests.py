@@ -1,9 +1,9 @@
 """The digests that identify the slices of an update and the pieces of a snapshot."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from itertools import pairwise
 
-from gradcode.protocol.messages import DIGEST_SIZE, UpdateManifest
+from gradcode.protocol.messages import DIGEST_SIZE, RelayAddress, UpdateManifest
 from gradcode.schema.task import FloatArray
 
 SNAPSHOT_PIECE_SIZE = 1 << 20
@@ -38,3 +38,13 @@ def find_update_path(
         path.append(updates[weights_id])
         weights_id = path[-1].parent_id
     return path[::-1]
+
+
+def assign_round_robin(
+    relays: Sequence[RelayAddress], slice_count: int
+) -> dict[str, tuple[int, ...]]:
+    """Return the slices of each relay in a round-robin assignment."""
+    return {
+        relay.name: tuple(range(index, slice_count, len(relays)))
+        for index, relay in enumerate(relays[:slice_count])
+    }

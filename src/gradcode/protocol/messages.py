@@ -248,6 +248,7 @@ class Progress(Message, frozen=True):
     fetched_slices: tuple[int, ...] = ()  # Those of the parent's update that no relay pushed.
     is_reused: bool = False  # An earlier attempt computed it, so its time is no measurement.
     earlier_bytes: int = 0  # That the worker has sent in other attempts at this version.
+    is_sending: bool = False  # It executes an Encode of this shard's bundle.
 
 
 class BudgetSpent(Message, frozen=True):
@@ -273,8 +274,18 @@ class Encode(Message, frozen=True):
     step_id: bytes
     bundle: Bounds
     point: int
-    routes: dict[str, tuple[int, ...]]  # The slices for each relay, in the order of sending.
+    # The slices for each relay, in the order of sending. If empty, they take turns as in the
+    # worker's directory; see manifests.assign_round_robin.
+    routes: dict[str, tuple[int, ...]]
     addresses: tuple[RelayAddress, ...] = ()  # Of relays that are not in the worker's directory.
+    is_standing: bool = False  # It precedes the bundle's tasks.
+
+
+class CancelEncode(Message, frozen=True):
+    """Withdraws a standing order. A worker that has reported the bundle ignores it."""
+
+    step_id: bytes
+    bundle: Bounds
 
 
 class AttestationRequest(Message, frozen=True):
@@ -483,7 +494,7 @@ class Verified(Message, frozen=True):
     ratios: bytes
 
 
-WorkerOrder = Plan | Assign | Encode | AttestationRequest
+WorkerOrder = Plan | Assign | Encode | CancelEncode | AttestationRequest
 WorkerReport = Ready | Progress | BudgetSpent | ErrorReport | Attestation
 RelayOrder = SumOrder | BacklogRequest | Trace | Roster
 RelayReport = Backlog | Accusation | Usage

@@ -40,7 +40,7 @@ REPLY_SAMPLE_COUNT = 15
 class StepFaults:
     faults: dict[int, NodeFault]  # By position in the fault file.
     is_silent: bool = False
-    # By bundle: when the order arrived, and how many of its parts are unsent.
+    # By bundle: when its upload started, and how many of its parts are unsent.
     orders: dict[Bounds, tuple[float, int]] = field(default_factory=dict)
 
     def find_fault(self, fault_type: type[FaultType]) -> FaultType | None:
@@ -89,11 +89,7 @@ class SlowWorkerCore(WorkerCore):
                     message.tasks[0].shard, self.group_count
                 )
         elif step := self.steps.get(message.step_id):
-            if isinstance(message, Encode):
-                order = (self.environment.get_time(), sum(map(len, message.routes.values())))
-                self.get_faults(step).orders[message.bundle] = order
-                self._enter_phase(step, "cut")
-            elif isinstance(message, AttestationRequest):
+            if isinstance(message, AttestationRequest):
                 self.group, self.group_count = message.group, message.group_count
                 self._enter_phase(step, "vouch")
             if self.get_faults(step).is_silent:
@@ -137,6 +133,13 @@ class SlowWorkerCore(WorkerCore):
             self.effects.call_later((fault.factor - 1) * median(self._reply_seconds), send)
         else:
             send()
+
+    def _send_message(self, step: WorkerStep, order: Encode) -> None:
+        faults, part_count = self.get_faults(step), sum(map(len, order.routes.values()))
+        faults.orders[order.bundle] = (self.environment.get_time(), part_count)
+        self._enter_phase(step, "cut")
+        if not faults.is_silent:
+            super()._send_message(step, order)
 
     def _record_part(self, faults: StepFaults, part: Part) -> None:
         if part.bundle in faults.orders:

@@ -32,7 +32,7 @@ class PlanHistory(History):
     ) -> None:
         if self.lines is not None:
             super().record_send(sender, receiver, message, payload)
-        elif sender.identity.role == "coordinator":
+        elif sender.identity.role != "relay":
             self.record_order(message)
 
 

@@ -15,6 +15,7 @@ from gradcode.protocol.messages import (
     AttestationRequest,
     Encode,
     Message,
+    Part,
     Plan,
     Trace,
     UpdateSlice,
@@ -81,7 +82,7 @@ class ForgerySimulation(Simulation):
     def draw_latency(
         self, sender: Process, receiver: Process, message: Message, payload: Buffer
     ) -> float:
-        if isinstance(message, Plan | Encode | AttestationRequest | Attestation | Trace):
+        if isinstance(message, Plan | Encode | Part | AttestationRequest | Attestation | Trace):
             self.clock.call_later(0, partial(self._observe_frame, sender.name, message))
         if self.is_corrupt(sender.name) and not isinstance(message, UpdateSlice):
             self._sent_frames[type(message)].append((sender.name, receiver.name, message, payload))
@@ -173,7 +174,7 @@ class ForgerySimulation(Simulation):
         match message:
             case Plan():
                 self._trigger(plot, "plan")
-            case Encode():
+            case Encode(is_standing=False) | Part():
                 self._trigger(plot, "encode")
             case AttestationRequest():
                 plot.key = message.key

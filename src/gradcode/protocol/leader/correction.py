@@ -124,7 +124,7 @@ class Correction:
         self._initial_routes = {index: routes.routes[index] for index in self.slices}
         self._initial_bundles = [list(lane.bundles) for lane in routes.lanes]
         bans = [
-            senders.ban_senders(bundle, liars & {*upload.senders, *upload.former_senders})
+            senders.ban_senders(bundle, liars & upload.list_ordered_names())
             for bundle, upload in senders.uploads.items()
         ]
         self.is_finished = any(bans)

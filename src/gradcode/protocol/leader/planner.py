@@ -118,6 +118,7 @@ class Planner:
         earlier = (history.attempt_count, history.worker_bytes.copy())
         step = Step(Attempt(services, plan, placement, now, *earlier), parent.identity, trusted)
         services.scheduler.start_step(step.attempt.tasks, placement, trusted)
+        step.senders.send_standing_orders()
         is_shared = shares_slices(self._spec, len(placement.lanes))
         step.routes.start_owners(parent.identity, followers if is_shared else [])
         return step

@@ -1,4 +1,9 @@
-"""Chooses the workers that send each bundle, among the first that have computed it."""
+"""Chooses the workers that send each bundle.
+
+The first members of a team get a standing order with the plan, so no upload waits for the leader.
+Once the bundle has its senders, the rest of those orders are cancelled. Any other sender is ordered
+after it has reported the bundle.
+"""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -9,7 +14,8 @@ from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.placement import Bundle
 from gradcode.protocol.leader.routes import Routes
-from gradcode.protocol.messages import Backlog, Encode, RelayAddress
+from gradcode.protocol.manifests import assign_round_robin
+from gradcode.protocol.messages import Backlog, CancelEncode, Encode, Progress, RelayAddress
 from gradcode.transport.frames import add_record_overhead
 
 PART_HEADER_SIZE = 160
@@ -30,9 +36,16 @@ class Upload:
     holders: list[str] = field(default_factory=list)  # They have reported all of its shards.
     senders: dict[str, Sender] = field(default_factory=dict)  # Those that are still relied on.
     former_senders: set[str] = field(default_factory=set)
+    standing: dict[str, Sender] = field(default_factory=dict)  # Ordered, and still computing.
+    is_cancelled: bool = False  # The standing orders that had not started.
+    dissenters: set[str] = field(default_factory=set)  # Senders that never were in the majority.
     point_count: int = 0
     exhausted_count: int = 0  # Of the senders that have reported a spent budget.
     is_late: bool = False  # A relay has waited for its senders.
+
+    def list_ordered_names(self) -> set[str]:
+        """Return the workers whose parts the relays may have."""
+        return {*self.senders, *self.former_senders, *self.standing}
 
 
 @dataclass(eq=False)
@@ -44,6 +57,7 @@ class Destinations:
     size: int
     directory: tuple[RelayAddress, ...] | None = None  # That of the last sender.
     addresses: tuple[RelayAddress, ...] = ()  # Of the relays that directory lacks.
+    is_round_robin: bool = False  # Over directory, so that an order can omit slices.
 
 
 class Senders:
@@ -66,6 +80,7 @@ class Senders:
             + PART_HEADER_SIZE
             for length in map(layout.get_length, attempt.slices)
         ]
+        self._message_size = sum(self._part_sizes)
 
     def is_cut(self, lane: int) -> bool:
         """Return whether every bundle of the lane has enough senders."""
@@ -86,17 +101,46 @@ class Senders:
             if missing[bundle.lane] and not lanes[bundle.lane].is_supplied
         ]
 
-    def handle_progress(self, name: str, shard: int) -> bool:
+    def send_standing_orders(self) -> None:
+        """Order enough members of each team that its stragglers delay nothing.
+
+        That may exceed the spare senders, so it is done only if there are any. Each worker must
+        have room for a second message, and in a repeated attempt only its reports show that.
+        """
+        attempt, coding = self._attempt, self._attempt.spec.config.coding
+        has_room = not attempt.shares_budget and 2 * self._message_size <= self._byte_budget
+        if not (has_room and coding.spare_senders):
+            return
+        count = min(
+            self._stripe_count + max(coding.spare_senders, coding.max_stragglers), POINT_COUNT
+        )
+        indexes = tuple(range(len(attempt.slices)))
+        for bundle, upload in self.uploads.items():
+            parts = self._get_destinations(bundle.lane, indexes)
+            assigned = attempt.tasks.assigned[bundle.shards.start]
+            for name in [name for name in upload.candidates if name in assigned][:count]:
+                sender = Sender(name, upload.point_count, attempt.started_at, parts.relays)
+                upload.standing[name] = sender
+                upload.point_count += 1
+                self._send_order(upload, sender, parts, is_standing=True)
+
+    def handle_progress(self, name: str, report: Progress) -> bool:
         """Return whether a sender has been banned, so that every slice must be added again."""
-        upload, tasks = self.by_shard[shard], self._attempt.tasks
+        shard, tasks = report.shard, self._attempt.tasks
+        upload = self.by_shard[shard]
         shards = upload.bundle.shards
         if all(name in tasks.checksums[other] for other in shards):
             upload.holders.append(name)
-        checksums, majority = tasks.checksums[shard], tasks.majority[shard]
-        names = (*upload.senders, *upload.former_senders)
-        outvoted = [other for other in names if checksums.get(other) != majority]
+            if (sender := upload.standing.pop(name, None)) and report.is_sending:
+                self._accept_standing_sender(upload, sender)
+        outvoted = self._list_outvoted_senders(upload, shard)
         has_banned = bool(outvoted) and self.ban_senders(upload.bundle, outvoted)
         self._add_senders(upload)
+        if len(upload.senders) >= self._sender_count and not upload.is_cancelled:
+            upload.is_cancelled = True
+            for other in upload.standing:
+                order = CancelEncode(self._attempt.step_id, upload.bundle.bounds)
+                self._attempt.environment.send(other, order)
         return has_banned
 
     def ban_senders(self, bundle: Bundle, names: Iterable[str]) -> bool:
@@ -108,7 +152,8 @@ class Senders:
         lane.banned_senders |= new_names
         for name in new_names:
             self.drop_sender(name)
-        for sender in upload.senders.values() if self._attempt.tasks.is_sum_fixed else ():
+        senders = (*upload.senders.values(), *upload.standing.values())
+        for sender in senders if self._attempt.tasks.is_sum_fixed else ():
             sender.relays = {}  # It has cancelled the parts that were still queued.
         return True
 
@@ -123,7 +168,7 @@ class Senders:
         Orders do not count wide segments, so a second message may not fit. The first message of
         a version does, and there the report would excuse any withheld message.
         """
-        if not self._attempt.shares_budget and self.ordered_bytes[name] <= sum(self._part_sizes):
+        if not self._attempt.shares_budget and self.ordered_bytes[name] <= self._message_size:
             return
         for upload in self.uploads.values():
             upload.exhausted_count += name in upload.senders
@@ -182,6 +227,33 @@ class Senders:
                     attempt.record_hedge("recruited_workers")
         return blocked
 
+    def _accept_standing_sender(self, upload: Upload, sender: Sender) -> None:
+        """Rely on a worker that has executed its standing order. Order what has moved since."""
+        attempt, name, lane = self._attempt, sender.name, upload.bundle.lane
+        self.ordered_bytes[name] += self._message_size
+        sender.ordered_at = attempt.environment.get_time()
+        if not attempt.tasks.is_in_majority(name, upload.bundle.shards):
+            upload.dissenters.add(name)
+        is_usable = name in attempt.tasks.active and name not in self._exhausted_names
+        is_usable = is_usable and name not in self._routes.lanes[lane].banned_senders
+        has_changes = self._routes.change_count or self._routes.epoch
+        moved = tuple(sorted(self._routes.missing[lane])) if has_changes else ()
+        if is_usable and self._order_parts(upload, sender, moved):
+            upload.senders[name] = sender
+        else:
+            upload.former_senders.add(name)
+
+    def _list_outvoted_senders(self, upload: Upload, shard: int) -> list[str]:
+        """A dissenter may be the first honest worker, so only more than max_liars outvote it."""
+        tasks = self._attempt.tasks
+        checksums, majority = tasks.checksums[shard], tasks.majority[shard]
+        names = (*upload.senders, *upload.former_senders)
+        outvoted = [name for name in names if checksums.get(name) != majority]
+        max_liars = self._attempt.spec.config.coding.max_liars
+        if outvoted and list(checksums.values()).count(majority or b"") <= max_liars:
+            return [name for name in outvoted if name not in upload.dissenters]
+        return outvoted
+
     def _count_free_bytes(self, name: str) -> int:
         if name in self._exhausted_names:
             return 0
@@ -229,8 +301,8 @@ class Senders:
 
     def _order_parts(self, upload: Upload, sender: Sender, indexes: tuple[int, ...]) -> bool:
         """Return False if the sender's budget does not allow them."""
-        attempt, lane = self._attempt, upload.bundle.lane
-        if self._routes.lanes[lane].is_supplied:
+        lane = upload.bundle.lane
+        if self._routes.lanes[lane].is_supplied or not indexes:
             return True
         parts = self._get_destinations(lane, indexes)
         if sender.relays:
@@ -241,14 +313,24 @@ class Senders:
         if parts.relays:
             self.ordered_bytes[sender.name] += parts.size
             sender.relays = sender.relays | parts.relays if sender.relays else parts.relays
-            directory = attempt.members[sender.name].directory
-            if directory is not parts.directory:  # The workers of a site share one.
-                names = parts.slices.keys() - {address.name for address in directory}
-                parts.addresses = tuple(filter(None, map(self._routes.get_address, sorted(names))))
-                parts.directory = directory
-            fields = (upload.bundle.bounds, sender.point, parts.slices, parts.addresses)
-            attempt.environment.send(sender.name, Encode(attempt.step_id, *fields))
+            self._send_order(upload, sender, parts, is_standing=False)
         return True
+
+    def _send_order(
+        self, upload: Upload, sender: Sender, parts: Destinations, is_standing: bool
+    ) -> None:
+        attempt = self._attempt
+        directory = attempt.members[sender.name].directory
+        if directory is not parts.directory:  # The workers of a site share one.
+            names = parts.slices.keys() - {address.name for address in directory}
+            parts.addresses = tuple(filter(None, map(self._routes.get_address, sorted(names))))
+            parts.directory = directory
+            parts.is_round_robin = parts.slices == assign_round_robin(
+                directory, len(attempt.slices)
+            )
+        routes = {} if parts.is_round_robin else parts.slices
+        fields = (upload.bundle.bounds, sender.point, routes, parts.addresses, is_standing)
+        attempt.environment.send(sender.name, Encode(attempt.step_id, *fields))
 
     def _get_destinations(self, lane: int, indexes: tuple[int, ...]) -> Destinations:
         if self._change_count != self._routes.change_count:

@@ -91,7 +91,7 @@ class Step:
             attempt.event_counts["copies"] += 1
             attempt.record_earlier_bytes(name, report.earlier_bytes)
             self.verifier.handle_progress(name, report.shard, now)
-            if not self.match and self.senders.handle_progress(name, report.shard):
+            if not self.match and self.senders.handle_progress(name, report):
                 self._reopen_slices(range(len(attempt.slices)))
 
     def handle_relay_report(self, name: str, report: Backlog | Accusation) -> None:

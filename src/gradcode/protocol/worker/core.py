@@ -15,7 +15,7 @@ from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.common.spans import record_span
 from gradcode.protocol.buffers import ByteQuota
 from gradcode.protocol.environment import Environment
-from gradcode.protocol.manifests import get_snapshot_piece, list_slices
+from gradcode.protocol.manifests import assign_round_robin, get_snapshot_piece, list_slices
 from gradcode.protocol.messages import (
     KEY_PREFIX_SIZE,
     LEADER,
@@ -26,6 +26,7 @@ from gradcode.protocol.messages import (
     Blob,
     BlobRequest,
     BudgetSpent,
+    CancelEncode,
     Encode,
     ErrorReport,
     Message,
@@ -120,7 +121,11 @@ class WorkerCore:
         elif (step := self.steps.get(message.step_id)) is None:
             return
         elif isinstance(message, Encode):
-            step.orders.append(message)
+            slice_count = len(step.plan.slice_bounds) - 1
+            if routes := message.routes or assign_round_robin(self._newest_directory, slice_count):
+                step.orders.append(replace(message, routes=routes))
+        elif isinstance(message, CancelEncode):
+            step.orders = [order for order in step.orders if order.bundle != message.bundle]
         else:
             step.request, step.attested, step.orders = message, set(), []
             self._cancel_parts({message.step_id})  # The sum is fixed.
@@ -328,7 +333,8 @@ class WorkerCore:
         step.is_acknowledged = True
         checksum = self.compute_checksum(step.results[shard].quantized)
         fields = (shard, checksum, fetched_slices, shard not in step.computed)
-        report = Progress(step.plan.step_id, *fields, self._count_earlier_bytes(step))
+        is_sending = any(shard in range(*order.bundle) for order in step.orders)
+        report = Progress(step.plan.step_id, *fields, self._count_earlier_bytes(step), is_sending)
         self.send_frame(step, LEADER, report)
         if len(step.reported) <= MAX_PREFETCHED_COUNT:  # The next step probably has this task too.
             self._prefetch_batch(step.version + 1, shard)
