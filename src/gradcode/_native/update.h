@@ -1,6 +1,7 @@
 /* The weight update. A block is a float32 scale and BLOCK_LENGTH levels of 2 or 4 bits, or an
    unused scale and bfloat16 changes. Every width can represent a change of exactly zero. */
 #pragma once
+#include "compaction.h"
 #include "packing.h"
 
 INLINE int32_t get_zero_level(int bits) { return bits == 4 ? 7 : 1; }
@@ -93,53 +94,42 @@ INLINE void update_block(const uint8_t *block, UpdateFormat format, long count,
 
 /* Adding the decrement back restores most weights exactly. The residuals of a block repair the
    others: a word with their number, then a word for each. Its low byte is the weight's index, and
-   its high byte the difference of the bit patterns, or zero if that follows in two words. */
+   its high byte the difference of the bit patterns, or zero if that takes two words after the
+   last of these. */
 INLINE u32v predict_old_bits(f32v new_weights, f32v decrements) {
   f32v weights = new_weights + decrements;
   return (u32v)weights & (u32v)(weights == weights); /* A NaN has unspecified bits. */
-}
-
-INLINE uint32_t get_nonzero_mask(i32v values) {
-#if LANES == 16
-  return _mm512_test_epi32_mask((__m512i)values, (__m512i)values);
-#elif LANES == 8
-  return _mm256_movemask_ps((f32v)(values == 0)) ^ 0xff;
-#else
-  uint32_t mask = 0;
-  UNROLL for (int lane = 0; lane < LANES; lane++) mask |= (uint32_t)(values[lane] != 0) << lane;
-  return mask;
-#endif
 }
 
 /* Like subtract_block for a whole block. Return the end of its residuals. */
 INLINE uint16_t *subtract_reversibly(const float *restrict decrements,
                                      const float *restrict weights, float *restrict new_weights,
                                      uint16_t *restrict residuals) {
-  uint32_t differences[BLOCK_LENGTH] ALIGNED;
-  uint64_t masks[BLOCK_LENGTH / 64] = {0};
-  uint32_t nonzero_words = 0, residual_count = 0;
+  int32_t differences[BLOCK_LENGTH + LANES] ALIGNED, indexes[BLOCK_LENGTH] ALIGNED;
+  long count = 0;
   prefetch_ahead(weights, BLOCK_LENGTH * sizeof(float));
-  UNROLL for (int word = 0; word < BLOCK_LENGTH / 64; word++) {
-    UNROLL for (int i = 64 * word; i < 64 * word + 64; i += LANES) {
-      f32v old = AT(const f32v, weights + i), decrement = AT(const f32v, decrements + i);
-      u32v difference = (u32v)old - predict_old_bits(old - decrement, decrement);
-      stream_vector(new_weights + i, old - decrement);
-      AT(u32v, differences + i) = difference;
-      masks[word] |= (uint64_t)get_nonzero_mask((i32v)difference) << i % 64;
-    }
-    nonzero_words |= (masks[word] != 0) << word;
+  UNROLL for (int i = 0; i < BLOCK_LENGTH; i += LANES) {
+    f32v old = AT(const f32v, weights + i), decrement = AT(const f32v, decrements + i);
+    i32v difference = (i32v)((u32v)old - predict_old_bits(old - decrement, decrement));
+    i32v lanes = (i32v){EACH_LANE(LANE_INDEX, 0)} + i;
+    stream_vector(new_weights + i, old - decrement);
+    int nonzero_count = compress_lanes(&difference, &lanes);
+    AT(i32v, differences + count) = difference, AT(i32v, indexes + count) = lanes;
+    count += nonzero_count;
   }
-  uint16_t *end = residuals + 1;
-  for (; nonzero_words; residual_count++) { /* One loop has one mispredicted branch. */
-    int word = __builtin_ctz(nonzero_words), index = 64 * word + __builtin_ctzll(masks[word]);
-    masks[word] &= masks[word] - 1;
-    nonzero_words ^= (masks[word] == 0) << word;
-    uint32_t difference = differences[index], is_short = difference + 128 < 256;
-    *end = index | (difference & -is_short) << 8;
-    memcpy(end + 1, &difference, sizeof difference);
-    end += 3 - 2 * is_short;
+  AT(i32v, differences + count) = (i32v){0};
+  *residuals++ = count;
+  for (long i = 0; i < count; i += LANES) {
+    i32v difference = AT(i32v, differences + i), is_short = (u32v)difference + 128 < 256;
+    store_halves(residuals + i, AT(i32v, indexes + i) | (difference & is_short) << 8);
   }
-  *residuals = residual_count;
+  uint16_t *end = residuals + count;
+  for (long i = 0; i < count; i += LANES) {
+    i32v difference = AT(i32v, differences + i), unused_lanes = {0};
+    difference &= (u32v)difference + 128 >= 256;
+    int long_count = compress_lanes(&difference, &unused_lanes);
+    AT(i32v, end) = difference, end += 2 * long_count;
+  }
   return end;
 }
 
@@ -178,11 +168,12 @@ static const uint16_t *revert_segment(const Segment *segment, UpdateFormat forma
     memcpy(bits, new_weights + offset, count * sizeof *bits);
     for (int j = 0; j < BLOCK_LENGTH; j += LANES)
       AT(u32v, bits + j) = predict_old_bits(AT(f32v, bits + j), AT(f32v, decrements + j));
-    if (residuals == end) return NULL;
-    for (int remaining_count = *residuals++; remaining_count; remaining_count--) {
-      if (residuals == end || (*residuals < 256 && end - residuals < 3)) return NULL;
-      uint16_t word = *residuals++;
+    if (residuals == end || *residuals >= end - residuals) return NULL;
+    const uint16_t *words = residuals + 1, *words_end = residuals = words + *residuals;
+    while (words < words_end) {
+      uint16_t word = *words++;
       uint32_t difference = (int8_t)(word >> 8);
+      if (!difference && end - residuals < 2) return NULL;
       if (!difference) memcpy(&difference, residuals, sizeof difference), residuals += 2;
       bits[word & 0xff] += difference;
     }
