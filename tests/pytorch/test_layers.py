@@ -187,3 +187,11 @@ assert actual == list(list_gradients())
 
 def test_recurrent_layer_of_an_earlier_job_has_the_bits_of_the_unmodified_operator():
     subprocess.run([sys.executable, "-c", RECURRENT_SCRIPT], check=True)
+
+
+def test_product_accepts_a_tensor_at_any_offset_of_a_file():
+    expected = torch.arange(12.0).reshape(3, 4)
+    data = bytearray(b"\0" + expected.numpy().tobytes())
+    mapped = torch.frombuffer(data, dtype=torch.float32, offset=1).reshape(3, 4)
+    with compute_reproducibly(0, OperatorPolicy()):
+        assert torch.equal(torch.eye(3) @ mapped, expected)

@@ -18,10 +18,12 @@ KEY_NAME = "Fake"  # The only free key between autograd and the selection of a b
 KEY_RELEASES = ("2.13.0", "2.14.1")
 # These skip the key. They are portable for every dtype, and so are the operators that they call.
 _NATIVE_NAMES = """
-    _reshape_alias _to_copy _unsafe_view add alias as_strided cat clone contiguous copy detach div
-    empty empty_like empty_strided expand fill mul narrow neg new_empty new_empty_strided permute
-    reshape resize select select_backward slice slice_backward split split_with_sizes squeeze stack
-    sub sum t to transpose unbind unsafe_split unsqueeze view zero zeros zeros_like
+    _local_scalar_dense _reshape_alias _to_copy _unsafe_view add alias all any as_strided cat clone
+    contiguous copy detach div empty empty_like empty_strided eq expand fill full full_like ge gt
+    index isnan le lift_fresh lt masked_fill mean mul narrow ne neg new_empty new_empty_strided
+    new_ones new_zeros ones ones_like permute reshape resize rsub scalar_tensor select
+    select_backward slice slice_backward split split_with_sizes squeeze stack sub sum t to transpose
+    unbind unsafe_split unsqueeze view where zero zeros zeros_like
 """
 NATIVE_OPERATORS = frozenset(_NATIVE_NAMES.split())
 

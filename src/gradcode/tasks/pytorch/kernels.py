@@ -27,7 +27,9 @@ def is_dense_float32(*tensors: torch.Tensor) -> bool:
 
 
 def get_array(tensor: torch.Tensor) -> FloatArray:
-    return tensor.numpy(force=True)
+    """The result is for reading. from_pretrained maps tensors at any offset of their file."""
+    array = tensor.numpy(force=True)
+    return array if array.flags.aligned else array.copy(order="K")
 
 
 def _is_native_product(a: torch.Tensor, b: torch.Tensor, rank: int) -> bool:

@@ -129,6 +129,7 @@ class FlatModel:
         self.tied_names: set[str] = set()  # Of the tensors that overlap another, one being trained.
         self._tied_values: dict[str, FloatArray] = {}  # Of the trained ones, as they were loaded.
         self.parameters: Tensors = {}  # The trained ones, in the order of the vector.
+        self._arrays: dict[str, tuple[int, FloatArray]] = {}  # Of those, with their addresses.
         self._metrics: list[Any] = []  # Reset after each pass.
 
     def discard_reporting_state(self, logging_lists: Iterable[tuple[str, str]]) -> None:
@@ -287,9 +288,14 @@ class FlatModel:
 
     def _iterate_arrays(self, weights: FloatArray) -> Iterator[tuple[str, FloatArray, FloatArray]]:
         """Yield the name of each trained parameter, its memory, and its part of weights."""
-        pairs = split_vector(self.parameters, weights)
-        for name, (parameter, view) in zip(self.parameters, pairs, strict=True):
-            yield name, parameter.detach().numpy(), view
+        offset = 0
+        for name, parameter in self.parameters.items():
+            address, array = self._arrays.get(name, (0, None))
+            if array is None or address != parameter.data_ptr():  # Its data has been replaced.
+                array = parameter.detach().numpy()
+                self._arrays[name] = parameter.data_ptr(), array
+            yield name, array, weights[offset : offset + array.size].reshape(array.shape)
+            offset += array.size
 
     def load_frozen_parameters(self, tensors: Tensors) -> None:
         for name, parameter in self.list_frozen_parameters().items():
@@ -319,7 +325,7 @@ class FlatModel:
         """Return the name of a parameter whose bits differ from those that load_weights copied."""
         for name, array, view in self._iterate_arrays(weights):
             expected = self._tied_values.get(name, view)
-            if not np.array_equal(array.view(np.uint32), expected.view(np.uint32)):
+            if (array.view(np.uint32) != expected.view(np.uint32)).any():
                 return name
         return None
 
@@ -330,6 +336,7 @@ class FlatModel:
 
     def move_gradient(self, gradient: FloatArray) -> None:
         """Overwrite the start of gradient with the parameters' gradients, and free those."""
-        for parameter, view in split_vector(self.parameters, gradient):
+        for name, _, view in self._iterate_arrays(gradient):
+            parameter = self.parameters[name]
             view[...] = 0 if parameter.grad is None else parameter.grad.to_dense().numpy()
             parameter.grad = None

@@ -134,7 +134,9 @@ def _select_replacement(operator: Any, revision: int) -> Callable[..., Any] | No
 def has_real_types(values: Any) -> bool:
     """Return whether no tensor or dtype among values is complex, quantized or a narrow float."""
     for value in values:
-        if isinstance(value, list | tuple):
+        if isinstance(value, torch.Tensor) and value.dtype is torch.float32:  # Most arguments.
+            continue
+        if isinstance(value, (list, tuple)):
             if not has_real_types(value):
                 return False
         elif isinstance(dtype := getattr(value, "dtype", value), torch.dtype):

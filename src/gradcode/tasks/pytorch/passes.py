@@ -4,7 +4,7 @@ From revision 4 the flat weights end with the state that a forward pass changes,
 verifies and saves it like any gradient (journal/design/pytorch-state.md).
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from copy import deepcopy
 from typing import Any
@@ -163,6 +163,12 @@ class StatefulPassRunner(PassRunner):
             elif name in tensors:
                 tensor.data = tensors[name].clone()
         state, statistics = list_state(model), list_running_statistics(model)
+        slots: dict[int, tuple[Mapping[str, torch.Tensor | None], str]] = {}
+        for module in model.list_modules().values():
+            for table in (module._parameters, module._buffers):
+                for key, item in table.items():
+                    slots.setdefault(id(item), (table, key))
+        self._slots = {name: slots[id(tensor)] for name, tensor in state.items()}
         self._initial_counters = {name: tensors[name].clone() for name in layout.counters}
         self._initial_averages = {name: tensors[name].clone() for name in layout.initialized}
         self._requires_grad = [
@@ -184,11 +190,16 @@ class StatefulPassRunner(PassRunner):
         start = self._offset + sum(shape.numel() for shape in self._average_shapes.values())
         self._modes = slice(start, start + layout.carries_modes * len(model.list_mode_changes()))
 
+    def _list_state(self) -> Tensors:
+        """Like list_state, whose walks over the modules would take a seventh of a small pass."""
+        tensors = ((name, table.get(key)) for name, (table, key) in self._slots.items())
+        return {name: tensor for name, tensor in tensors if tensor is not None}
+
     def _list_averages(self, state: Tensors) -> Tensors:
         return {name: state[name] for name in self._layout.averages}
 
     def list_state_regions(self) -> tuple[Region, ...]:
-        averages = list(self._list_averages(list_state(self.model)).items())
+        averages = list(self._list_averages(self._list_state()).items())
         index = len(averages) - self._layout.sporadic_count
         size = self._weight_average.stop - self._weight_average.start
         shapes = list_matrix_shapes(self.model.parameters)
@@ -203,7 +214,7 @@ class StatefulPassRunner(PassRunner):
     def create_weights(self, parameters: FloatArray, initialized_values: Tensors) -> FloatArray:
         """Return the initial flat weights. No pass may have run."""
         copies = [parameters] * (self._offset // len(parameters))
-        averages = self._list_averages(list_state(self.model) | initialized_values).values()
+        averages = self._list_averages(self._list_state() | initialized_values).values()
         arrays = [tensor.detach().float().numpy().reshape(-1) for tensor in averages]
         zero_count = self._modes.stop - self._modes.start + bool(self._layout.counters)
         return np.concatenate([*copies, *arrays, np.zeros(zero_count, np.float32)])
@@ -225,7 +236,7 @@ class StatefulPassRunner(PassRunner):
 
     def _restore_constants(self) -> list[str]:
         """Undo each change to a tensor that is not carried, and return the names."""
-        state = list_state(self.model)
+        state = self._list_state()
         names = [
             name
             for name, digest in self._constant_digests.items()
@@ -247,7 +258,7 @@ class StatefulPassRunner(PassRunner):
                 self.model.load_weights(weights, is_training)
             if is_training and self._layout.carries_modes:
                 self.model.load_mode_changes(weights[self._modes] > CHANGED_MODE_VALUE / 2)
-            state, offset = list_state(self.model), self._offset
+            state, offset = self._list_state(), self._offset
             for name, shape in self._average_shapes.items():
                 values = torch.tensor(weights[offset : offset + shape.numel()]).reshape(shape)
                 if self._statistics.get(name) == "running_var":
@@ -283,7 +294,7 @@ class StatefulPassRunner(PassRunner):
     def _write_state_change(
         self, weights: FloatArray, step_count: int, shard_count: int, gradient: FloatArray
     ) -> None:
-        state = list_state(self.model)
+        state = self._list_state()
         for name, counter in self._layout.counters.items():
             expected = compute_counter_value(counter, self._initial_counters[name], step_count + 1)
             # A normalization layer in a branch may miss a batch; its count stays that of the steps.
