@@ -23,6 +23,7 @@ from gradcode.training.shard import JobResources
 
 INTEGER_DEVIATION = 3.0  # Of a shard's integers under the default scale rule.
 VERSION = 41
+SHARDS_PER_STEP = 3  # A worker of that job computes 2.75. They share what is derived from weights.
 
 
 def choose_scales(layout, gradient):
@@ -39,18 +40,23 @@ def measure_densities(task, weights):
     return [round(float(np.mean(hidden > 0)), 3) for hidden in activations[2::2]]
 
 
-def measure_shards(job, weights, shard_count):
-    """Return each shard's core-seconds and wall seconds, and a digest of all results."""
+def measure_steps(job, weights, step_count):
+    """Return each step's mean core-seconds and wall seconds of a shard, and a digest of all."""
     gradient, _ = job.compute_gradient(weights, VERSION, 0)
     scales, times = choose_scales(job.layout, gradient), []
     digests = [compute_digest(gradient.data)]
-    for index in range(shard_count + 1):
+    for index in range((step_count + 1) * SHARDS_PER_STEP):
+        if index % SHARDS_PER_STEP == 0:
+            weights_cache = {}
         start = np.array([time.process_time(), time.perf_counter()])
-        result = job.compute_shard(weights, VERSION, index % job.spec.shard_count, scales)
+        result = job.compute_shard(
+            weights, VERSION, index % job.spec.shard_count, scales, weights_cache
+        )
         times.append([time.process_time(), time.perf_counter()] - start)
         digests.append(compute_digest(result.quantized.values.data))
         del result  # The next shard reuses its memory.
-    return *np.transpose(times[1:]), compute_digest("".join(digests).encode())[:16]
+    means = np.reshape(times, (-1, SHARDS_PER_STEP, 2)).mean(axis=1)
+    return *means[1:].T, compute_digest("".join(digests).encode())[:16]
 
 
 def main():
@@ -59,15 +65,20 @@ def main():
     parser.add_argument("--batch-size", type=int, default=32768)
     parser.add_argument("--workers", type=int, default=480)
     parser.add_argument("--threads", type=int, default=4)
-    parser.add_argument("--shards", type=int, default=7, help="to time, after one for warm-up")
+    parser.add_argument("--steps", type=int, default=3, help="to time, after one for warm-up")
     parser.add_argument(
         "--weights", type=Path, help="written by shard_time.py --weights; default: untrained"
     )
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
     set_thread_count(arguments.threads)
     config = load_job_config(
         None,
-        [f"model.parameters={arguments.parameters}", f"training.batch_size={arguments.batch_size}"],
+        [
+            f"model.parameters={arguments.parameters}",
+            f"training.batch_size={arguments.batch_size}",
+            *arguments.set,
+        ],
     )
     with tempfile.TemporaryDirectory() as directory:
         inputs = prepare_inputs(config, Path(directory))
@@ -76,7 +87,7 @@ def main():
         weights = allocate_array(job.layout.parameter_count, np.float32)
         weights[:] = np.load(arguments.weights) if arguments.weights else job.task.create_weights()
         densities = measure_densities(job.task, weights)
-        cpu_times, wall_times, digest = measure_shards(job, weights, arguments.shards)
+        cpu_times, wall_times, digest = measure_steps(job, weights, arguments.steps)
     print(
         f"{get_instruction_set()}, {spec.batch_size // spec.shard_count} samples, "
         f"active units {densities}, digest {digest}: {np.median(cpu_times):.4f} core-seconds "

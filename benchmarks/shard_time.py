@@ -59,10 +59,11 @@ def main():
     parser.add_argument("--steps", type=int, default=40, help="of training before the timing")
     parser.add_argument("--weights", type=Path, help="a .npy file that caches the trained weights")
     parser.add_argument("--repeats", type=int, default=15)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
     set_thread_count(arguments.threads)
     settings = [f"model.parameters={arguments.parameters}", "coding.shards=2"]
-    config = load_job_config(None, settings)
+    config = load_job_config(None, settings + arguments.set)
     with tempfile.TemporaryDirectory() as directory:
         spec = create_job_spec("shard", config, prepare_inputs(config, Path(directory)), 16)
         if arguments.weights and arguments.weights.exists():

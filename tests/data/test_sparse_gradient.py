@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from data.data_fixtures import create_spec, open_task, run_command
 
+from gradcode.schema.task import FactoredMatrix
 from gradcode.tasks.forecaster import branches, sparsity
 from gradcode.training.shard import JobResources, ShardResult
 
@@ -87,3 +88,15 @@ def test_later_shards_of_a_version_reuse_its_cache(job, monkeypatch):
     assert all(cache[key] is value for key, value in entries.items())
     expected = job.compute_shard(weights, 1, 1, scales)
     assert np.array_equal(result.quantized.values, expected.quantized.values)
+
+
+def test_dense_gradients_that_stay_factored_give_equal_results(job, monkeypatch):
+    weights, results, factored_counts = job.task.create_weights(), [], []
+    monkeypatch.setattr(sparsity, "get_density_limits", lambda *_: [-inf] * 3)
+    for ratio in inf, 0:
+        monkeypatch.setattr(sparsity, "MIN_FACTORED_RATIO", ratio)
+        results.append(compute_results(job, weights, 1e-6))
+        parts, _ = job.task.compute_gradient_parts(weights, job.task.load_batch(1, 0))
+        factored_counts.append(sum(isinstance(part, FactoredMatrix) for part in parts))
+    assert factored_counts == [0, 4]
+    assert results[0] == results[1]

@@ -10,6 +10,7 @@ from numerics_fixtures import create_spec
 from gradcode._native import adaptive, compute_layer, multiply_matrices
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import (
+    copy_factors,
     expand_factors,
     multiply_masked,
     multiply_sparse,
@@ -64,6 +65,9 @@ def test_float32_factors_expand_to_the_bits_of_the_dense_product(case):
         expected = multiply_matrices(a.T, b)
         factors = pack_factors(hidden.T, state, is_transposed, Workspace(), "factors", "float32")
         expand_factors(factors, output := np.full_like(expected, np.nan))
+        assert np.array_equal(output.view(np.uint32), expected.view(np.uint32))
+        output.fill(np.nan)
+        expand_factors(copy_factors(a, b, Workspace(), "factors"), output)
         assert np.array_equal(output.view(np.uint32), expected.view(np.uint32))
 
 

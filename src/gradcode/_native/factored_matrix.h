@@ -1,10 +1,12 @@
 /* A weight gradient kept as its two packed factors, and expanded a band of rows at a time. */
 #pragma once
+#include "matrix.h"
 #include "sparse_matrix.h"
 
 enum {
   BAND_ROWS = SPARSE_TILE_ROWS,
   FLOAT_REUSE_ROWS = 2 * BAND_ROWS,
+  DENSE_BAND_ROWS = 3 * BAND_ROWS, /* A multiple of TILE_ROWS. */
   MAX_CACHED_FACTOR_AREA = 256 * 1024, /* Floats that fit in the second-level cache. */
 };
 _Static_assert((int)BAND_ROWS == SPARSE_PANEL_COLUMNS, "a band is one tile or one panel");
@@ -64,6 +66,7 @@ INLINE long get_panel_reuse_rows(const FactoredMatrix* matrix) {
 
 /* Return the most rows that expand_band writes. */
 INLINE long get_max_band_rows(const FactoredMatrix* matrix) {
+  if (matrix->a.format == DENSE_FACTOR) return DENSE_BAND_ROWS;
   return matrix->is_transposed ? BAND_ROWS : get_panel_reuse_rows(matrix);
 }
 
@@ -104,9 +107,18 @@ INLINE void multiply_factors(const FactoredMatrix* matrix, long row, long row_co
 }
 
 /* Write the rows from row to stop_row or the matrix's end. Both are multiples of BAND_ROWS. */
-static void expand_band(const FactoredMatrix* matrix, long row, long stop_row, float* output) {
+static int expand_band(const FactoredMatrix* matrix, long row, long stop_row, float* output) {
   long row_length = get_factored_row_length(matrix);
   long row_count = MIN(stop_row, get_factored_row_count(matrix)) - row;
+  if (matrix->a.format == DENSE_FACTOR) {
+    float* a = (float*)matrix->a.data;
+    long depth = matrix->a.depth;
+    Product product = {{a + row, row_count, depth, 1, matrix->a.row_count},
+                       {(float*)matrix->panels, depth, row_length, row_length, 1},
+                       {output, row_count, row_length, row_length, 1},
+                       .multiplier = 1};
+    return compute_product(&product, 0);
+  }
   long step = matrix->is_transposed ? get_panel_reuse_rows(matrix) : SPARSE_PANEL_COLUMNS;
   float tile[FLOAT_REUSE_ROWS][BAND_ROWS] ALIGNED;
   for (long j = 0; j < row_length; j += step) {
@@ -130,10 +142,13 @@ static void expand_band(const FactoredMatrix* matrix, long row, long stop_row, f
         UNROLL for (int n = 0; n < LANES; n++) AT(f32v, destination + n * row_length) = rows[n];
       }
   }
+  return 0;
 }
 
-static void expand_bands(const FactoredMatrix* matrix, float* output, long start, long stop) {
+static int expand_bands(const FactoredMatrix* matrix, float* output, long start, long stop) {
   long step = get_max_band_rows(matrix), row_length = get_factored_row_length(matrix);
   for (long row = start * BAND_ROWS; row < stop * BAND_ROWS; row += step)
-    expand_band(matrix, row, MIN(row + step, stop * BAND_ROWS), output + row * row_length);
+    if (expand_band(matrix, row, MIN(row + step, stop * BAND_ROWS), output + row * row_length))
+      return OUT_OF_MEMORY;
+  return 0;
 }

@@ -79,8 +79,9 @@ typedef struct {
 } ScreenProduct;
 
 /* SPARSE_FLOAT_FACTOR is SPARSE_FLOAT with the blocks and panels of a FactoredMatrix, and
-   SPARSE_FLOAT_DEEP with deeper blocks, which suit fewer nonzero values. */
-enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR, SPARSE_FLOAT_DEEP };
+   SPARSE_FLOAT_DEEP with deeper blocks, which suit fewer nonzero values. With DENSE_FACTOR, a
+   FactoredMatrix holds the plain rows of the transpose of a, and of its other factor. */
+enum { SPARSE_FLOAT, SPARSE_INT16, SPARSE_FLOAT_FACTOR, SPARSE_FLOAT_DEEP, DENSE_FACTOR };
 
 /* A left operand without its zeros, in the format of sparse_matrix.h. */
 typedef struct {
@@ -249,7 +250,7 @@ typedef struct {
   void (*pack_sparse_tiles)(Matrix a, const SparseMatrix *packed, long start, long stop);
   int (*multiply_sparse)(const SparseProduct *product);
   void (*pack_panels)(Matrix b, const FactoredMatrix *matrix, long start, long stop);
-  void (*expand_bands)(const FactoredMatrix *matrix, float *output, long start, long stop);
+  int (*expand_bands)(const FactoredMatrix *matrix, float *output, long start, long stop);
   void (*pack_rows)(Matrix a, const PackedRows *packed, long start, long stop);
   const uint16_t *(*revert_segment)(const Segment *segment, UpdateFormat format,
                                     const uint8_t *blocks, const float *new_weights, float *weights,

@@ -153,13 +153,14 @@ static void multiply_panel(long row_count, long depth, const float *a, long row_
   }
 }
 
-static int multiply_matrices(const Product *product) {
+/* Without allows_streaming, the output stays in the cache. */
+static int compute_product(const Product *product, int allows_streaming) {
   Matrix a = product->a, b = product->b, output = product->output;
   long block_depth = choose_block_size(b.row_count, MAX_BLOCK_DEPTH, PREFETCH_INTERVAL);
   /* A strided a is copied again for each block of columns, so wider blocks pay. */
   long block_area = a.column_stride == 1 ? BLOCK_AREA : 4 * BLOCK_AREA;
   long block_columns = choose_block_size(b.column_count, block_area / block_depth, TILE_COLUMNS);
-  int is_streamed = block_depth >= b.row_count && !product->accumulate &&
+  int is_streamed = allows_streaming && block_depth >= b.row_count && !product->accumulate &&
                     a.row_count * b.column_count >= MIN_STREAMED_AREA;
   float *packed = aligned_alloc(64, block_depth * block_columns * sizeof(float));
   if (!packed) return OUT_OF_MEMORY;
@@ -182,3 +183,5 @@ static int multiply_matrices(const Product *product) {
   free(packed);
   return 0;
 }
+
+static int multiply_matrices(const Product *product) { return compute_product(product, 1); }

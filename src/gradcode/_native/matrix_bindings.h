@@ -183,8 +183,13 @@ static int get_factored_matrix(PyObject* object, Py_buffer* view, FactoredMatrix
                         &matrix->is_transposed, &a->format) ||
       is_float_product_format(a->format) || PyObject_GetBuffer(data, view, PyBUF_WRITABLE) < 0)
     return 0;
-  if (!has_valid_shape(a) || !is_sparse_size(a->row_count) || !is_sparse_size(matrix->column_count))
-    return 0;
+  if (!is_sparse_size(a->row_count) || !is_sparse_size(matrix->column_count)) return 0;
+  if (a->format == DENSE_FACTOR) {
+    if (a->depth <= 0 || a->depth >= 1 << 28 || matrix->is_transposed) return 0;
+    a->data = view->buf, matrix->panels = a->data + 4 * a->depth * a->row_count;
+    return view->len == 4 * a->depth * (a->row_count + matrix->column_count);
+  }
+  if (!has_valid_shape(a)) return 0;
   a->data = view->buf, matrix->panels = a->data + get_sparse_size(a);
   return view->len == get_sparse_size(a) + get_panels_size(a, matrix->column_count);
 }
@@ -208,7 +213,7 @@ BINDING(pack_panels) {
   REQUIRE(get_matrix(source, 0, &views[0], &b) &&
           get_factored_matrix(factored, &views[1], &matrix));
   REQUIRE(b.row_count == matrix.a.depth && b.column_count == matrix.column_count);
-  REQUIRE(b.column_stride == 1);
+  REQUIRE(b.column_stride == 1 && matrix.a.format != DENSE_FACTOR);
   REQUIRE(0 <= start && stop <= count_panels(b.column_count));
   WITHOUT_GIL(kernels->pack_panels(b, &matrix, start, stop));
   Py_RETURN_NONE;
@@ -222,6 +227,8 @@ BINDING(expand_bands) {
   REQUIRE(get_factored_matrix(factored, &views[1], &matrix));
   REQUIRE(views[0].len == 4 * matrix.a.row_count * matrix.column_count);
   REQUIRE(0 <= start && stop <= divide_up(get_factored_row_count(&matrix), SPARSE_TILE_ROWS));
-  WITHOUT_GIL(kernels->expand_bands(&matrix, views[0].buf, start, stop));
+  int status;
+  WITHOUT_GIL(status = kernels->expand_bands(&matrix, views[0].buf, start, stop));
+  if (status == OUT_OF_MEMORY) return PyErr_NoMemory();
   Py_RETURN_NONE;
 }

@@ -18,6 +18,7 @@ typedef struct {
   const float* values;
   long start, stop;
   long limit; /* Values from this index are not needed. */
+  int status; /* OUT_OF_MEMORY once an expansion has failed. */
 } GradientWindow;
 
 static void move_window(GradientWindow* window, long index) {
@@ -31,7 +32,8 @@ static void move_window(GradientWindow* window, long index) {
   long row = (index - start) / row_length / BAND_ROWS * BAND_ROWS;
   long needed_row_count = divide_up(MAX(window->limit, index + 1) - start, row_length) - row;
   long row_count = MIN(get_max_band_rows(&part->factored), round_up(needed_row_count, BAND_ROWS));
-  expand_band(&part->factored, row, row + row_count, window->band);
+  if (expand_band(&part->factored, row, row + row_count, window->band))
+    window->status = OUT_OF_MEMORY;
   window->values = window->band, window->start += row * row_length;
   window->stop = MIN(window->stop, window->start + row_count * row_length);
 }
@@ -171,5 +173,5 @@ static int quantize_segments(const Quantization* job) {
     ROUND_CASE(16);
   }
   free(blocks);
-  return 0;
+  return window.status;
 }

@@ -14,6 +14,7 @@ import numpy as np
 from gradcode._native import ProductPrecision, kernels
 from gradcode._native.arrays import Workspace
 from gradcode._native.kernels import (
+    DENSE_FACTOR,
     MASKED_FLOAT_DEPTH,
     SPARSE_FLOAT,
     SPARSE_FLOAT_DEEP,
@@ -199,6 +200,15 @@ def prepare_factors(
 
     panel_count = -(-column_count // SPARSE_TILE_ROWS)
     return matrix, split_chunks(pack_range, tile_count + panel_count, MIN_PACKED_COUNT)
+
+
+def copy_factors(a: FloatArray, b: FloatArray, workspace: Workspace, name: str) -> FactoredMatrix:
+    """Return the dense float32 product a.T @ b, in workspace's array name."""
+    values = workspace.get_array(name, (a.size + b.size,))
+    np.concatenate([a.reshape(-1), b.reshape(-1)], out=values)
+    return FactoredMatrix(
+        values.view(np.uint8), a.shape[1], len(a), b.shape[1], False, DENSE_FACTOR
+    )
 
 
 def expand_factors(matrix: FactoredMatrix, out: FloatArray) -> None:

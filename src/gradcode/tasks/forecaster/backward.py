@@ -10,6 +10,7 @@ from gradcode._native import ProductPrecision, compute_layer
 from gradcode._native.arrays import Workspace
 from gradcode._native.sparse import (
     are_zero_terms_neutral,
+    copy_factors,
     multiply_masked,
     multiply_sparse,
     prepare_factors,
@@ -19,9 +20,9 @@ from gradcode._native.sparse import (
 from gradcode.common.parallel import run_chunks
 from gradcode.schema.config import Precision
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart
+from gradcode.tasks.forecaster import sparsity
 from gradcode.tasks.forecaster.branches import BranchResolver
 from gradcode.tasks.forecaster.cancellation import CancellationMeter
-from gradcode.tasks.forecaster.sparsity import select_sparse_kernels
 
 NamedParts = Iterator[tuple[str, GradientPart]]
 
@@ -58,6 +59,17 @@ class BackwardPass:
         if self._meter:
             self._meter.measure_product(inputs, slopes)
         return self._multiply(inputs.T, slopes, self._get_gradient(name))
+
+    def _compute_block_gradient(
+        self, name: str, inputs: FloatArray, slopes: FloatArray
+    ) -> GradientPart:
+        """Like _compute_matrix_gradient, but return the factors if they are much smaller."""
+        size, factor_size = inputs.shape[1] * slopes.shape[1], inputs.size + slopes.size
+        if self._precision != "float32" or size < sparsity.MIN_FACTORED_RATIO * factor_size:
+            return self._compute_matrix_gradient(name, inputs, slopes)
+        if self._meter:
+            self._meter.measure_product(inputs, slopes)
+        return copy_factors(inputs, slopes, self._workspace, name)
 
     def _try_factor_gradient(
         self, name: str, inputs: FloatArray, slopes: FloatArray, has_sparse_slopes: bool
@@ -108,9 +120,11 @@ class BackwardPass:
             )
             yield up, factors
             return
-        uses_product, uses_factors, uses_mask = select_sparse_kernels(hidden, self._precision)
+        uses_product, uses_factors, uses_mask = sparsity.select_sparse_kernels(
+            hidden, self._precision
+        )
         part = uses_factors and self._try_factor_gradient(down, hidden, state_gradient, False)
-        yield down, part or self._compute_matrix_gradient(down, hidden, state_gradient)
+        yield down, part or self._compute_block_gradient(down, hidden, state_gradient)
         # A dense product could depend on the signs of the masked zeros, so only sparse ones follow.
         if uses_mask and try_multiply_masked(*down_operands, multiplier, hidden, workspace):
             resolve_ties()
@@ -123,7 +137,7 @@ class BackwardPass:
         self._multiply(*down_operands, multiplier=multiplier, mask=hidden)
         resolve_ties()
         part = uses_factors and self._try_factor_gradient(up, state, hidden_gradient, True)
-        yield up, part or self._compute_matrix_gradient(up, state, hidden_gradient)
+        yield up, part or self._compute_block_gradient(up, state, hidden_gradient)
         if not (
             uses_product and try_multiply_sparse(*up_operands, state, state_gradient, workspace)
         ):

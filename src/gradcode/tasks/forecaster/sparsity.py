@@ -14,6 +14,7 @@ from gradcode.schema.task import FloatArray
 
 # Below these sizes, packing costs more than the skipped terms.
 MIN_SAMPLE_COUNT, MIN_HIDDEN_WIDTH, MIN_SCREENED_WIDTH = 64, 512, 896
+MIN_FACTORED_RATIO = 4  # Of a dense gradient's size to that of its factors, to keep only those.
 WIDE_HIDDEN_WIDTH = 2048  # From this width, listing the active units is a minor cost.
 
 
