@@ -242,8 +242,8 @@ def create_proof(spec, version, kind, is_false=True, credentials=None):
         signature = private_key.sign(statements.encode_attestation_statement(step_id, *fields))
         statement = proofs.AttestedShard(signer, 1, *fields, signature)
     elif kind == "part":
-        wide_segments, data = encode_part(spec, job.layout, [result.quantized], 2, range(1))
-        header = Part(step_id, (1, 2), 2, (0, 1), wide_segments, b"")
+        data = encode_part(spec, job.layout, [result.quantized], 2, range(1))
+        header = Part(step_id, (1, 2), 2, (0, 1), (), b"")
         digest = compute_short_digest(data)
         signature = private_key.sign(statements.encode_part_statement(header, digest))
         part = SignedPart(kind, replace(header, signature=signature), digest)

@@ -58,12 +58,12 @@ def create_training():
 """
 
 
-def test_clean_run_needs_about_four_bits_and_no_refusal(start_job):
+def test_clean_run_needs_less_than_three_bits_and_no_refusal(start_job):
     job = start_job(settings={"training.steps": 12})
     job.wait_for_version(12)
     records = job.finish()
     assert count_refusals(records) == count_events(records)["convictions"] == 0
-    assert min(record.metrics.bits_mean for record in records) < 4.2
+    assert min(record.metrics.bits_mean for record in records) < 3
 
 
 @pytest.mark.parametrize(
@@ -82,7 +82,7 @@ def test_sum_beyond_the_range_of_the_prime_is_exact(start_job, options):
     records = job.finish()
     if options.get("settings") == DIANA:  # Its senders do not know the reference.
         assert count_events(records[7:8])["supplied_bundles"] > 0
-    else:  # The senders have added the quotients of one segment.
+    else:  # One segment has packed to more bytes.
         assert records[7].metrics.bits_max > min(r.metrics.bits_max for r in records[:7]) + 0.03
         assert count_events(records)["corrections"] == count_refusals(records[:8]) == 0
         refusals = [event.message for event in events if event.kind == "refusal"]
@@ -195,8 +195,9 @@ def test_spikes_and_a_zero_series_keep_the_loss_finite(start_job, tmp_path):
 
 
 @long
-def test_leader_supplies_the_sums_whose_quotients_exceed_the_budget(start_job):
+def test_a_spike_beyond_the_prime_fits_in_a_budget_of_three_bits(start_job):
     settings = {"compression.bit_budget": 3, "model.parameters": 300_000}
     job = start_job(settings=settings, arguments={"version": 8, "factor": 15})
     job.wait_for_version(12)
-    assert count_events(job.finish()[7:8])["supplied_bundles"] > 0
+    bits = [record.metrics.bits_mean for record in job.finish()]
+    assert min(bits[:7]) + 0.5 < bits[7] <= 3

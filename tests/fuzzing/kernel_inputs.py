@@ -4,6 +4,8 @@ import numpy as np
 
 from fuzzing.buffers import allocate_exactly, copy_exactly, mutate_bytes
 from gradcode._native import kernels
+from gradcode.coding.byte_code import decode_bytes, encode_bytes
+from gradcode.compression.packing import pack_integers, strip_padding, unpack_integers
 from gradcode.training.step_settings import TENSOR_STEP_TYPE, SegmentStep
 
 BLOCK_LENGTH = kernels.BLOCK_LENGTH
@@ -149,6 +151,24 @@ def fuzz_coded_messages(generator):
     return is_valid
 
 
+def fuzz_packed_parts(generator):
+    """Decode a mutated codeword as a relay does."""
+    stripe_count, block_count = map(int, generator.integers(1, 5, 2))
+    length = block_count * BLOCK_LENGTH
+    values = generator.normal(0, 2 ** generator.uniform(-2, 12), length).astype(np.int32)
+    points = generator.permutation(32)[:stripe_count].tolist()
+    messages = {p: bytes(encode_bytes(pack_integers(values), stripe_count, p)) for p in points}
+    original = messages[points[0]]
+    messages[points[0]] = create_peer_buffer(original, generator)
+    packed = strip_padding(decode_bytes(messages), length, stripe_count - 1)
+    total = allocate_exactly(length, np.int32)
+    total[:] = 1
+    if packed is not None:
+        unpack_integers(copy_exactly(bytes(packed)), length, total)
+    assert messages[points[0]].tobytes() != original or (total == values + 1).all()
+    return packed is not None
+
+
 def fuzz_update_chunk(generator):
     table, _, weight_count = create_table(generator)
     formats, size = create_formats(table, generator)
@@ -165,4 +185,10 @@ def fuzz_update_chunk(generator):
     return is_valid
 
 
-TARGETS = [fuzz_packed_vector, fuzz_optimizer_terms, fuzz_coded_messages, fuzz_update_chunk]
+TARGETS = [
+    fuzz_packed_vector,
+    fuzz_optimizer_terms,
+    fuzz_coded_messages,
+    fuzz_packed_parts,
+    fuzz_update_chunk,
+]

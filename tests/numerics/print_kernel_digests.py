@@ -18,6 +18,7 @@ from gradcode._native.sparse import (
     try_multiply_masked,
     try_multiply_sparse,
 )
+from gradcode.coding.byte_code import encode_bytes
 from gradcode.common.hashing import compute_digest
 from gradcode.common.parallel import run_chunks, set_thread_count
 from gradcode.compression.packing import pack_integers, unpack_integers
@@ -130,3 +131,4 @@ for dtype in np.int8, np.int16, np.int32:
     print_digest("packed", packed := pack_integers(values.astype(dtype)))
     assert (unpack_integers(packed, length) == values.astype(dtype)).all()
 print_digest("long tail", unpack_integers(b"\x41\xff" + rng.bytes(64) + 255 * b"\xfe", 256).data)
+print_digest("part", encode_bytes(packed, 3, 7))

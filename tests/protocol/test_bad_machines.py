@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
@@ -27,7 +28,9 @@ from simulation.adversary.tactics import WRONG_PARTS, Tactic
 from simulation.cluster import Simulation
 from simulation.promises import describe_wait
 
+from gradcode.coding.byte_code import decode_bytes
 from gradcode.common.hashing import compute_short_digest
+from gradcode.compression.packing import strip_padding
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import (
     LEADER,
@@ -40,7 +43,7 @@ from gradcode.protocol.messages import (
     SignedPart,
     SyncRequest,
 )
-from gradcode.protocol.parts import encode_part, get_part_size
+from gradcode.protocol.parts import encode_part
 from gradcode.protocol.statements import encode_part_statement
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import RelayFault
@@ -124,15 +127,28 @@ def test_relays_that_accuse_right_parts_and_pause_their_heartbeats_gain_nothing(
     assert count_recoveries(simulation, "parity_errors") <= is_signed * 2 * schedule.relay_count
 
 
-def sign_part(worker, step, bundle, segments, shards=None):
-    """Return a part that no order asked for: of the sum of shards, or else of zeros."""
-    job = worker.simulation.job
+def sign_part(worker, step, bundle, segments, shards, is_true=True):
+    """Return a part that no order asked for. A false one has one wrong bit, and still unpacks."""
+    spec, layout = worker.simulation.spec, worker.simulation.job.layout
     header = Part(step.step_id, bundle.bounds, 7, (segments.start, segments.stop), (), b"")
-    payload = bytes(get_part_size(job.spec.code, job.layout, header))
-    if shards:
-        _, payload = encode_part(job.spec, job.layout, shards, header.point, segments)
+    payload, other = (bytes(encode_part(spec, layout, shards, n, segments)) for n in (7, 0))
+    for offset in () if is_true else range(len(payload)):
+        forged = payload[:offset] + bytes([payload[offset] ^ 1]) + payload[offset + 1 :]
+        unpacked = strip_padding(
+            decode_bytes({7: forged, 0: other}), layout.get_length(segments), 1
+        )
+        if offset > 1 and unpacked is not None:
+            payload = forged
+            break
     statement = encode_part_statement(header, compute_short_digest(payload))
     return msgspec.structs.replace(header, signature=worker.sign(statement)), payload
+
+
+def compute_bundle(simulation, step, bundle):
+    context, job = step.attempt.plan.context, simulation.job
+    simulation.run_until(lambda: context.parent_id in simulation.weights)
+    weights, scales = simulation.weights[context.parent_id], np.frombuffer(context.scales, "f4")
+    return [job.compute_shard(weights, step.version, n, scales).quantized for n in bundle.shards]
 
 
 @pytest.mark.parametrize("relay_count", [0, 4])
@@ -156,8 +172,9 @@ def test_a_worker_outside_the_step_that_sends_wrong_parts_and_leaves_is_excluded
         run_until_planned(simulation, 5)
         step.senders.ban_senders(bundle, list(step.senders.uploads[bundle].senders)[1:])
         step._reopen_slices(range(len(step.attempt.slices)))
+    shards = compute_bundle(simulation, step, bundle)
     for index, segments in enumerate(step.attempt.slices):
-        frame = sign_part(worker, step, bundle, segments)
+        frame = sign_part(worker, step, bundle, segments, shards, is_true=False)
         if relay_count:
             worker.send(step.routes.get_relay(0, index), *frame)
         else:
@@ -215,8 +232,9 @@ def test_unprovable_invalid_parts_delay_three_steps_at_most(kind, colluder_count
 
 
 @pytest.mark.parametrize("colluder_count", [1, 2])
-def test_workers_whose_false_wide_segments_block_a_bundle_are_excluded(colluder_count):
-    simulation = run_with_invalid_parts("wide_segments", colluder_count)
+@pytest.mark.parametrize("kind", ["unequal_size", "undecodable"])
+def test_workers_whose_false_parts_block_a_bundle_are_excluded(kind, colluder_count):
+    simulation = run_with_invalid_parts(kind, colluder_count)
     assert get_excluded_names(simulation) == set(simulation.colluder_names)
     assert list_probation_names(simulation) == []
 

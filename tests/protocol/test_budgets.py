@@ -67,7 +67,7 @@ def test_the_reported_bits_of_a_machine_include_its_relay():
     assert metrics.machine_bits_max > 1.3 * metrics.bits_max
 
 
-def test_bits_max_includes_the_quotients_of_a_step_that_is_saved_without_attestations():
+def test_bits_max_is_the_packed_size_in_a_step_that_is_saved_without_attestations():
     schedule = replace(ONE_GROUP, coding=CodingConfig(), segment_count=4, amplitudes={(2, 0): 40.0})
     simulation = Simulation(schedule)
     for name in schedule.worker_names:
@@ -83,9 +83,10 @@ def test_bits_max_includes_the_quotients_of_a_step_that_is_saved_without_attesta
         for version in range(1, len(commits) + 1)
     ]
     assert max(expected) > 1.1 * min(expected)
-    assert [commit.record.metrics.bits_max for commit in commits] == pytest.approx(
-        expected, rel=0.02
-    )
+    for commit, bits in zip(commits, expected, strict=True):
+        # Workers also count the dropped attestations of a refused attempt.
+        tolerance = 0.15 if commit.record.metrics.refused_count else 0.05
+        assert commit.record.metrics.bits_max == pytest.approx(bits, abs=tolerance)
 
 
 @pytest.mark.parametrize(("sent_bytes", "expected"), [(1000, 2000), (2**63, 2**63 - 1)])
@@ -185,6 +186,9 @@ def test_a_leader_that_supplies_every_shard_holds_only_a_few(monkeypatch):
     monkeypatch.setattr("gradcode.protocol.evidence.recomputer.MAX_CACHED_BYTES", 0)
     monkeypatch.setattr("gradcode.protocol.evidence.recomputer.MAX_CONCURRENT_VECTOR_BYTES", 0)
     simulation = Simulation(replace(SPIKE, group_count=6, step_count=3))
+    run_until_planned(simulation, 2)
+    for name in simulation.schedule.worker_names:  # As if earlier attempts had spent each budget.
+        simulation.clients[name].core._version_bytes[2] += simulation.spec.part_byte_budget
     cache, cached_counts = simulation.leader.core._recomputer._cache, set()
     simulation.run_until(lambda: cached_counts.add(len(cache)))
     assert count_recoveries(finish_simulation(simulation), "supplied_bundles") >= 6
@@ -241,10 +245,11 @@ def test_a_spent_budget_does_not_excuse_the_first_message_of_a_version():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader ignores BudgetSpent")
-def test_a_wide_first_message_over_its_budget_penalizes_no_sender():
-    amplitudes = {(4, segment): 40.0 for segment in range(4)}
-    schedule = replace(ONE_GROUP, segment_count=4, amplitudes=amplitudes, step_count=5)
-    simulation = Simulation(replace(schedule, compression=CompressionConfig(4.5)))
+def test_a_wide_first_message_over_its_budget_penalizes_no_sender(monkeypatch):
+    monkeypatch.setattr("simulation.schedule.PART_HEADER_SIZE", 0)  # It would add a bit of budget.
+    amplitudes = {(4, segment): 400.0 for segment in range(16)}
+    schedule = replace(SPIKE, segment_count=16, amplitudes=amplitudes)
+    simulation = Simulation(replace(schedule, compression=CompressionConfig(6.25)))
     frames, offenses = record_frames(simulation), record_offenses(simulation)
     simulation.run_until()
     if list_violations(simulation) or not select_frames(frames, BudgetSpent):

@@ -68,10 +68,34 @@ def test_a_group_whose_checksums_all_differ_still_finishes():
 
 
 def test_a_wrong_message_is_corrected_within_its_attempt():
-    simulation, step = start_lie(behavior="sign_flip", target="message")
+    simulation, step = start_lie(target="message")
     assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
     assert count_recoveries(simulation, "corrections") == 1
     assert simulation.history.commits[step.version - 1].plan == step.attempt.plan
+
+
+@pytest.mark.parametrize("behavior", ["sign_flip", "zero", "garbage"])
+def test_a_message_that_does_not_decode_costs_no_correction_and_no_hedge(behavior):
+    simulation = finish_simulation(start_lie(behavior=behavior, target="message")[0])
+    assert get_excluded_names(simulation) == {LIAR}
+    assert count_recoveries(simulation, "corrections") == 0
+    assert count_recoveries(simulation, "replaced_senders") == 0
+
+
+def test_one_relay_names_the_liars_of_several_bundles_in_one_step():
+    simulation = Simulation(replace(WITH_RELAYS, relay_count=1, step_count=6))
+    step = run_until_planned(simulation, 3)
+    liars = {bundle.team[0].name for bundle in step.attempt.placement.list_bundles()}
+    simulation.liar_names.update(liars)
+    for name in liars:
+        worker = simulation.clients[name]
+
+        def encode_slice(item, *arguments, encode=worker.core.encode_slice):
+            return bytes(encode(item, *arguments)) + bytes(item.plan.step_id == step.step_id)
+
+        worker.core.encode_slice, worker.compute_factor = encode_slice, 0.5
+    assert get_excluded_names(finish_simulation(simulation)) == liars
+    assert len(liars) > 2
 
 
 UNPROVABLE_LIE = pytest.mark.xfail(
@@ -108,7 +132,7 @@ def test_the_loss_of_a_whole_team_causes_no_refusal():
 
 
 def test_a_corrected_update_is_pushed():
-    simulation, _ = start_lie(target="message", behavior="sign_flip")
+    simulation, _ = start_lie(target="message")
     frames = record_frames(simulation)
     assert count_recoveries(finish_simulation(simulation), "corrections") == 1
     assert select_frames(frames, BlobRequest | SyncRequest) == []

@@ -19,8 +19,9 @@ from protocol.protocol_fixtures import (
     select_frames,
 )
 from simulation.cluster import Simulation
-from simulation.schedule import Schedule
+from simulation.schedule import SEGMENT_LENGTH, Schedule
 
+from gradcode.coding import get_message_size
 from gradcode.protocol.evidence.disputes import NOTE_KEY
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import (
@@ -235,7 +236,8 @@ def test_a_sum_beyond_the_prime_leaves_no_dispute(changes):
     simulation = Simulation(replace(THREE_SITES, amplitudes={(2, 0): 40.0}, **changes))
     frames = record_frames(simulation)
     finish_simulation(simulation)
-    assert any(frame.message.wide_segments for frame in select_frames(frames, Part))
+    sizes = [len(frame.payload) for frame in select_frames(frames, Part)]
+    assert max(sizes) > get_message_size(SEGMENT_LENGTH, 2, 251)
     assert count_recoveries(simulation, "corrections") == 0
     assert count_recoveries(simulation, "recomputed_shards") == 0
     assert NOTE_KEY not in simulation.storage.notes

@@ -52,8 +52,8 @@ def create_attestation(truth, is_true=False):
 
 def create_part(truth, is_true=False, **changes):
     shards = [result.quantized for result in truth.results.values()]
-    wide_segments, payload = encode_part(truth.job.spec, truth.job.layout, shards, 1, range(1))
-    header = Part(compute_step_id(truth.context), (0, 2), 1, (0, 1), wide_segments, b"")
+    payload = encode_part(truth.job.spec, truth.job.layout, shards, 1, range(1))
+    header = Part(compute_step_id(truth.context), (0, 2), 1, (0, 1), (), b"")
     header = replace_fields(header, **changes)
     digest = compute_short_digest(payload) if is_true else FALSE_DIGEST
     signature = sign_statement(encode_part_statement(header, digest))

@@ -46,7 +46,7 @@ def test_a_seed_gives_the_same_trace_in_another_process():
 
 def test_the_checker_catches_a_skipped_fingerprint_check(monkeypatch):
     monkeypatch.setattr("gradcode.verification.summary.Claims.find_wrong_segments", lambda *_: ())
-    lie = Lie(workers=("worker-0",), behavior="garbage")
+    lie = Lie(workers=("worker-0",), target="message")
     simulation = Simulation(Schedule(behaviors=(lie,), liar_compute_factor=0.5))
     simulation.run_until()
     assert list_violations(simulation)[0].startswith("P3, P7, P9")

@@ -148,7 +148,7 @@ def test_false_fingerprints_under_a_later_key_are_convicted():
     """The first lie causes a correction; the coalition lies only about later keys."""
     names = tuple(BASE.worker_names[:7])
     behaviors = (
-        Lie(workers=("worker-7",), behavior="garbage"),
+        Lie(workers=("worker-7",), target="message"),
         Collude(workers=names, behavior="off_by_one", target="fingerprint", strategy="assigned"),
     )
     simulation = Simulation(
@@ -213,7 +213,7 @@ def test_a_drained_worker_costs_no_timeout_and_no_penalty():
 
 
 def test_the_leader_computes_a_bundle_whose_messages_exceed_the_budget():
-    spikes = {(2, segment): 50.0 for segment in range(BASE.segment_count)}
+    spikes = {(2, segment): 1000.0 for segment in range(BASE.segment_count)}
     simulation = run_schedule(replace(BASE, compression=CompressionConfig(4.2), amplitudes=spikes))
     assert count_recoveries(simulation, "supplied_bundles") > 0
 

@@ -81,10 +81,11 @@ def test_an_exclusion_limits_only_the_probation_of_a_relay_that_has_missed_a_tra
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow relay resembles late senders")
 def test_the_only_relay_of_a_site_is_slow_and_puts_no_worker_on_probation():
-    simulation = Simulation(replace(THREE_SITES, step_count=40))
-    simulation.run_until_saved(5)
-    simulation.clients["relay-0"].interface.slowdown_factor = 12
-    assert set(list_probation_names(finish_simulation(simulation))) <= {"relay-0"}
+    for slowdown_factor in 16, 12, 14, 18, 20:
+        simulation = Simulation(replace(THREE_SITES, step_count=40))
+        simulation.run_until_saved(5)
+        simulation.clients["relay-0"].interface.slowdown_factor = slowdown_factor
+        assert set(list_probation_names(finish_simulation(simulation))) <= {"relay-0"}
 
 
 def test_late_senders_give_an_only_relay_no_points():

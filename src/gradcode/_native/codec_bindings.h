@@ -14,11 +14,12 @@ BINDING(pack_integers) {
 }
 
 BINDING(unpack_integers) {
-  PARSE("y*w*", &views[0], &views[1]);
+  int accumulate = 0;
+  PARSE("y*w*|p", &views[0], &views[1], &accumulate);
   REQUIRE(views[1].len % (4 * BLOCK_LENGTH) == 0);
   long block_count = views[1].len / (4 * BLOCK_LENGTH), is_valid;
-  WITHOUT_GIL(is_valid =
-                  kernels->unpack_integers(views[0].buf, views[0].len, block_count, views[1].buf));
+  WITHOUT_GIL(is_valid = kernels->unpack_integers(views[0].buf, views[0].len, block_count,
+                                                  views[1].buf, accumulate));
   return PyBool_FromLong(is_valid);
 }
 

@@ -196,12 +196,19 @@ INLINE long read_block(const uint8_t *data, long size, uint32_t *values) {
 }
 
 /* Return whether data holds exactly block_count well-formed blocks. */
-static int unpack_integers(const uint8_t *data, long size, long block_count, int32_t *values) {
+static int unpack_integers(const uint8_t *data, long size, long block_count, int32_t *values,
+                           int accumulate) {
   for (long block = 0; block < block_count; block++, values += BLOCK_LENGTH) {
     uint32_t decoded[BLOCK_LENGTH] ALIGNED;
     long block_size = read_block(data, size, decoded);
     if (!block_size) return 0;
-    stream_bytes(values, decoded, sizeof decoded);
+    if (accumulate) {
+      prefetch_ahead(values, sizeof decoded);
+      UNROLL for (int i = 0; i < BLOCK_LENGTH; i += LANES) AT(u32v, values + i) +=
+          AT(u32v, decoded + i);
+    } else {
+      stream_bytes(values, decoded, sizeof decoded);
+    }
     data += block_size, size -= block_size;
   }
   return size == 0;

@@ -231,7 +231,8 @@ typedef struct {
   void (*lift_residues)(const uint16_t *residues, const int32_t *reference, int32_t *output,
                         long length, int prime, int accumulate);
   long (*pack_integers)(const void *values, int item_size, long block_count, uint8_t *output);
-  int (*unpack_integers)(const uint8_t *data, long size, long block_count, int32_t *values);
+  int (*unpack_integers)(const uint8_t *data, long size, long block_count, int32_t *values,
+                         int accumulate);
   uint64_t (*compute_fingerprint)(const void *values, int item_size, long length,
                                   const int16_t *keys, const uint64_t *multipliers);
   double (*measure_energy)(const int32_t *values, long length);

@@ -198,7 +198,7 @@ def add_packed_vectors(vectors: tuple[Buffer, ...], length: int, output: NDArray
 def add_byte_multiple(data: Buffer, coefficient: int, output: NDArray, /) -> None:
     """Add coefficient times data to the start of output, over GF(256)."""
 
-def unpack_integers(data: Buffer, values: NDArray, /) -> bool: ...
+def unpack_integers(data: Buffer, values: NDArray, accumulate: bool = False, /) -> bool: ...
 def compute_fingerprints(
     table: NDArray,
     values: NDArray,

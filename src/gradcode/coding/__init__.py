@@ -1,4 +1,4 @@
-"""The Reed-Solomon code over a prime field in which a sum's stripes are sent."""
+"""The Reed-Solomon code over a prime field. byte_code has the one for packed integers."""
 
 from gradcode.coding.decoding import decode_codeword, is_codeword, lift_residues
 from gradcode.coding.encoding import encode_message, get_message_size

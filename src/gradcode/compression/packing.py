@@ -39,13 +39,27 @@ def pack_integers(values: NDArray[np.signedinteger]) -> bytes:
     return b"".join(pack_integer_parts(values))
 
 
-def unpack_integers(data: Buffer, length: int) -> NDArray[np.int32]:
-    """Invert pack_integers. Raise ValueError unless data holds exactly length values."""
+def unpack_integers(
+    data: Buffer, length: int, add_to: NDArray[np.int32] | None = None
+) -> NDArray[np.int32]:
+    """Invert pack_integers. Raise ValueError unless data holds exactly length values.
+
+    With add_to, a contiguous array, add the values to it in place, modulo 2**32, and return it.
+    """
     if length // BLOCK_LENGTH <= memoryview(data).nbytes:
-        values = allocate_array(length, np.int32)
-        if kernels.unpack_integers(data, values):
+        values = allocate_array(length, np.int32) if add_to is None else add_to
+        require_vector("add_to", values, np.int32, length)
+        if kernels.unpack_integers(data, values, add_to is not None):
             return values
     raise ValueError(f"data is not a packed vector of {length} integers")
+
+
+def strip_padding(data: memoryview, length: int, max_padding_size: int) -> memoryview | None:
+    """Return the packed vector that starts data, or None unless only a few zeros follow it."""
+    size = kernels.measure_packed_prefix(data, length)
+    if size < 0 or len(data) - size > max_padding_size or any(data[size:]):
+        return None
+    return data[:size]
 
 
 def add_packed_vectors(vectors: Sequence[Buffer], length: int) -> bytes:

@@ -252,7 +252,7 @@ class Progress(Message, frozen=True):
 
 
 class BudgetSpent(Message, frozen=True):
-    """The worker has dropped a part, because its wide segments exceed the rest of the budget."""
+    """The worker has dropped a part, because it exceeds the rest of the budget."""
 
     step_id: bytes
     sent_bytes: int  # For this step so far. A measurement only.
@@ -318,7 +318,7 @@ class Part(Message, frozen=True):
     bundle: Bounds
     point: int
     segments: Bounds
-    wide_segments: tuple[int, ...]
+    wide_segments: tuple[int, ...]  # Empty, except in the stored evidence of releases up to 0.3.0.
     signature: bytes
 
 

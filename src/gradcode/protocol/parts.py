@@ -1,32 +1,35 @@
 """A part: one slice of the codeword of a bundle's sum, at one evaluation point.
 
-Every sender holds the whole sum, so it knows where that exceeds half the prime. For those wide
-segments it appends the codeword of the quotients, and no sum ever wraps around.
+Every sender holds the whole sum and packs it to the same bytes, which are then coded. A DIANA job
+codes residues instead, since only the decoder knows the reference around which the sum lies.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gradcode.coding import (
-    POINT_COUNT,
-    decode_codeword,
-    encode_message,
-    get_message_size,
-    get_point_coefficients,
-    is_codeword,
-    lift_residues,
-)
+from gradcode.coding import POINT_COUNT, get_message_size, is_codeword
+from gradcode.coding.byte_code import decode_bytes, derive_message, encode_bytes
 from gradcode.common.hashing import Buffer
 from gradcode.compression.layout import Layout
+from gradcode.compression.packing import (
+    get_max_packed_size,
+    pack_integers,
+    strip_padding,
+    unpack_integers,
+)
 from gradcode.protocol.messages import Part
-from gradcode.schema.job import CodeParameters, JobSpec
+from gradcode.protocol.residue_parts import decode_residues, encode_residues
+from gradcode.schema.job import JobSpec
 from gradcode.training.numerics import QuantizedShard
 
 IntegerArray = NDArray[np.int32]
+# Longer vectors are sampled for an estimate of their size, one packed block for 4,096 values.
+MAX_UNSAMPLED_LENGTH, SAMPLE_STRIDE = 1 << 18, 16
 
 
 class ReceivedPart(NamedTuple):
@@ -47,40 +50,24 @@ def add_shards(layout: Layout, shards: Sequence[QuantizedShard], segments: range
     return total
 
 
+def has_packed_parts(spec: JobSpec) -> bool:
+    return spec.config.compression.reference != "diana"
+
+
 def encode_part(
     spec: JobSpec, layout: Layout, shards: Sequence[QuantizedShard], point: int, segments: range
-) -> tuple[tuple[int, ...], Buffer]:
-    """Return the wide segments and the payload."""
-    prime, total = spec.code.prime, add_shards(layout, shards, segments)
-    coefficients, half = get_point_coefficients(point, spec.code.stripe_count, prime), prime // 2
-
-    def encode_digits(digits: NDArray) -> memoryview:
-        narrow = digits.astype(np.int16) if digits.itemsize > 2 else digits
-        return encode_message([narrow], coefficients, prime)
-
-    if not _has_wraparound(total, prime):
-        return (), encode_digits(total)
-    quotients, remainders = np.divmod(total.astype(np.int32) + half, prime)
-    if spec.config.compression.reference == "diana":  # The decoder's reference has the quotients.
-        return (), encode_digits(remainders - half)
-    slices = _list_segment_slices(layout, segments.start, segments)
-    wide = {segment: quotients[s] for segment, s in zip(segments, slices, strict=True)}
-    wide = {segment: values for segment, values in wide.items() if values.any()}
-    digits = (remainders - half, np.concatenate(list(wide.values())))
-    return tuple(wide), b"".join(map(encode_digits, digits))
+) -> Buffer:
+    total = add_shards(layout, shards, segments)
+    if has_packed_parts(spec):
+        return encode_bytes(pack_integers(total), spec.code.stripe_count, point)
+    return encode_residues(spec.code, total, point)
 
 
-def count_quotient_bytes(
-    spec: JobSpec, layout: Layout, shards: Sequence[QuantizedShard], slices: Sequence[range]
-) -> int:
-    """Return the bytes that wide segments add to a message for the sum of shards."""
-    code, size = spec.code, 0
-    if _has_wraparound(add_shards(layout, shards, range(layout.segment_count)), code.prime):
-        for segments in slices:
-            wide, _ = encode_part(spec, layout, shards, 0, segments)
-            length = layout.get_length(wide) if wide else 0
-            size += get_message_size(length, code.stripe_count, code.prime)
-    return size
+def estimate_message_size(spec: JobSpec, layout: Layout, shards: Sequence[QuantizedShard]) -> int:
+    """Return the size of the packed parts of all slices, from a sample of the sum of shards."""
+    stride = SAMPLE_STRIDE if layout.padded_length > MAX_UNSAMPLED_LENGTH else 1
+    total = np.sum([shard.sample_values(stride) for shard in shards], axis=0, dtype=np.int32)
+    return stride * len(pack_integers(np.asarray(total))) // spec.code.stripe_count
 
 
 def is_header_valid(layout: Layout, header: Part) -> bool:
@@ -90,92 +77,66 @@ def is_header_valid(layout: Layout, header: Part) -> bool:
     return not wide or (list(wide) == sorted(set(wide)) and start <= wide[0] and wide[-1] < stop)
 
 
-def get_part_size(code: CodeParameters, layout: Layout, header: Part) -> int | None:
-    """Return the size of the payload that header announces, or None if header is malformed."""
-    if not is_header_valid(layout, header):
-        return None
-    (start, stop), wide = header.segments, header.wide_segments
-    lengths = (_get_length(layout, start, stop), layout.get_length(wide) if wide else 0)
-    return sum(get_message_size(length, code.stripe_count, code.prime) for length in lengths)
+def is_part_well_formed(spec: JobSpec, layout: Layout, header: Part, payload_size: int) -> bool:
+    if not is_header_valid(layout, header) or header.wide_segments:
+        return False
+    code, length = spec.code, _get_length(layout, *header.segments)
+    if not has_packed_parts(spec):
+        return payload_size == get_message_size(length, code.stripe_count, code.prime)
+    shard_count = header.bundle[1] - header.bundle[0]  # Each shard's integers fit in 16 bits.
+    max_size = get_max_packed_size(length, min(16 + (shard_count - 1).bit_length(), 32))
+    return 0 < payload_size <= -(-max_size // code.stripe_count)
 
 
-def select_decodable_parts(
+def list_decodable_subsets(
     parts: Sequence[ReceivedPart], stripe_count: int
-) -> list[ReceivedPart] | None:
-    """Return the first parts that have distinct points and the same wide segments."""
-    by_shape: dict[tuple[int, ...], dict[int, ReceivedPart]] = {}
-    for part in parts:
-        by_point = by_shape.setdefault(part.header.wide_segments, {})
-        by_point.setdefault(part.header.point, part)
-        if len(by_point) == stripe_count:
-            return list(by_point.values())
-    return None
+) -> Iterator[list[ReceivedPart]]:
+    """Yield sets of parts with equal sizes and distinct points that include the last of parts.
+
+    The others are among the stripe_count latest, so one false part blocks no bundle, and the
+    work for each part is bounded.
+    """
+    last = parts[-1]
+    by_point: dict[int, ReceivedPart] = {}
+    for part in reversed(parts):
+        if len(part.payload) == len(last.payload) and len(by_point) <= stripe_count:
+            by_point.setdefault(part.header.point, part)
+    for others in combinations(list(by_point.values())[:0:-1], stripe_count - 1):
+        yield [*others, last]
 
 
 def decode_parts(
-    code: CodeParameters,
+    spec: JobSpec,
     layout: Layout,
     parts: Sequence[ReceivedPart],
     reference: IntegerArray | None = None,
     add_to: IntegerArray | None = None,
-) -> IntegerArray:
-    """Return the bundle's sum from a result of select_decodable_parts, plus add_to in place."""
-    header, prime = parts[0].header, code.prime
-    digits = [
-        decode_codeword(messages, code.stripe_count, prime, length)
-        for messages, length in _split_digits(code, layout, parts)
-    ]
-    total = lift_residues(digits[0], prime, reference, add_to=add_to)
-    if header.wide_segments:
-        quotients, offset = lift_residues(digits[1], prime), 0
-        for part in _list_segment_slices(layout, header.segments[0], header.wide_segments):
-            length = part.stop - part.start
-            total[part] += prime * quotients[offset : offset + length]
-            offset += length
-    return total
+) -> IntegerArray | None:
+    """Return the bundle's sum from a result of list_decodable_subsets, plus add_to in place.
+
+    Return None and leave add_to unchanged if the bytes do not unpack. One part is then false.
+    """
+    messages = {part.header.point: part.payload for part in parts}
+    length = _get_length(layout, *parts[0].header.segments)
+    if not has_packed_parts(spec):
+        return decode_residues(spec.code, messages, length, reference, add_to)
+    packed = strip_padding(decode_bytes(messages), length, len(parts) - 1)
+    return None if packed is None else unpack_integers(packed, length, add_to)
 
 
 def are_parts_consistent(
-    code: CodeParameters, layout: Layout, parts: Sequence[ReceivedPart], spare: ReceivedPart
+    spec: JobSpec, layout: Layout, parts: Sequence[ReceivedPart], spare: ReceivedPart
 ) -> bool:
     """Return whether spare belongs to the codeword that parts determine."""
-    if spare.header.wide_segments != parts[0].header.wide_segments:
-        return False
-    for part in parts:
-        if part.header.point == spare.header.point:
-            return bytes(part.payload) == bytes(spare.payload)
-    return all(
-        is_codeword(messages, code.stripe_count, code.prime, length)
-        for messages, length in _split_digits(code, layout, [*parts, spare])
-    )
-
-
-def _has_wraparound(total: NDArray, prime: int) -> bool:
-    return bool(total.min() < -(prime // 2) or total.max() > prime // 2)
-
-
-def _split_digits(
-    code: CodeParameters, layout: Layout, parts: Sequence[ReceivedPart]
-) -> list[tuple[dict[int, Buffer], int]]:
-    """Return the messages by point and the vector's length: of the remainders, then quotients."""
-    header = parts[0].header
-    length = _get_length(layout, *header.segments)
-    size = get_message_size(length, code.stripe_count, code.prime)
-    views = {part.header.point: memoryview(part.payload) for part in parts}
-    digits: list[tuple[dict[int, Buffer], int]] = [
-        ({point: view[:size] for point, view in views.items()}, length)
-    ]
-    if wide := header.wide_segments:
-        digits.append(({p: view[size:] for p, view in views.items()}, layout.get_length(wide)))
-    return digits
+    messages, point = {part.header.point: part.payload for part in parts}, spare.header.point
+    if point in messages:
+        return bytes(messages[point]) == bytes(spare.payload)
+    if has_packed_parts(spec):
+        return bytes(derive_message(messages, point)) == bytes(spare.payload)
+    code, length = spec.code, _get_length(layout, *spare.header.segments)
+    return is_codeword(messages | {point: spare.payload}, code.stripe_count, code.prime, length)
 
 
 @lru_cache(maxsize=1024)
 def _get_length(layout: Layout, start: int, stop: int) -> int:
     return int(layout.offsets[stop] - layout.offsets[start])
-
-
-def _list_segment_slices(layout: Layout, first: int, segments: Sequence[int]) -> list[slice]:
-    """Return where each of segments lies in a vector that starts with the segment first."""
-    offsets = layout.offsets
-    return [slice(offsets[s] - offsets[first], offsets[s + 1] - offsets[first]) for s in segments]

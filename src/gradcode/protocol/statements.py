@@ -10,9 +10,10 @@ def compute_step_id(context: StepContext) -> bytes:
     return compute_identifier(context)
 
 
-def encode_part_statement(header: Part, digest: bytes) -> bytes:
+def encode_part_statement(header: Part, digest: bytes, kind: str = "part_3") -> bytes:
+    """digest also binds the payload's size. kind names its encoding: "part" up to release 0.3.0."""
     fields = (header.bundle, header.point, header.segments, header.wide_segments)
-    return msgspec.msgpack.encode(("part", header.step_id, *fields, digest))
+    return msgspec.msgpack.encode((kind, header.step_id, *fields, digest))
 
 
 def encode_attestation_statement(

@@ -116,19 +116,19 @@ class FaultyWorkerCore(SlowWorkerCore):
 
     def encode_slice(
         self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
-    ) -> tuple[tuple[int, ...], Buffer]:
+    ) -> Buffer:
         shown = [
             honest.quantized if (honest := self._find_honest(step, "message", *pair)) else pair[1]
             for pair in zip(range(*order.bundle), shards, strict=True)
         ]
-        wide_segments, payload = super().encode_slice(step, order, segments, shown)
+        payload = super().encode_slice(step, order, segments, shown)
         lie = self.find_lie(step)
         if lie and lie.behavior == "garbage":
             payload = Random(self._derive_seed(lie, step)).randbytes(len(payload))
         elif lie and lie.behavior == "stale_message":
             stale, self._stale_payload = self._stale_payload, payload
             payload = np.resize(np.frombuffer(stale, np.uint8), len(payload)).tobytes()
-        return wide_segments, payload
+        return payload
 
     def summarize_shard(
         self, step: WorkerStep, key: bytes, shard: int, result: ShardResult

@@ -21,9 +21,10 @@ Interruption = Literal[
 InvalidPart = Literal[
     "",
     "signature",
-    "size",
+    "size",  # Above the limit.
     "header",
-    "wide_segments",  # Signed and well formed, but not decodable with the other senders' parts.
+    "unequal_size",  # Signed and well formed, but longer than the other senders' parts.
+    "undecodable",  # Signed and of the right size, but the decoded bytes do not unpack.
     "point",  # The true part at the point of the bundle's last sender.
 ]
 RelayFault = Literal[

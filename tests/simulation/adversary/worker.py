@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from blake3 import blake3
 from msgspec.structs import replace
 
-from gradcode.coding import get_message_size
 from gradcode.common.hashing import Buffer, compute_short_digest, derive_seed
 from gradcode.protocol.messages import (
     LEADER,
@@ -64,7 +63,7 @@ class ColludingWorker(WorkerCore):
 
     def encode_slice(
         self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
-    ) -> tuple[tuple[int, ...], Buffer]:
+    ) -> Buffer:
         coalition, plot, bundle = self.coalition, self._get_plot(step), range(*order.bundle)
         part = true_part = super().encode_slice(step, order, segments, shards)
         if plot.tactic.carrier in ("parts", "both") and plot.shard in bundle:
@@ -76,10 +75,10 @@ class ColludingWorker(WorkerCore):
                 forged.quantized if n == plot.shard else shards[n - bundle.start] for n in bundle
             ]
             part = encode_part(self.job.spec, self.job.layout, shown, order.point, segments)
-        if bytes(part[1]) != bytes(true_part[1]):
+        if bytes(part) != bytes(true_part):
             self._record_lie()
             if all(isinstance(coalition.compute_shard(plot, n), ShardResult) for n in bundle):
-                self.false_payloads.add(compute_short_digest(part[1]))
+                self.false_payloads.add(compute_short_digest(part))
         return part
 
     def summarize_shard(self, step: WorkerStep, key: bytes, shard: int, result) -> bytes:
@@ -145,21 +144,20 @@ class ColludingWorker(WorkerCore):
             case "signature":
                 return replace(header, signature=bytes(len(header.signature))), payload
             case "size":
-                payload = payload[:-1]
+                payload = bytes(4 * layout.get_length(segments))
             case "header":
                 header = replace(header, wide_segments=(segments.stop,))
-            case "wide_segments" if not header.wide_segments:
-                wide_segments = (segments[header.point % len(segments)],)
-                length = layout.get_length(wide_segments)
-                size = get_message_size(length, spec.code.stripe_count, spec.code.prime)
-                header = replace(header, wide_segments=wide_segments)
-                payload = bytes(payload) + bytes(size)
+            case "unequal_size":
+                payload = bytes(payload) + bytes(1 + header.point)
+                self._record_lie()
+            case "undecodable":
+                payload = b"\xff" * len(payload)
                 self._record_lie()
             case "point":
                 shards = [step.results[shard].quantized for shard in range(*header.bundle)]
                 point = spec.code.stripe_count + spec.config.coding.spare_senders - 1
-                wide_segments, payload = encode_part(spec, layout, shards, point, segments)
-                header = replace(header, point=point, wide_segments=wide_segments)
+                payload = encode_part(spec, layout, shards, point, segments)
+                header = replace(header, point=point)
         statement = encode_part_statement(header, compute_short_digest(payload))
         return replace(header, signature=self.environment.sign(statement)), payload
 

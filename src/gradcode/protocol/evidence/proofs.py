@@ -6,10 +6,11 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
-from gradcode.common.hashing import compute_short_digest
+from gradcode.common.hashing import Buffer, compute_short_digest
 from gradcode.pki.credentials import Identity, verify_signature
 from gradcode.protocol.messages import Bounds, SignedPart, StepContext
-from gradcode.protocol.parts import encode_part, is_header_valid
+from gradcode.protocol.parts import add_shards, encode_part, has_packed_parts, is_header_valid
+from gradcode.protocol.residue_parts import encode_with_quotients
 from gradcode.protocol.statements import (
     compute_step_id,
     encode_attestation_statement,
@@ -19,7 +20,7 @@ from gradcode.protocol.statements import (
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
 from gradcode.verification.summary import summarize_shard
 
-EVIDENCE_FORMAT = 2
+EVIDENCE_FORMAT = 3
 PROVABLE_ERROR_KINDS = ("overflow", "non_finite")
 
 
@@ -36,9 +37,13 @@ class AttestedShard(Struct, frozen=True, tag="attestation"):
         return self.digests[self.shards.index(self.shard)]
 
 
-class SentPart(Struct, frozen=True, tag="part"):
+class SentPart(Struct, frozen=True, tag="part_3"):
     signer: Identity
     part: SignedPart
+
+
+class SentResiduePart(SentPart, frozen=True, tag="part"):
+    """From the evidence or the open disputes of releases up to 0.3.0, which did not pack parts."""
 
 
 class ReportedError(Struct, frozen=True, tag="error"):
@@ -48,7 +53,7 @@ class ReportedError(Struct, frozen=True, tag="error"):
     signature: bytes
 
 
-Statement = AttestedShard | SentPart | ReportedError
+Statement = AttestedShard | SentPart | SentResiduePart | ReportedError
 
 
 class Proof(Struct, frozen=True):
@@ -106,9 +111,9 @@ def is_statement_signed(step_id: bytes, statement: Statement) -> bool:
         signature, data = statement.signature, encode_attestation_statement(step_id, *fields)
         is_valid = len(fields[1]) == len(fields[2]) and statement.shard in statement.shards
     elif isinstance(statement, SentPart):
-        header = statement.part.header
-        signature, data = header.signature, encode_part_statement(header, statement.part.digest)
-        is_valid = header.step_id == step_id
+        header, kind = statement.part.header, str(statement.__struct_config__.tag)
+        data = encode_part_statement(header, statement.part.digest, kind)
+        signature, is_valid = header.signature, header.step_id == step_id
     else:
         data = encode_error_statement(step_id, statement.shard, statement.kind)
         signature, is_valid = statement.signature, statement.kind in PROVABLE_ERROR_KINDS
@@ -132,17 +137,23 @@ def check_proof(proof: Proof, truth: Recomputation) -> str | None:
     elif isinstance(statement, ReportedError):
         is_false = isinstance(truth.results[statement.shard], ShardResult)
     else:
-        is_false = _is_part_false(statement.part, truth)
+        is_false = _is_part_false(statement, truth)
     return statement.signer.name if is_false else None
 
 
-def _is_part_false(part: SignedPart, truth: Recomputation) -> bool:
-    job, header = truth.job, part.header
+def _is_part_false(statement: SentPart, truth: Recomputation) -> bool:
+    job, part, header = truth.job, statement.part, statement.part.header
     results = [truth.results[shard] for shard in range(*header.bundle)]
     shards = [result.quantized for result in results if isinstance(result, ShardResult)]
     if len(shards) < len(results) or not is_header_valid(job.layout, header):
         return False
-    wide, payload = encode_part(job.spec, job.layout, shards, header.point, range(*header.segments))
+    spec, layout, segments = job.spec, job.layout, range(*header.segments)
+    payload: Buffer
+    if isinstance(statement, SentResiduePart) and has_packed_parts(spec):
+        total = add_shards(layout, shards, segments)
+        wide, payload = encode_with_quotients(spec.code, layout, total, header.point, segments)
+    else:
+        wide, payload = (), encode_part(spec, layout, shards, header.point, segments)
     return (wide, compute_short_digest(payload)) != (header.wide_segments, part.digest)
 
 
@@ -155,7 +166,7 @@ def encode_proof(proof: Proof) -> bytes:
 
 
 class _EvidenceFormat(Struct):
-    format: Literal[1, 2]
+    format: Literal[1, 2, 3]
 
 
 def decode_proofs(evidence: bytes) -> list[Proof]:
@@ -167,5 +178,5 @@ def decode_proofs(evidence: bytes) -> list[Proof]:
     return [
         msgspec.convert(item, Proof)
         for item in (document if isinstance(document, list) and document else [document])
-        if msgspec.convert(item, _EvidenceFormat).format == EVIDENCE_FORMAT
+        if msgspec.convert(item, _EvidenceFormat).format > 1
     ]

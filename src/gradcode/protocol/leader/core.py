@@ -464,6 +464,10 @@ class LeaderCore:
         for proof in verdict.proofs:
             if not self._is_lifted(proof):
                 self._remove_member(proof.statement.signer.name)
+        if verdict.proofs and dispute.accusers:
+            step_id = compute_step_id(verdict.context)
+            if accused := pipeline.find_step(step_id) or pipeline.retired.get(step_id):
+                accused.accusations.handle_conviction(dispute.shards)
         while dispute.accusers and not verdict.proofs:
             if (name := dispute.accusers.pop()) != LEADER:
                 self.fleet.penalize(name, Offense.FALSE_ACCUSATION, now)

@@ -5,7 +5,7 @@ signed digests of its parts. Those senders are replaced, and a dispute decides l
 or the relay lied. A relay that names none is replaced itself.
 """
 
-from collections import Counter
+from collections import Counter, deque
 
 from gradcode.protocol.evidence.proofs import SentPart, is_statement_signed
 from gradcode.protocol.health.probation import Offense
@@ -17,6 +17,7 @@ from gradcode.protocol.messages import (
     KEY_PREFIX_SIZE,
     LEADER,
     Accusation,
+    Bounds,
     SignedPart,
     TermCheck,
     Trace,
@@ -37,13 +38,16 @@ class Accusations:
     """Opens a dispute for what a relay says, within a quota of one new bundle for each message.
 
     A lie in one coordinate reaches only one relay of a lane. So the replies to an attempt's traces
-    share a further quota, with which one correction finds a whole coalition.
+    share a further quota, with which one correction finds a whole coalition. Parts that contradict
+    each other cause no trace. Their relay has one dispute, and the next after a conviction.
     """
 
     def __init__(self, attempt: Attempt, senders: Senders) -> None:
         self._attempt, self._senders = attempt, senders
         self._disputed: dict[Bundle, set[str]] = {}  # The senders whose parts are evidence.
-        self._parity_accusers: set[str] = set()
+        self._parity_entries: dict[str, deque[tuple[SignedPart, ...]]] = {}  # Unread, by relay.
+        self._parity_counts: Counter[str] = Counter()  # Of all entries that were queued.
+        self._parity_disputes: dict[str, Bounds] = {}  # By relay, until a conviction.
         self._shared_quota = attempt.spec.config.coding.max_colluders
         self.traced_counts: Counter[Bundle] = Counter()
         self.awaited_replies: Counter[tuple[str, int]] = Counter()  # To traces, by relay and lane.
@@ -60,9 +64,30 @@ class Accusations:
         attempt = self._attempt
         probation = attempt.fleet.policy.find_probation(relay, attempt.environment.get_time())
         relays = (member.name for lane in attempt.placement.lanes for member in lane.relays)
-        if relay not in self._parity_accusers and (not probation or relay in relays):
-            self._parity_accusers.add(relay)
-            attempt.event_counts["parity_errors"] += bool(self.accept_entries(relay, message))
+        if probation and relay not in relays:
+            return
+        coding = attempt.spec.config.coding
+        free_count = max(coding.max_liars, coding.max_colluders) + 1 - self._parity_counts[relay]
+        entries = message.entries if relay == LEADER else message.entries[:free_count]
+        self._parity_counts[relay] += len(entries)
+        is_first = relay not in self._parity_entries
+        self._parity_entries.setdefault(relay, deque()).extend(entries)
+        attempt.event_counts["parity_errors"] += self._read_parity_entries(relay) and is_first
+
+    def handle_conviction(self, shards: Bounds) -> None:
+        for relay in [name for name, bounds in self._parity_disputes.items() if bounds == shards]:
+            del self._parity_disputes[relay]
+            self._read_parity_entries(relay)
+
+    def _read_parity_entries(self, relay: str) -> bool:
+        """Return whether an entry was accepted."""
+        entries, is_accepted = self._parity_entries[relay], False
+        while entries and relay not in self._parity_disputes:
+            parts, count = entries.popleft(), sum(map(len, self._disputed.values()))
+            is_accepted |= bool(self.accept_entries(relay, Accusation(b"", (parts,))))
+            if relay != LEADER and sum(map(len, self._disputed.values())) > count:
+                self._parity_disputes[relay] = parts[0].header.bundle
+        return is_accepted
 
     def accept_entries(self, relay: str, message: Accusation) -> dict[Bundle, set[str]]:
         """Return the senders of each accepted entry."""

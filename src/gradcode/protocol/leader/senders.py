@@ -80,7 +80,7 @@ class Senders:
             + PART_HEADER_SIZE
             for length in map(layout.get_length, attempt.slices)
         ]
-        self._message_size = sum(self._part_sizes)
+        self.message_size = sum(self._part_sizes)  # Without packing, which orders do not count.
 
     def is_cut(self, lane: int) -> bool:
         """Return whether every bundle of the lane has enough senders."""
@@ -108,7 +108,7 @@ class Senders:
         have room for a second message, and in a repeated attempt only its reports show that.
         """
         attempt, coding = self._attempt, self._attempt.spec.config.coding
-        has_room = not attempt.shares_budget and 2 * self._message_size <= self._byte_budget
+        has_room = not attempt.shares_budget and 2 * self.message_size <= self._byte_budget
         if not (has_room and coding.spare_senders):
             return
         count = min(
@@ -168,7 +168,7 @@ class Senders:
         Orders do not count wide segments, so a second message may not fit. The first message of
         a version does, and there the report would excuse any withheld message.
         """
-        if not self._attempt.shares_budget and self.ordered_bytes[name] <= self._message_size:
+        if not self._attempt.shares_budget and self.ordered_bytes[name] <= self.message_size:
             return
         for upload in self.uploads.values():
             upload.exhausted_count += name in upload.senders
@@ -230,7 +230,7 @@ class Senders:
     def _accept_standing_sender(self, upload: Upload, sender: Sender) -> None:
         """Rely on a worker that has executed its standing order. Order what has moved since."""
         attempt, name, lane = self._attempt, sender.name, upload.bundle.lane
-        self.ordered_bytes[name] += self._message_size
+        self.ordered_bytes[name] += self.message_size
         sender.ordered_at = attempt.environment.get_time()
         if not attempt.tasks.is_in_majority(name, upload.bundle.shards):
             upload.dissenters.add(name)

@@ -6,10 +6,11 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from gradcode.coding import get_message_size
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.leader.step import Step
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
-from gradcode.protocol.parts import count_quotient_bytes
+from gradcode.protocol.parts import estimate_message_size, has_packed_parts
 from gradcode.schema.records import StepMetrics, VersionRecord
 from gradcode.schema.task import FloatArray
 
@@ -66,20 +67,27 @@ class VersionHistory:
 
 
 def count_worker_bytes(step: Step) -> dict[str, int]:
-    """Return what each worker has counted, or else what it was ordered to send."""
+    """Return what each worker has counted, or else an estimate of what it was ordered to send."""
     attempt, reported = step.attempt, step.verifier.reported_bytes
-    spec, sizes = attempt.spec, dict(step.senders.ordered_bytes)
-    for bundle, upload in step.senders.uploads.items():
-        # An order does not tell whether a sum wraps around, but the leader's own shards do.
+    spec, layout, ordered = attempt.spec, attempt.job.layout, step.senders.ordered_bytes
+    sizes, message_size = dict(ordered), step.senders.message_size
+    unpacked_size = get_message_size(layout.padded_length, spec.code.stripe_count, spec.code.prime)
+    for bundle, upload in step.senders.uploads.items() if has_packed_parts(spec) else ():
+        # An order does not tell the packed size. The other senders or the leader's own shards do.
         names = upload.senders.keys() | upload.former_senders
-        if names and names.isdisjoint(reported):
-            shards = attempt.services.recomputer.find_shards(attempt.plan.context, bundle.shards)
-            if shards is not None:
-                size = count_quotient_bytes(spec, attempt.job.layout, shards, attempt.slices)
-                for name in names:
-                    earlier_size = attempt.earlier_bytes[name] * attempt.shares_budget
-                    free_size = max(spec.part_byte_budget - earlier_size, 0)
-                    sizes[name] = min(sizes.get(name, 0) + size, free_size)
+        if names <= reported.keys():
+            continue
+        context, recomputer = attempt.plan.context, attempt.services.recomputer
+        if ratios := [reported[n] / ordered[n] for n in names if n in reported and ordered[n]]:
+            ratio = max(ratios)
+        elif (shards := recomputer.find_shards(context, bundle.shards)) is not None:
+            ratio = 1 + (estimate_message_size(spec, layout, shards) - unpacked_size) / message_size
+        else:
+            continue
+        for name in names:
+            earlier_size = attempt.earlier_bytes[name] * attempt.shares_budget
+            free_size = max(spec.part_byte_budget - earlier_size, 0)
+            sizes[name] = min(round(ratio * ordered[name]), free_size)
     return sizes | reported
 
 

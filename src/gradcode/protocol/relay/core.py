@@ -34,7 +34,7 @@ from gradcode.protocol.messages import (
     UpdateSlice,
     Usage,
 )
-from gradcode.protocol.parts import IntegerArray, ReceivedPart, get_part_size
+from gradcode.protocol.parts import IntegerArray, ReceivedPart, is_part_well_formed
 from gradcode.protocol.relay.sums import Adder, Evidence, SliceSum
 from gradcode.schema.job import JobSpec
 from gradcode.transport.frames import get_wire_size
@@ -168,7 +168,7 @@ class RelayCore:
                 continue
             reference = partial(self._get_reference, order.step_id)
             segments = range(*task.segments)
-            adder = Adder(self.spec.code, self.layout, segments, order.bundles, reference)
+            adder = Adder(self.spec, self.layout, segments, order.bundles, reference)
             new_item = step.sums[order.lane, task.segments] = SliceSum(order, task, adder)
             for part in item.parts.values() if item else ():
                 self._accept_part(new_item, part)
@@ -184,7 +184,7 @@ class RelayCore:
         if item is None:
             return False
         count = step.part_counts.get((sender, header.segments), 0)
-        is_valid = get_part_size(self.spec.code, self.layout, header) == len(payload)
+        is_valid = is_part_well_formed(self.spec, self.layout, header, len(payload))
         if (
             is_valid
             and count < MAX_BUNDLES_PER_SENDER
@@ -237,7 +237,7 @@ class RelayCore:
 
         def finish_adding(packed: Buffer | None) -> None:
             item.is_busy, item.packed = False, packed
-            accuse_senders(adder.list_wide_conflicts())
+            accuse_senders(adder.list_conflicts())
             if packed:
                 record_span("receive", step.version, item.first_part_at or started_at, started_at)
                 record_span("add", step.version, started_at, self.environment.get_time())

@@ -15,10 +15,10 @@ from gradcode.protocol.parts import (
     ReceivedPart,
     are_parts_consistent,
     decode_parts,
-    select_decodable_parts,
+    list_decodable_subsets,
 )
 from gradcode.protocol.statements import encode_part_statement
-from gradcode.schema.job import CodeParameters
+from gradcode.schema.job import JobSpec
 from gradcode.verification.fingerprint import compute_fingerprints
 
 # Returns the integers around which a bundle's segments are lifted, if not zeros.
@@ -40,19 +40,20 @@ class Adder:
 
     def __init__(
         self,
-        code: CodeParameters,
+        spec: JobSpec,
         layout: Layout,
         segments: range,
         bundles: Sequence[Bounds],
         get_reference: ReferenceSource,
     ) -> None:
-        self._code, self._layout, self._segments = code, layout, segments
+        self._spec, self._layout, self._segments = spec, layout, segments
         self._bundles, self._get_reference = bundles, get_reference
         self.length = layout.get_length(segments)
         self._total: IntegerArray | None = None
         self.valid_parts: dict[Bounds, list[ReceivedPart]] = {bundle: [] for bundle in bundles}
         self.used_parts: dict[Bounds, list[ReceivedPart]] = {}
         self._spare_parts: list[ReceivedPart] = []
+        self._conflicts: dict[Bounds, Evidence] = {}  # Of bundles that false parts have blocked.
 
     @property
     def has_spare_parts(self) -> bool:
@@ -65,41 +66,46 @@ class Adder:
             if bundle in self.used_parts:
                 self._spare_parts.append(part)
             elif is_part_signed(keys.get(part.sender, b""), digest_part(part)):
-                valid = self.valid_parts[bundle]
-                valid.append(part)
-                if selected := select_decodable_parts(valid, self._code.stripe_count):
-                    reference = self._get_reference(bundle, self._segments)
-                    self._total = decode_parts(
-                        self._code, self._layout, selected, reference, self._total
-                    )
-                    self.used_parts[bundle] = selected
-                    self._spare_parts += [p for p in valid if not any(p is s for s in selected)]
+                self.valid_parts[bundle].append(part)
+                self._add_bundle(bundle)
         if self._total is None or len(self.used_parts) < len(self._bundles):
             return None
         total, self._total = self._total, None
         return pack_integers(total)
 
-    def list_wide_conflicts(self) -> list[Evidence]:
-        """Return the parts of each bundle that is not decodable because their wide segments differ.
+    def list_conflicts(self) -> list[Evidence]:
+        """Return parts of each bundle that has enough, but of unequal sizes or with bad bytes.
 
-        Honest senders have the same wide segments, so at least one of these parts is false.
+        Honest senders pack the same bytes, so at least one part of each entry is false.
         """
-        conflicts, count = [], self._code.stripe_count
-        for bundle, parts in self.valid_parts.items():
-            if len(parts) >= count and bundle not in self.used_parts:
-                wide = parts[0].header.wide_segments
-                same = [part for part in parts if part.header.wide_segments == wide]
-                if others := [part for part in parts if part.header.wide_segments != wide]:
-                    selected = [same[0], *others, *same[1:]][: count + 1]
-                    conflicts.append(tuple(map(digest_part, selected)))
-        return conflicts
+        return list(self._conflicts.values())
+
+    def _add_bundle(self, bundle: Bounds) -> None:
+        """Try to decode bundle with its newest part."""
+        valid, count = self.valid_parts[bundle], self._spec.code.stripe_count
+        suspects: list[ReceivedPart] = []
+        for selected in list_decodable_subsets(valid, count):
+            reference = self._get_reference(bundle, self._segments)
+            total = decode_parts(self._spec, self._layout, selected, reference, self._total)
+            if total is not None:
+                self._total, self.used_parts[bundle] = total, selected
+                self._spare_parts += [p for p in valid if not any(p is s for s in selected)]
+                return
+            suspects = selected
+        if bundle in self._conflicts or len(valid) < count:
+            return
+        same = [part for part in valid if len(part.payload) == len(valid[0].payload)]
+        if others := [part for part in valid if len(part.payload) != len(valid[0].payload)]:
+            suspects = suspects or [same[0], *others, *same[1:]][: count + 1]
+        if suspects:
+            self._conflicts[bundle] = tuple(map(digest_part, suspects))
 
     def check_parity(self, keys: Mapping[str, bytes]) -> list[Evidence]:
         """Return the parts of each bundle in which a signed spare part contradicts the others."""
         spare_parts, self._spare_parts, conflicts = self._spare_parts, [], []
         for spare in spare_parts:
             used = self.used_parts[spare.header.bundle]
-            if not are_parts_consistent(self._code, self._layout, used, spare):
+            if not are_parts_consistent(self._spec, self._layout, used, spare):
                 evidence = tuple(map(digest_part, [*used, spare]))
                 if is_part_signed(keys.get(spare.sender, b""), evidence[-1]):
                     conflicts.append(evidence)
@@ -112,7 +118,8 @@ class Adder:
         for bundle, row in zip(self._bundles, rows, strict=False):
             if parts := self.used_parts.get(bundle):
                 reference = self._get_reference(bundle, self._segments)
-                values = decode_parts(self._code, self._layout, parts, reference)
+                values = decode_parts(self._spec, self._layout, parts, reference)
+                assert values is not None  # They have been decoded before.
                 if (compute_fingerprints(key, values, self._layout, self._segments) != row).any():
                     wrong.append(tuple(map(digest_part, parts)))
         return wrong

@@ -170,7 +170,7 @@ class WorkerCore:
 
     def encode_slice(
         self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
-    ) -> tuple[tuple[int, ...], Buffer]:
+    ) -> Buffer:
         return encode_part(self.job.spec, self.job.layout, shards, order.point, segments)
 
     def summarize_shard(
@@ -293,9 +293,9 @@ class WorkerCore:
         def create_part(segments: range) -> tuple[Part, Buffer] | None:
             if step.request is not request:
                 return None
-            wide_segments, payload = self.encode_slice(step, order, segments, shards)
+            payload = self.encode_slice(step, order, segments, shards)
             bounds = (segments.start, segments.stop)
-            header = Part(order.step_id, order.bundle, order.point, bounds, wide_segments, b"")
+            header = Part(order.step_id, order.bundle, order.point, bounds, (), b"")
             statement = encode_part_statement(header, compute_short_digest(payload))
             return replace(header, signature=self.environment.sign(statement)), payload
 
