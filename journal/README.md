@@ -23,8 +23,6 @@ One file for each design decision: the problem, the options with their numbers, 
   models have no calibration.
 - Each time that the leader takes over further bundles, all terms are sent again: up to 16 bytes a parameter
   in a simulated step whose workers stall for seconds, against 2.6. It could wait and take them over at once.
-- A save that precedes every sender's attestation adds the leader's own shards on its event loop, only to
-  report `bits_max` (`count_quotient_bytes`). The stand-in's figure precedes that change.
 
 ### Faults
 
@@ -70,6 +68,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 ### Designs that the data plane replaced
 
 - [Scheduling groups outside the leader](design/dispatchers.md)
+- [Entropy coding of sums and messages](design/entropy-coding.md)
 - [One codeword per shard](design/shard-codewords.md)
 - [A small step on 480 machines](design/relay-pipeline.md)
 - [How the sum reaches the leader](design/sum-routing.md)

@@ -10,6 +10,7 @@
 - **Fix:** None. Believing the report below a budget of two messages was tried in the simulation. It removed
   the delay and the penalties, but 2, 4 or 10 workers that withheld every message with that report then
   never got probation, which all of them get today. A fix must check the report against the leader's own
-  computation of the bundle, with `count_quotient_bytes`. That was not tried.
+  computation of the bundle, with `estimate_message_size`. That was not tried. Since messages are packed, it takes
+  integers of over 12 bits at a budget of 6.25, and no spike that was tried reproduces it at 4.5.
 - **Test:** The expected failure in `tests/protocol/test_budgets.py`, `-k wide_first_message`.
 - **Cost:** None.

@@ -1,14 +1,20 @@
 """Everything that `gradcode plan` prints."""
 
+from math import e, log2, pi
+
 from msgspec import Struct
 
 from gradcode.common.formatting import format_bytes, format_duration, format_number
+from gradcode.compression.scales import HEADROOM
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import Fleet, list_group_sizes
 from gradcode.planning.resources import Resources, estimate_resources
 from gradcode.planning.step_time import StepTime, predict_step_time, predict_workload
 from gradcode.planning.workload import Workload
+from gradcode.protocol.parts import has_packed_parts
 from gradcode.schema.job import CodeParameters, JobSpec, compute_required_bits
+
+PACKING_OVERHEAD_BITS = 0.15  # For each integer, above its entropy.
 
 
 class Bits(Struct, frozen=True):
@@ -46,10 +52,19 @@ class Plan(Struct, frozen=True):
     total_seconds: float
 
 
+def _estimate_packed_fraction(spec: JobSpec, work: Workload) -> float:
+    """Independent shards at the finest scale are the largest that pack without a spike."""
+    if not has_packed_parts(spec):
+        return 1.0
+    bundle_fraction = work.copy_count * spec.group_count / work.sender_count
+    variance = (spec.code.prime / (2 * HEADROOM)) ** 2 * bundle_fraction + 1 / 12
+    return (log2(2 * pi * e * variance) / 2 + PACKING_OVERHEAD_BITS) / spec.code.symbol_bits
+
+
 def _estimate_bits(spec: JobSpec, work: Workload, costs: Costs) -> Bits:
     parameter_count = spec.inputs.parameter_count
     sent_bytes = (
-        work.message_bytes * costs.framing_overhead
+        work.message_bytes * _estimate_packed_fraction(spec, work) * costs.framing_overhead
         + work.critical_per_worker * costs.summary_bytes_per_parameter * parameter_count
         + costs.control_bytes
     )

@@ -178,7 +178,7 @@ class Senders:
     def remove_unusable_parts(self, backlog: Backlog) -> Backlog:
         """A part at a point that was not ordered may duplicate another, so it counts as missing.
 
-        So do all parts of a bundle that has enough, since their wide segments must differ.
+        So do all parts of a bundle that has enough, since they must contradict each other.
         """
         by_bundle = {}
         for shard, points in backlog.senders_by_bundle.items():
