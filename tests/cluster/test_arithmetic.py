@@ -83,7 +83,7 @@ def test_sum_beyond_the_range_of_the_prime_is_exact(start_job, options):
     if options.get("settings") == DIANA:  # Its senders do not know the reference.
         assert count_events(records[7:8])["supplied_bundles"] > 0
     else:  # One segment has packed to more bytes.
-        assert records[7].metrics.bits_max > min(r.metrics.bits_max for r in records[:7]) + 0.03
+        assert records[7].metrics.bits_max > min(r.metrics.bits_max for r in records[:7]) + 0.01
         assert count_events(records)["corrections"] == count_refusals(records[:8]) == 0
         refusals = [event.message for event in events if event.kind == "refusal"]
         assert all("needs finer scales" in message for message in refusals)

@@ -53,9 +53,9 @@ def skip_audit():
     CodingConfig.signer_count = property(lambda coding: coding.max_liars + 1)
 
 
-def send_parts_three_times():
+def send_parts_ten_times():
     def send_copies(core, step, destination, message, payload=b""):
-        for _ in range(2 if isinstance(message, Part) else 0):
+        for _ in range(9 if isinstance(message, Part) else 0):
             core.environment.send(destination, message, payload)
 
     wrap_function(WorkerCore, "send_frame", send_copies)

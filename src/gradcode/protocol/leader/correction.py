@@ -12,7 +12,7 @@ from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.placement import Bundle
 from gradcode.protocol.leader.routes import Routes
-from gradcode.protocol.leader.senders import Senders
+from gradcode.protocol.leader.senders import Senders, Upload
 from gradcode.protocol.messages import (
     KEY_PREFIX_SIZE,
     LEADER,
@@ -48,6 +48,7 @@ class Accusations:
         self._parity_entries: dict[str, deque[tuple[SignedPart, ...]]] = {}  # Unread, by relay.
         self._parity_counts: Counter[str] = Counter()  # Of all entries that were queued.
         self._parity_disputes: dict[str, Bounds] = {}  # By relay, until a conviction.
+        self._parity_shards: set[int] = set()  # The first of each bundle with an accepted entry.
         self._shared_quota = attempt.spec.config.coding.max_colluders
         self.traced_counts: Counter[Bundle] = Counter()
         self.awaited_replies: Counter[tuple[str, int]] = Counter()  # To traces, by relay and lane.
@@ -79,12 +80,24 @@ class Accusations:
             del self._parity_disputes[relay]
             self._read_parity_entries(relay)
 
+    def list_contested_uploads(self) -> list[Upload]:
+        """Return those with disputed parts for which further senders are unlikely to help.
+
+        They are late although a relay tries every subset, or their group has several.
+        """
+        bundles = [self._senders.by_shard[start].bundle for start in sorted(self._parity_shards)]
+        counts = Counter(bundle.group for bundle in bundles)
+        uploads = map(self._senders.uploads.__getitem__, bundles)
+        return [upload for upload in uploads if upload.is_late or counts[upload.bundle.group] > 1]
+
     def _read_parity_entries(self, relay: str) -> bool:
         """Return whether an entry was accepted."""
         entries, is_accepted = self._parity_entries[relay], False
         while entries and relay not in self._parity_disputes:
             parts, count = entries.popleft(), sum(map(len, self._disputed.values()))
-            is_accepted |= bool(self.accept_entries(relay, Accusation(b"", (parts,))))
+            for bundle in self.accept_entries(relay, Accusation(b"", (parts,))):
+                self._parity_shards.add(bundle.shards.start)
+                is_accepted = True
             if relay != LEADER and sum(map(len, self._disputed.values())) > count:
                 self._parity_disputes[relay] = parts[0].header.bundle
         return is_accepted

@@ -120,6 +120,7 @@ class Step:
         if self.candidate is None:
             self._blocked_uploads = self.senders.handle_tick()
             self._supply_blocked_bundles()
+            self._supply_contested_bundles()
             is_current = owned is not None and owned.epoch == self.routes.epoch
             held = owned.list_held_slices() if owned and is_current else set()
             if late := self._hedger.handle_tick(held, now):
@@ -237,6 +238,18 @@ class Step:
         if 0 < sum(len(upload.bundle.shards) for upload in uploads) <= capacity or (
             uploads and attempt.shares_budget
         ):
+            self._supply_bundles(uploads)
+
+    def _supply_contested_bundles(self) -> None:
+        """The leader recomputes them for their disputes anyway."""
+        routes = self.routes
+        uploads = [
+            upload
+            for upload in self.accusations.list_contested_uploads()
+            if routes.missing[upload.bundle.lane]
+            and not routes.lanes[upload.bundle.lane].is_supplied
+        ]
+        if uploads:
             self._supply_bundles(uploads)
 
     def _supply_bundles(self, uploads: list[Upload]) -> bool:
