@@ -27,6 +27,7 @@ from gradcode.protocol.messages import (
     Part,
     RouteOrder,
     Total,
+    UpdateSlice,
 )
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import RelayFault
@@ -180,7 +181,8 @@ def test_a_relay_that_always_overtakes_its_replacement_goes_on_probation():
     run_until_planned(simulation, 2)
     offenses, relay = record_offenses(simulation), simulation.clients["relay-3"]
     frames, send = [], relay.send
-    relay.send = lambda *frame: frames.append(frame)
+    # An update that is still being pushed would add an offense of its own.
+    relay.send = lambda *f: send(*f) if isinstance(f[1], UpdateSlice) else frames.append(f)
     # The relay's link returns when the leader reroutes its slice.
     while not list_probation_names(simulation):
         step = simulation.leader.core.pipeline.steps[-1]

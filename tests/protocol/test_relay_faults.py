@@ -25,6 +25,7 @@ from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.health.relay_faults import RelayFaults
 from gradcode.protocol.leader.fleet import Fleet
 from gradcode.protocol.messages import Part, WrongTerms
+from gradcode.schema.config import CompressionConfig
 from gradcode.testing.faults import RelayFault
 
 
@@ -81,11 +82,11 @@ def test_an_exclusion_limits_only_the_probation_of_a_relay_that_has_missed_a_tra
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow relay resembles late senders")
 def test_the_only_relay_of_a_site_is_slow_and_puts_no_worker_on_probation():
-    for slowdown_factor in 16, 12, 14, 18, 20:
-        simulation = Simulation(replace(THREE_SITES, step_count=40))
-        simulation.run_until_saved(5)
-        simulation.clients["relay-0"].interface.slowdown_factor = slowdown_factor
-        assert set(list_probation_names(finish_simulation(simulation))) <= {"relay-0"}
+    compression = CompressionConfig(13, prime=4093)  # For messages of about 4 bits.
+    simulation = Simulation(replace(THREE_SITES, step_count=40, compression=compression))
+    simulation.run_until_saved(5)
+    simulation.clients["relay-0"].interface.slowdown_factor = 12
+    assert set(list_probation_names(finish_simulation(simulation))) <= {"relay-0"}
 
 
 def test_late_senders_give_an_only_relay_no_points():
