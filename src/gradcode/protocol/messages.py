@@ -77,6 +77,7 @@ class Probe(Message, frozen=True):
     is_unavailable: bool = False  # The job's inputs cannot be read now. Another probe will follow.
     machine: dict[str, str] = {}  # JobResources.machine, which may differ from the leader's.
     weights_ids: tuple[str, ...] = ()  # The weights that the worker holds.
+    spare_bytes: int = 0  # For further gradients, if it is faster than the other workers.
 
     @property
     def is_preliminary(self) -> bool:
@@ -249,6 +250,7 @@ class Progress(Message, frozen=True):
     is_reused: bool = False  # An earlier attempt computed it, so its time is no measurement.
     earlier_bytes: int = 0  # That the worker has sent in other attempts at this version.
     is_sending: bool = False  # It executes an Encode of this shard's bundle.
+    seconds: float = 0.0  # Of the computation.
 
 
 class BudgetSpent(Message, frozen=True):

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from gradcode._native import get_instruction_set
 from gradcode._native.arrays import fill_vector
 from gradcode.common.hashing import Buffer, compute_parallel_digest
+from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count, set_thread_count
 from gradcode.errors import GradcodeError
 from gradcode.nodes.coordinator_trust import CoordinatorTrust
@@ -58,6 +59,7 @@ DELAY_REPORT_INTERVAL_SECONDS = 3.0
 MIN_FREE_DELAY_SECONDS = 0.05
 TICK_SECONDS = 0.02  # While a download is in progress.
 DRAIN_SECONDS = 1.0
+SPARE_MEMORY_FRACTION = 0.25
 MIN_RELOAD_SECONDS, MAX_RELOAD_SECONDS = 5.0, 600.0  # After a failed load of the job.
 
 
@@ -227,7 +229,8 @@ class Worker(Network):
 
     def _send_probe(self, probe: Probe) -> None:
         weights_ids = self._core.store.list_known_ids() if self._core else ()
-        self.send_frame(LEADER, replace(probe, weights_ids=weights_ids))
+        spare_bytes = int(SPARE_MEMORY_FRACTION * get_available_memory())
+        self.send_frame(LEADER, replace(probe, weights_ids=weights_ids, spare_bytes=spare_bytes))
 
     def _report_failure(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled() and (error := task.exception()):

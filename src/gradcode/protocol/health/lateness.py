@@ -15,6 +15,7 @@ MIN_SLACK_SECONDS, SLACK_FRACTION = 0.02, 0.08
 MIN_STALL_SECONDS, STALL_STEP_COUNT = 1.0, 3
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.025
 INITIAL_STEP_SECONDS, STEP_SECONDS_PER_PROBE = 1.0, 6
+SPEED_SAMPLE_COUNT, MIN_TASK_SECONDS = 5, 1e-4
 
 
 class Cohort:
@@ -54,6 +55,20 @@ class RollingMedian:
             self._seconds = sorted(self._samples)[len(self._samples) // 2]
             self._pending_count = 0
         return self._seconds
+
+
+class TaskSpeed:
+    """The median of a worker's last task times, so that one straggling task changes nothing."""
+
+    def __init__(self) -> None:
+        self._samples: deque[float] = deque(maxlen=SPEED_SAMPLE_COUNT)
+        self.seconds = 0.0  # Until it is known.
+
+    def add_sample(self, seconds: float) -> None:
+        samples = self._samples
+        samples.append(max(seconds, MIN_TASK_SECONDS))
+        if len(samples) > 1:
+            self.seconds = sorted(samples)[(len(samples) - 1) // 2]
 
 
 class Timings:

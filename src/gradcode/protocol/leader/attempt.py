@@ -12,7 +12,8 @@ from gradcode.protocol.evidence.recomputer import Recomputer
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.fleet import Fleet
 from gradcode.protocol.leader.placement import Placement
-from gradcode.protocol.leader.scheduler import Scheduler, StepTasks
+from gradcode.protocol.leader.scheduler import Scheduler
+from gradcode.protocol.leader.tasks import StepTasks
 from gradcode.protocol.manifests import list_slices
 from gradcode.protocol.messages import Plan
 from gradcode.training.shard import JobResources
@@ -55,11 +56,21 @@ class Attempt:
         self.tasks = StepTasks(
             self.spec, self.step_id, self.version, self.placement, self.started_at
         )
-        self.progressed_at = self.started_at  # When a result last arrived.
+        self._progressed_at = self.started_at
         # When a message, a relay or an owner was last replaced. Durations are measured from then,
         # since a timeout that entered its own median would grow with every fault.
         self.hedged_at = self.started_at
         self._offenses: set[tuple[str, Offense]] = set()
+
+    @property
+    def progressed_at(self) -> float:
+        """When a result last arrived."""
+        return self._progressed_at
+
+    def record_progress(self) -> float:
+        """Restart the stall timeout, and return the time."""
+        self._progressed_at = self.environment.get_time()
+        return self._progressed_at
 
     def record_signers(self) -> None:
         """Call whenever the relays get a roster."""

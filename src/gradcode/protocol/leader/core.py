@@ -190,7 +190,8 @@ class LeaderCore:
                 return
             self._handle_worker_message(member, message, payload)
             if isinstance(message, Progress | Ready):  # Most frames. The next tick does the rest.
-                self._scheduler.send_assignments(self.pipeline.live_steps)
+                if self._scheduler.has_changes:
+                    self._scheduler.send_assignments(self.pipeline.live_steps)
                 return
         elif member := self.fleet.relays.get(name):
             if isinstance(message, Usage):
@@ -378,7 +379,7 @@ class LeaderCore:
             self._environment.send(member.name, dismissal)
             self._remove_member(member.name, "incompatible", cause)
         else:
-            member.is_compatible = True
+            member.is_compatible, member.spare_bytes = True, max(probe.spare_bytes, 0)
             if self._complete_offer != self._offer:
                 self._environment.send(member.name, self._complete_offer)
             member.has_synced = pipeline.saved.weights_id in probe.weights_ids

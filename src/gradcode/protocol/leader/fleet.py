@@ -6,7 +6,7 @@ from math import inf
 from typing import NamedTuple
 
 from gradcode.pki.credentials import Identity
-from gradcode.protocol.health.lateness import Timings
+from gradcode.protocol.health.lateness import TaskSpeed, Timings
 from gradcode.protocol.health.probation import Offense, ProbationPolicy
 from gradcode.protocol.health.relay_faults import RelayFaults
 from gradcode.protocol.leader.shares import OwnerShares
@@ -52,6 +52,8 @@ class Member:
         self.last_relative_seconds = 1.0
         self.abandoned_count = 0  # Since it finished a task: those cancelled after the median time.
         self.is_slow = False
+        self.speed = TaskSpeed()
+        self.spare_bytes = 0  # For gradients beyond an equal share, as its Probe says.
         self.directory: tuple[RelayAddress, ...] = ()
         self.step_bytes = 0  # A relay's last report.
 

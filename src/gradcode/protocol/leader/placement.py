@@ -7,6 +7,7 @@ fractional repetition code. The bundles of a site form a lane, whose relays shar
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 from math import ceil
 
 from gradcode.common.hashing import derive_seed
@@ -20,6 +21,7 @@ MIN_STREAMED_PARAMETER_COUNT = 16_000_000
 WAVE_COUNT, MIN_WAVE_SLICE_LENGTH = 3, 1 << 20
 # Lanes with at least this share of the most relays have equal waves.
 EQUAL_LANE_FRACTION = 0.8
+EXCHANGE_FRACTION = 0.9  # Of a team's time. A worker joins it only if it takes at most this.
 SPARE_RELAY_COUNT = 8  # Of a lane with more relays than slices.
 
 
@@ -103,10 +105,34 @@ def form_bundles(
     shards = spec.get_served_shards(group, group_count)
     count = count_bundles(spec, len(shards), len(members))
     bounds = [len(shards) * index // count for index in range(count + 1)]
-    return [
-        Bundle(shards[bounds[index] : bounds[index + 1]], group, list(members[index::count]))
-        for index in range(count)
-    ]
+    teams = [list(members[index::count]) for index in range(count)]
+    balance_teams(teams, spec.code.stripe_count)
+    return [Bundle(shards[bounds[i] : bounds[i + 1]], group, team) for i, team in enumerate(teams)]
+
+
+def balance_teams(teams: list[list[Member]], stripe_count: int) -> None:
+    """Exchange members until each team has stripe_count of the fastest, who set its time.
+
+    Few members move, since each has cached the data of its bundle.
+    """
+
+    def get_seconds(member: Member) -> float:
+        return member.speed.seconds
+
+    if min(map(len, teams)) <= stripe_count or not all(map(get_seconds, chain(*teams))):
+        return
+    for _ in range(len(teams) * stripe_count):
+        ranked = [sorted(team, key=get_seconds) for team in teams]
+        slow = max(range(len(teams)), key=lambda i: get_seconds(ranked[i][stripe_count - 1]))
+        fast = min(range(len(teams)), key=lambda i: get_seconds(ranked[i][stripe_count]))
+        outgoing, incoming = ranked[slow][-1], ranked[fast][stripe_count]
+        if get_seconds(incoming) > EXCHANGE_FRACTION * get_seconds(ranked[slow][stripe_count - 1]):
+            return
+        for team, member in ((teams[slow], incoming), (teams[fast], outgoing)):
+            if any(other.identity.host == member.identity.host for other in team):
+                return
+        teams[slow][teams[slow].index(outgoing)] = incoming
+        teams[fast][teams[fast].index(incoming)] = outgoing
 
 
 def place_step(

@@ -113,7 +113,7 @@ class Routes:
             route = self.routes[term.slice_index]
             if term.epoch != route.epoch:
                 continue
-            attempt.progressed_at = now
+            attempt.record_progress()
             for lane in term.lanes:
                 self.missing[lane].discard(term.slice_index)
                 self.arrivals.append((lane, term.slice_index))
@@ -124,7 +124,8 @@ class Routes:
                 attempt.penalize(name, Offense.LATE_SUM)  # Its replacement has overtaken it.
         for item in report.slices:
             if item.epoch == self.routes[item.slice_index].epoch:
-                self.reports[item.slice_index], attempt.progressed_at = item, now
+                self.reports[item.slice_index] = item
+                attempt.record_progress()
                 self.reported_at[owner] = now
         if report.slices and self.is_reported and attempt.hedged_at == attempt.started_at:
             self._penalize_slow_owners()

@@ -1,100 +1,39 @@
-"""The workers' task queues: each team's bundle first, then audits for whoever is free.
+"""The workers' tasks: each team's bundle first, then audits in proportion to their speeds.
 
+Every task is assigned with the plan. Later orders only repair what a late worker leaves open.
 Nothing here affects safety: verification.rule counts whoever signs.
 """
 
+from bisect import insort
 from collections import Counter
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
 from math import ceil, inf
-from typing import NamedTuple
 
 from gradcode.protocol.environment import LeaderEnvironment
 from gradcode.protocol.health.lateness import Cohort
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.fleet import Fleet, Member
 from gradcode.protocol.leader.placement import Bundle, Placement
+from gradcode.protocol.leader.queues import (
+    AUDIT_PRIORITY_OFFSET,
+    Entry,
+    Queue,
+    get_priority,
+    select_auditors,
+)
+from gradcode.protocol.leader.tasks import StepTasks
 from gradcode.protocol.messages import Assign, Progress, Task
-from gradcode.schema.job import JobSpec
 
-# An audit of version N runs after the bundles of N + 1, while the worker would otherwise wait for
-# the network, and before those of N + 2.
-AUDIT_PRIORITY_OFFSET = 1.5
-QUEUE_LENGTH = 2  # One task runs while the batch of the next one loads.
 # Of the median time between two reports. An audit is raced sooner while workers would be idle.
 OVERDUE_FACTOR, RACE_FACTOR, PENALTY_FACTOR = 2, 1.2, 2.5
-# A worker holds its gradients until their step is verified: at most this many equal shares.
-MAX_HELD_SHARES = 1.8
-TICK_TASK_FRACTION = 0.1  # A tick visits every worker, and its deadlines are multiples of a task.
-
-
-class StepTasks:
-    """Who computes each shard of one attempt."""
-
-    def __init__(
-        self, spec: JobSpec, step_id: bytes, version: int, placement: Placement, now: float
-    ) -> None:
-        self.spec, self.step_id, self.version = spec, step_id, version
-        self.groups = {m.name: g for g, members in enumerate(placement.groups) for m in members}
-        self.group_count = len(placement.groups)
-        self.active = set(self.groups)  # They may get further tasks.
-        shards = range(spec.shard_count)
-        self.assigned: list[set[str]] = [set() for _ in shards]
-        # Workers with shards. The report of a task may cross its cancellation, and is not repeated.
-        self.withdrawn: set[tuple[str, int]] = set()
-        self.counted: list[set[str]] = [set() for _ in shards]  # Expected to sign.
-        self.checksums: list[dict[str, bytes]] = [{} for _ in shards]  # Of the finished copies.
-        self.majority: list[bytes | None] = [None for _ in shards]
-        self.conflicting: list[set[str]] = [set() for _ in shards]  # By their attestations.
-        self.settled: set[int] = set()  # These need no further signers.
-        self.short: dict[int, None] = {}  # These may.
-        self.is_sum_fixed = False
-        self.held_counts: Counter[str] = Counter()
-        self.reporters: set[str] = set()
-        self.penalized: set[str] = set()
-        self.cohort = Cohort(len(self.groups), now)  # Of each worker's first report.
-        self.share = spec.shard_count * spec.config.coding.signer_count / len(self.groups)
-        self.max_held_count = ceil(MAX_HELD_SHARES * self.share)
-
-    def find_group(self, shard: int) -> int:
-        return self.spec.find_serving_group(shard, self.group_count)
-
-    def record_checksum(self, name: str, shard: int, checksum: bytes) -> None:
-        """The majority changes only if another checksum has strictly more copies."""
-        checksums, majority = self.checksums[shard], self.majority[shard]
-        checksums[name] = checksum
-        if checksum != majority:
-            counts = Counter(checksums.values())
-            if majority is None or counts[checksum] > counts[majority]:
-                self.majority[shard] = checksum
-            self.short[shard] = None
-
-    def is_in_majority(self, name: str, shards: Iterable[int]) -> bool:
-        return all(self.checksums[s].get(name, b"") == self.majority[s] for s in shards)
-
-    def count_missing(self, shard: int) -> tuple[int, int]:
-        """Return how many more signers the shard needs: from anywhere, and from its own group."""
-        if shard in self.settled:
-            return 0, 0
-        checksums, majority = self.checksums[shard], self.majority[shard]
-        names = self.counted[shard] - self.conflicting[shard]
-        groups = [self.groups[n] for n in names if checksums.get(n, majority) == majority]
-        coding, group = self.spec.config.coding, self.find_group(shard)
-        local_count = max(coding.max_liars + 1 - groups.count(group), 0)
-        return max(coding.signer_count - len(groups) - local_count, 0), local_count
-
-    def may_audit(self, name: str, shard: int) -> bool:
-        if name in self.assigned[shard]:
-            return False
-        any_count, local_count = self.count_missing(shard)
-        is_local = self.groups[name] == self.find_group(shard)
-        if not (any_count or local_count):
-            self.short.pop(shard, None)
-        return bool(any_count or (local_count and is_local))
-
-    def discount(self, name: str, shard: int) -> None:
-        self.counted[shard].discard(name)
-        self.short[shard] = None
+# A worker holds its gradients until their step is verified: at most this many of its shares, or
+# two steps' gradients if those have this many values in all.
+MAX_HELD_SHARES, SMALL_HELD_VALUE_COUNT = 1.8, 128 << 20
+# A slow worker has later deadlines if its bundle takes at most this many steps at full capacity.
+MAX_BUNDLE_STEPS = 1.1
+# A tick visits every worker, and its deadlines are multiples of a task.
+TICK_TASK_FRACTION, TICK_SECONDS_PER_WORKER = 0.1, 25e-6
+MAX_VICTIM_COUNT = 8  # The queues in which an idle worker looks for an audit.
 
 
 def select_contributors(
@@ -114,22 +53,6 @@ def select_contributors(
     return [*team[offset:], *team[:offset]][:count]
 
 
-class Entry(NamedTuple):
-    priority: float
-    step: StepTasks
-    task: Task
-
-
-@dataclass(eq=False)
-class Queue:
-    member: Member
-    busy_since: float = 0.0
-    entries: list[Entry] = field(default_factory=list)
-    is_overdue: bool = False  # Nothing counts on it until its next report.
-    # Its recent audits. It has cached their data, and prefetches their next batches.
-    recent_shards: dict[int, None] = field(default_factory=dict)
-
-
 class Scheduler:
     def __init__(self, environment: LeaderEnvironment, fleet: Fleet) -> None:
         self._environment, self._fleet = environment, fleet
@@ -138,42 +61,55 @@ class Scheduler:
         self._changed: dict[Queue, None] = {}
         self._ticked_at = -inf
 
+    @property
+    def has_changes(self) -> bool:
+        """Whether send_assignments would send a frame."""
+        return bool(self._changed)
+
     def start_step(self, step: StepTasks, placement: Placement, trusted: set[int]) -> None:
         self.steps.append(step)
         step.settled.update(trusted)
         shards = [shard for shard in range(step.spec.shard_count) if shard not in trusted]
         self._environment.random.shuffle(shards)
         step.short = dict.fromkeys(shards)
-        queues, bundles = [], placement.list_bundles()
+        queues, bundles, now = [], placement.list_bundles(), self._environment.get_time()
         for bundle in bundles:
-            names = {m.name for m in select_contributors(step, bundle, trusted, len(bundles))}
+            contributors = select_contributors(step, bundle, trusted, len(bundles))
             for member in bundle.team:
-                queues.append(queue := self._queues.setdefault(member.name, Queue(member)))
-                for shard in bundle.shards if member.name in names else ():
-                    self._add_task(queue, step, shard, is_audit=False)
-        for queue in queues:  # First the audits that each had before, which others would take.
-            self._fill_queue(queue, max(QUEUE_LENGTH, int(step.share)), only_recent=True)
+                if (queue := self._queues.get(member.name)) is None:
+                    queue = self._queues[member.name] = Queue(member, member.name)
+                queues.append(queue)
+                for shard in bundle.shards if member in contributors else ():
+                    self._add_task(queue, step, shard, False, now)
+        bundle_counts = step.held_counts.copy()
+        self._estimate_speeds(step, queues, now)
+        self._assign_audits(step, now)
         for queue in queues:
-            self._fill_queue(queue)
+            queue.audit_count = step.held_counts[queue.name] - bundle_counts[queue.name]
         # Workers without a task never report, and the median must not need a straggler.
-        busy_count, straggler_count = len(step.held_counts), step.spec.config.coding.max_stragglers
+        busy_count = sum(map(bool, step.held_counts.values()))
+        straggler_count = step.spec.config.coding.max_stragglers
         size = min(len(step.groups), max(busy_count, 2 * (busy_count - straggler_count)))
         step.cohort = Cohort(size, step.cohort.started_at)
 
     def end_step(self, step: StepTasks) -> None:
         if step in self.steps:
             self.steps.remove(step)
-            for queue in self._queues.values():
+            for queue in [queue for queue in self._queues.values() if queue.entries]:
                 for entry in [entry for entry in queue.entries if entry.step is step]:
                     self._cancel_task(queue, entry)
+                if queue.hidden_count:
+                    self._changed[queue] = None
 
     def handle_progress(self, step: StepTasks, name: str, report: Progress) -> bool:
         """Return whether the worker has ever had that task, and has not reported it before."""
-        shard = report.shard
-        if (name, shard) in step.withdrawn and name not in step.assigned[shard]:
+        shard, fleet = report.shard, self._fleet
+        if name not in step.assigned[shard]:
+            if (name, shard) not in step.withdrawn:
+                return False
             step.assigned[shard].add(name)
             step.held_counts[name] += 1
-        if name not in step.assigned[shard] or name in step.checksums[shard]:
+        if name in step.checksums[shard]:
             return False
         step.record_checksum(name, shard, report.checksum)
         queue, now = self._queues.get(name), self._environment.get_time()
@@ -181,26 +117,33 @@ class Scheduler:
             step.counted[shard].add(name)
         if name not in step.reporters:
             step.reporters.add(name)
-            step.cohort.record_finish(now + report.is_reused * self._fleet.timings.task_seconds)
-        if queue and (entry := _find_entry(queue, step, shard)):
+            step.cohort.record_finish(now + report.is_reused * fleet.timings.task_seconds)
+        if queue and (entry := queue.find_entry(step, shard)):
             queue.entries.remove(entry)
             if not report.is_reused:
-                self._fleet.timings.task.add_sample(now - queue.busy_since)
-                self._fleet.record_task_time(queue.member, now - queue.busy_since, now)
+                seconds = now - queue.busy_since
+                fleet.timings.task.add_sample(seconds)
+                fleet.record_task_time(queue.member, seconds, now)
+                # The reported time leaves out the wait for the update. It is not verifiable.
+                queue.member.speed.add_sample(
+                    report.seconds if 0 < report.seconds < seconds else seconds
+                )
             queue.busy_since = now
             if queue.is_overdue:
-                queue.is_overdue = False
-                for other in queue.entries:
-                    other.step.counted[other.task.shard].add(name)
-            self._fill_queue(queue)
+                self._restore_queue(queue, now)
         return True
 
     def has_task(self, step: StepTasks, name: str, shard: int) -> bool:
-        return name in self._queues and _find_entry(self._queues[name], step, shard) is not None
+        return name in self._queues and self._queues[name].find_entry(step, shard) is not None
 
     def is_expected(self, step: StepTasks, name: str, shards: range) -> bool:
         """Return whether the worker has or will soon have all of shards."""
         return name in step.active and all(name in step.counted[shard] for shard in shards)
+
+    def get_slowness(self, name: str) -> float:
+        """Return the factor by which the worker's deadlines are later than those of the median."""
+        queue = self._queues.get(name)
+        return 1 + queue.extra_seconds / self._fleet.timings.task_seconds if queue else 1
 
     def list_overdue_names(self, step: StepTasks) -> set[str]:
         """Return the workers that are late while most have reported."""
@@ -210,21 +153,27 @@ class Scheduler:
     def recruit_worker(self, step: StepTasks, shards: range, names: Iterable[str]) -> str | None:
         """Give shards, ahead of all audits, to the one of names that is likely to finish first."""
         queues = [self._queues[n] for n in names if n in step.active and n in self._queues]
-        group = step.find_group(shards.start)
+        group, median = step.find_group(shards.start), self._fleet.timings.task_seconds
 
         def estimate_cost(queue: Queue) -> tuple[int, bool, int]:
             urgent_count = sum(not entry.task.is_audit for entry in queue.entries)
-            return urgent_count, step.groups[queue.member.name] != group, len(queue.entries)
+            cost = (urgent_count + 1) * max(round(queue.task_seconds / median), 1)
+            return cost, step.groups[queue.name] != group, len(queue.entries)
 
         queue = min((q for q in queues if not q.is_overdue), key=estimate_cost, default=None)
         if queue is None:
             return None
         for shard in shards:
-            if entry := _find_entry(queue, step, shard):
+            if entry := queue.find_entry(step, shard):
                 self._remove_task(queue, entry)
-            if queue.member.name not in step.checksums[shard]:
-                self._add_task(queue, step, shard, is_audit=False)
-        return queue.member.name
+            if queue.name not in step.checksums[shard]:
+                self._add_task(queue, step, shard, False, self._environment.get_time())
+        return queue.name
+
+    def fix_sum(self, step: StepTasks, trusted: set[int]) -> None:
+        """Call with each key. No further message is needed then."""
+        step.is_sum_fixed = True
+        self.settle_shards(step, trusted)
 
     def settle_shards(self, step: StepTasks, shards: Collection[int]) -> None:
         """Cancel the tasks of shards that need no further signer, unless a message may."""
@@ -232,13 +181,17 @@ class Scheduler:
         for shard in shards:
             for name in sorted(step.assigned[shard] - step.checksums[shard].keys()):
                 queue = self._queues.get(name)
-                entry = queue and _find_entry(queue, step, shard)
+                entry = queue and queue.find_entry(step, shard)
                 if queue and entry and (entry.task.is_audit or step.is_sum_fixed):
                     self._cancel_task(queue, entry)
 
     def request_signers(self, step: StepTasks, shard: int) -> None:
         step.settled.discard(shard)
         step.short[shard] = None
+
+    def record_conflict(self, step: StepTasks, shard: int, opponents: set[str]) -> None:
+        """Do not count on the opponents of the shard's leading summary."""
+        step.conflicting[shard], step.short[shard] = opponents, None
 
     def reopen_shards(self, step: StepTasks, trusted: set[int]) -> None:
         """Prepare for another key, which the workers that have left will not sign."""
@@ -266,15 +219,14 @@ class Scheduler:
 
     def list_unsignable_shards(self, step: StepTasks) -> list[int]:
         """Return the shards for which too few workers are left. If most are late, wait for them."""
-        shards = [shard for shard in list(step.short) if any(step.count_missing(shard))]
-        if not shards:
+        if not step.count_open_audits():
             return []
-        available = {name for name in step.active if not self._queues[name].is_overdue}
-        if 2 * len(available) < len(step.active):
-            available = step.active
-        available = {name for name in available if step.held_counts[name] < step.max_held_count}
+        queues = [self._queues[name] for name in step.active]
+        if 2 * len(timely := [queue for queue in queues if not queue.is_overdue]) >= len(queues):
+            queues = timely
+        available = {q.name for q in queues if step.held_counts[q.name] < q.max_held_count}
         result, sizes = [], Counter(map(step.groups.__getitem__, available))
-        for shard in shards:
+        for shard in step.short:
             used = [step.groups[name] for name in step.assigned[shard] & available]
             any_count, local_count = step.count_missing(shard)
             group = step.find_group(shard)
@@ -284,54 +236,134 @@ class Scheduler:
         return result
 
     def handle_tick(self, now: float) -> None:
-        timings = self._fleet.timings
-        if now < self._ticked_at + TICK_TASK_FRACTION * timings.task.seconds:
+        timings, queues = self._fleet.timings, self._queues.values()
+        interval = max(
+            TICK_TASK_FRACTION * timings.task.seconds, TICK_SECONDS_PER_WORKER * len(queues)
+        )
+        if now < self._ticked_at + interval or not self.steps:
             return
-        self._ticked_at = now
-        timeout = OVERDUE_FACTOR * timings.task_seconds + timings.slack_seconds
-        has_work = any(step.short for step in self.steps)
-        race_timeout = RACE_FACTOR * timings.task_seconds + timings.slack_seconds
-        idle, backlogged, running = [], [], []
-        for queue in self._queues.values():
-            if queue.entries and not queue.is_overdue and now > queue.busy_since + timeout:
-                step = queue.entries[0].step  # Its first task also waits for the update.
-                if queue.member.name in step.reporters or now > timings.get_deadline(step.cohort):
-                    self._mark_overdue(queue)
-            if has_work and len(queue.entries) < QUEUE_LENGTH:
-                self._fill_queue(queue)
-            if not queue.entries:
-                idle.append(queue)
-            elif len(queue.entries) > 1 and queue.entries[-1].task.is_audit:
-                backlogged.append(queue)
-            if queue.entries and not queue.is_overdue and now > queue.busy_since + race_timeout:
-                running.append(queue)
-        backlogged.sort(key=lambda queue: (len(queue.entries), queue.busy_since))
-        for queue in idle:
-            if backlogged and any(self._may_take_task(queue, step) for step in self.steps):
-                self._steal_task(queue, backlogged)
-        idle_count = sum(not queue.entries for queue in idle)
-        for queue in sorted(running, key=lambda queue: queue.busy_since)[: idle_count // 2]:
+        self._ticked_at, median = now, timings.task_seconds
+        raced_before = now - RACE_FACTOR * median - timings.slack_seconds
+        overdue_before = now - OVERDUE_FACTOR * median - timings.slack_seconds
+        late = [q for q in queues if q.entries and q.busy_since + q.extra_seconds < raced_before]
+        late = [queue for queue in late if queue.is_busy and not queue.is_overdue]
+        for queue in late:
+            step = queue.entries[0].step  # Its first task also waits for the update.
+            if queue.busy_since + queue.extra_seconds < overdue_before and (
+                queue.name in step.reporters
+                or now > timings.get_deadline(step.cohort) + queue.extra_seconds
+            ):
+                self._mark_overdue(queue)
+        for step in self.steps:
+            self._assign_audits(step, now)
+        victims = [queue for queue in queues if len(queue.entries) > 1]
+        if not (victims or late):
+            return
+        idle = [queue for queue in queues if len(queue.entries) <= queue.hidden_count]
+        self._steal_audits(idle, victims, now)
+        idle_count = sum(not queue.is_busy for queue in idle)
+        late = [queue for queue in late if queue.entries and not queue.is_overdue]
+        for queue in sorted(late, key=lambda queue: queue.busy_since)[: idle_count // 2]:
             if queue.entries[0].step.is_sum_fixed:  # Its verification waits for nothing else.
                 self._mark_overdue(queue)
 
     def send_assignments(self, live_steps: tuple[bytes, ...]) -> None:
+        now, send = self._environment.get_time(), self._environment.send
         for queue in self._changed:
-            tasks = tuple(entry.task for entry in queue.entries)
-            self._environment.send(queue.member.name, Assign(tasks, live_steps))
+            was_busy, queue.hidden_count = queue.is_busy, self._count_hidden_tasks(queue)
+            if not was_busy:
+                queue.busy_since = now
+            tasks = [entry.task for entry in queue.entries]
+            send(queue.name, Assign(tuple(tasks[: len(tasks) - queue.hidden_count]), live_steps))
         self._changed = {}
 
-    def _steal_task(self, queue: Queue, backlogged: list[Queue]) -> None:
-        name = queue.member.name
-        for victim in backlogged[: -QUEUE_LENGTH * 4 : -1]:
-            _, step, task = entry = victim.entries[-1]
-            if self._may_take_task(queue, step) and name not in step.assigned[task.shard]:
-                step.discount(victim.member.name, task.shard)
-                if step.may_audit(name, task.shard):
-                    self._remove_task(victim, entry)
-                    self._add_task(queue, step, task.shard, is_audit=True)
-                    backlogged.remove(victim)
-                    return
-                step.counted[task.shard].add(victim.member.name)
+    def _estimate_speeds(self, step: StepTasks, queues: list[Queue], now: float) -> None:
+        """Set each worker's task time, deadlines and memory limit for step."""
+        fleet, median = self._fleet, self._fleet.timings.task_seconds
+        known = sorted(filter(None, (queue.member.speed.seconds for queue in queues)))
+        typical = known[len(known) // 2] if known else median
+        for queue in queues:
+            queue.task_seconds = queue.member.speed.seconds or typical
+            # A fast worker that then withholds would leave many shards open.
+            if queue.task_seconds < typical and fleet.policy.has_points(queue.name, now):
+                queue.task_seconds = typical
+        task_count = sum(step.held_counts.values()) + step.count_open_audits()
+        step_seconds = task_count / sum(1 / queue.task_seconds for queue in queues)
+        max_task_seconds = MAX_BUNDLE_STEPS * step_seconds / step.bundle_length
+        value_count = step.spec.inputs.parameter_count
+        equal_count = ceil(MAX_HELD_SHARES * step.share)
+        small_count = SMALL_HELD_VALUE_COUNT // value_count
+        for queue in queues:
+            seconds = queue.task_seconds
+            queue.extra_seconds = seconds - median if median < seconds <= max_task_seconds else 0.0
+            share = max(step_seconds / seconds, step.share)
+            own_count = equal_count + queue.member.spare_bytes // value_count
+            count = min(int(MAX_HELD_SHARES * share), own_count)
+            queue.max_held_count = max(equal_count, count, min(2 * ceil(share) + 2, small_count))
+
+    def _assign_audits(self, step: StepTasks, now: float) -> None:
+        """Give the open audits to those who will finish first, and each its recent shards."""
+        if not (step.short and (count := step.count_open_audits())):
+            return
+        queues = [queue for queue in self._queues.values() if self._may_take_task(queue, step)]
+        while count and queues:
+            auditors = select_auditors(step, queues, count, step is self.steps[-1], now)
+            others = [
+                q for q in auditors if not self._add_audit(q, step, reversed(q.recent_shards), now)
+            ]
+            step.count_open_audits()
+            unfit = set()
+            for queue in others:
+                if queue not in unfit and not self._add_audit(queue, step, step.short, now):
+                    unfit.add(queue)
+            if count := step.count_open_audits():
+                queues = [q for q in queues if q not in unfit and self._may_take_task(q, step)]
+
+    def _add_audit(self, queue: Queue, step: StepTasks, shards: Iterable[int], now: float) -> bool:
+        """Add the first of shards that needs this worker. Return whether there is one."""
+        for shard in shards:
+            if shard in step.short and step.may_audit(queue.name, shard):
+                step.short[shard] = step.short.pop(shard)  # The next worker starts with another.
+                self._add_task(queue, step, shard, True, now)
+                return True
+        return False
+
+    def _steal_audits(self, idle: list[Queue], victims: list[Queue], now: float) -> None:
+        """Move queued audits to the idle workers that would finish them earlier."""
+        margin = self._fleet.timings.slack_seconds
+        for step in self.steps if idle else ():
+            candidates = []
+            for victim in victims:
+                for index in range(len(victim.entries) - 1, 0, -1):
+                    if (entry := victim.entries[index]).step is step and entry.task.is_audit:
+                        candidates.append((victim.estimate_finish(index + 1, now), victim, entry))
+                        break
+            candidates.sort(key=lambda candidate: candidate[0])
+            for queue in sorted(idle, key=lambda queue: queue.task_seconds) if candidates else ():
+                if not candidates or queue.task_seconds + margin >= candidates[-1][0]:
+                    break
+                if queue.is_busy or not self._may_take_task(queue, step):
+                    continue
+                if step is not self.steps[0] and self._count_held(queue) >= queue.max_held_count:
+                    continue
+                for candidate in candidates[:-MAX_VICTIM_COUNT:-1]:
+                    seconds, victim, entry = candidate
+                    if queue.task_seconds + margin < seconds and self._move_audit(
+                        entry, victim, queue, now
+                    ):
+                        candidates.remove(candidate)
+                        break
+
+    def _move_audit(self, entry: Entry, victim: Queue, queue: Queue, now: float) -> bool:
+        step, shard = entry.step, entry.task.shard
+        was_counted = victim.name in step.counted[shard]
+        step.counted[shard].discard(victim.name)
+        if not step.may_audit(queue.name, shard):
+            step.counted[shard].update([victim.name] * was_counted)
+            return False
+        self._remove_task(victim, entry)
+        self._add_task(queue, step, shard, True, now)
+        return True
 
     def _mark_overdue(self, queue: Queue) -> None:
         queue.is_overdue = True
@@ -339,76 +371,80 @@ class Scheduler:
             if index and entry.task.is_audit:
                 self._remove_task(queue, entry)
             else:  # It may still finish first.
-                entry.step.discount(queue.member.name, entry.task.shard)
+                entry.step.discount(queue.name, entry.task.shard)
 
-    def _may_take_task(self, queue: Queue, step: StepTasks) -> bool:
-        name = queue.member.name
-        if queue.is_overdue or name not in step.active:
-            return False
-        # The oldest step ignores the others, which would otherwise be able to starve it.
-        count = 0
-        for other in (step,) if step is self.steps[0] else self.steps:
-            count += other.held_counts.get(name, 0)
-        return count < step.max_held_count
+    def _restore_queue(self, queue: Queue, now: float) -> None:
+        """Count on an overdue worker again. Its next task is timed afresh."""
+        queue.is_overdue, queue.busy_since = False, now
+        for entry in queue.entries:
+            entry.step.counted[entry.task.shard].add(queue.name)
 
-    def _fill_queue(
-        self, queue: Queue, length: int = QUEUE_LENGTH, only_recent: bool = False
+    @staticmethod
+    def _may_take_task(queue: Queue, step: StepTasks) -> bool:
+        return (
+            not queue.is_overdue
+            and queue.name in step.active
+            and step.held_counts[queue.name] < queue.max_held_count
+        )
+
+    def _count_held(self, queue: Queue) -> int:
+        return sum([step.held_counts.get(queue.name, 0) for step in self.steps])
+
+    def _count_hidden_tasks(self, queue: Queue) -> int:
+        """The oldest step ignores the others, which would otherwise be able to starve it."""
+        excess_count, count = self._count_held(queue) - queue.max_held_count, 0
+        for entry in reversed(queue.entries) if excess_count > 0 else ():
+            if count == excess_count or not entry.task.is_audit or entry.step is self.steps[0]:
+                break
+            count += 1
+        return count
+
+    def _add_task(
+        self, queue: Queue, step: StepTasks, shard: int, is_audit: bool, now: float
     ) -> None:
-        name = queue.member.name
-        for step in self.steps:
-            while step.short and len(queue.entries) < length and self._may_take_task(queue, step):
-                recent = [shard for shard in queue.recent_shards if shard in step.short]
-                shard = next((s for s in recent if step.may_audit(name, s)), None)
-                if shard is None and not only_recent:
-                    shard = next((s for s in list(step.short) if step.may_audit(name, s)), None)
-                if shard is None:
-                    break
-                step.short[shard] = step.short.pop(shard)  # The next worker starts with another.
-                self._add_task(queue, step, shard, is_audit=True)
-
-    def _add_task(self, queue: Queue, step: StepTasks, shard: int, is_audit: bool) -> None:
-        name, priority = queue.member.name, step.version + AUDIT_PRIORITY_OFFSET * is_audit
-        if not queue.entries:
-            queue.busy_since, queue.is_overdue = self._environment.get_time(), False
-        queue.entries.append(Entry(priority, step, Task(step.step_id, shard, is_audit)))
-        queue.entries.sort(key=lambda entry: entry.priority)
+        name, priority = queue.name, step.version + AUDIT_PRIORITY_OFFSET * is_audit
+        if not queue.is_busy:
+            queue.busy_since, queue.is_overdue = now, False
+        entry = Entry(priority, step, Task(step.step_id, shard, is_audit))
+        insort(queue.entries, entry, key=get_priority)
         step.assigned[shard].add(name)
         step.held_counts[name] += 1
         if not queue.is_overdue:
             step.counted[shard].add(name)
         if is_audit:
-            queue.recent_shards.pop(shard, None)
-            queue.recent_shards[shard] = None
-            if len(queue.recent_shards) > ceil(step.share):
-                del queue.recent_shards[next(iter(queue.recent_shards))]
+            recent = queue.recent_shards
+            recent.pop(shard, None)
+            recent[shard] = None
+            if len(recent) > max(step.share, queue.audit_count) + 1:
+                del recent[next(iter(recent))]
         self._changed[queue] = None
 
     def _remove_task(self, queue: Queue, entry: Entry) -> None:
+        step, shard = entry.step, entry.task.shard
+        if queue.entries.index(entry) >= len(queue.entries) - queue.hidden_count:
+            queue.hidden_count -= 1
         queue.entries.remove(entry)
-        entry.step.discount(queue.member.name, entry.task.shard)
-        entry.step.assigned[entry.task.shard].discard(queue.member.name)
-        entry.step.withdrawn.add((queue.member.name, entry.task.shard))
-        entry.step.held_counts[queue.member.name] -= 1
+        step.discount(queue.name, shard)
+        step.assigned[shard].discard(queue.name)
+        step.withdrawn.add((queue.name, shard))
+        step.held_counts[queue.name] -= 1
         self._changed[queue] = None
 
     def _cancel_task(self, queue: Queue, entry: Entry) -> None:
         """Remove a task that others have made unnecessary."""
-        name, step, now = queue.member.name, entry.step, self._environment.get_time()
-        timeout = PENALTY_FACTOR * self._fleet.timings.task_seconds
-        is_late = queue.is_overdue and now > queue.busy_since + timeout
-        is_late = is_late and step.cohort.median_seconds is not None
-        if is_late and name not in step.penalized:
-            step.penalized.add(name)
-            self._fleet.record_task_time(queue.member, now - queue.busy_since, now)
-            self._fleet.penalize(name, Offense.LATE_TASK, now)
-        elif entry is queue.entries[0]:
-            self._fleet.record_abandoned_task(queue.member, now - queue.busy_since, now)
+        fleet, step, now = self._fleet, entry.step, self._environment.get_time()
+        seconds, member = now - queue.busy_since, queue.member
+        timeout = PENALTY_FACTOR * (fleet.timings.task_seconds + queue.extra_seconds)
+        is_late = queue.is_overdue and seconds > timeout and step.cohort.median_seconds is not None
+        is_running = entry is queue.entries[0] and queue.is_busy
+        if is_late and queue.name not in step.penalized:
+            step.penalized.add(queue.name)
+            fleet.record_task_time(member, seconds, now)
+            fleet.penalize(queue.name, Offense.LATE_TASK, now)
+        elif is_running:
+            fleet.record_abandoned_task(member, seconds, now)
+        if is_running and queue.is_overdue:  # The task would have taken even longer.
+            member.speed.add_sample(max(seconds, member.speed.seconds))
         self._remove_task(queue, entry)
-        if queue.is_overdue:  # Its next task is timed afresh.
-            queue.is_overdue, queue.busy_since = False, now
-            for other in queue.entries:
-                other.step.counted[other.task.shard].add(name)
-
-
-def _find_entry(queue: Queue, step: StepTasks, shard: int) -> Entry | None:
-    return next((e for e in queue.entries if e.step is step and e.task.shard == shard), None)
+        if queue.is_overdue:
+            self._restore_queue(queue, now)

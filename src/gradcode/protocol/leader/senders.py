@@ -129,11 +129,11 @@ class Senders:
         shard, tasks = report.shard, self._attempt.tasks
         upload = self.by_shard[shard]
         shards = upload.bundle.shards
-        if all(name in tasks.checksums[other] for other in shards):
+        if len(shards) == 1 or all(name in tasks.checksums[other] for other in shards):
             upload.holders.append(name)
             if (sender := upload.standing.pop(name, None)) and report.is_sending:
                 self._accept_standing_sender(upload, sender)
-        outvoted = self._list_outvoted_senders(upload, shard)
+        outvoted = self._list_outvoted_senders(upload, shard) if shard in tasks.outvoted else ()
         has_banned = bool(outvoted) and self.ban_senders(upload.bundle, outvoted)
         self._add_senders(upload)
         if len(upload.senders) >= self._sender_count and not upload.is_cancelled:
@@ -216,6 +216,11 @@ class Senders:
         """
         attempt, scheduler, blocked = self._attempt, self._attempt.services.scheduler, []
         for upload in self.list_short_uploads():
+            expected = upload.standing.keys() & attempt.tasks.counted[upload.bundle.shards[-1]]
+            if len(upload.senders) + len(expected) >= self._stripe_count and len(
+                upload.holders
+            ) == len(upload.senders):
+                continue
             self._add_senders(upload)
             shards, tasks, pending = upload.bundle.shards, attempt.tasks, self._list_pending(upload)
             if len(upload.senders) + len(pending) < self._stripe_count:

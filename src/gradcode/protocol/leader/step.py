@@ -87,7 +87,7 @@ class Step:
         elif isinstance(report, ErrorReport):
             self.verifier.handle_error_report(name, report)
         elif attempt.services.scheduler.handle_progress(attempt.tasks, name, report):
-            attempt.progressed_at = now = attempt.environment.get_time()
+            now = attempt.record_progress()
             attempt.event_counts["copies"] += 1
             attempt.record_earlier_bytes(name, report.earlier_bytes)
             self.verifier.handle_progress(name, report.shard, now)
@@ -287,7 +287,8 @@ class Step:
         routes.metadata = metadata
 
     def _accept_candidate(self, candidate: Candidate, now: float) -> None:
-        self.candidate, self.attempt.progressed_at = candidate, now
+        self.candidate = candidate
+        self.attempt.record_progress()
         self.milestones.setdefault("exchange", now)
         record_span("replicate", self.version, self.milestones["upload"], now)
         self.verifier.fingerprint_sum(candidate)
@@ -306,4 +307,4 @@ class Step:
         self.verifier.discard_key()
         self.candidate = self.model_digest = self._correction = None
         self._blocked_uploads = []
-        self.attempt.progressed_at = self.attempt.environment.get_time()
+        self.attempt.record_progress()

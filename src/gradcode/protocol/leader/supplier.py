@@ -68,7 +68,8 @@ class Supplier:
 
         def finish_adding(_: None) -> None:
             item.added_shards.update(gradients)
-            item.is_adding, attempt.progressed_at = False, attempt.environment.get_time()
+            item.is_adding = False
+            attempt.record_progress()
 
         attempt.environment.submit("check", add_slices, finish_adding)
 

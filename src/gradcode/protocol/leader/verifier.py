@@ -121,9 +121,8 @@ class Verifier:
         current = KeyRound(Check(attempt.spec, key, members), awaited, environment.get_time())
         self.round = self._rounds[key[:KEY_PREFIX_SIZE]] = current
         for name, group in tasks.groups.items():
-            environment.send(name, AttestationRequest(attempt.step_id, key, group, len(members)))
-        tasks.is_sum_fixed = True
-        self._services.scheduler.settle_shards(tasks, self.trusted)
+            environment.send(name, AttestationRequest(attempt.step_id, key, group))
+        self._services.scheduler.fix_sum(tasks, self.trusted)
 
     def fingerprint_sum(self, candidate: Candidate) -> None:
         assert self.round is not None
@@ -194,7 +193,8 @@ class Verifier:
         for shard, digest in zip(shards, message.digests, strict=True):
             item = AttestedShard(signer, shard, *fields, message.signature)
             current.attestations.setdefault(shard, []).append(item)
-            attempt.progressed_at = attempt.progressed_at if shard in check.verified else now
+            if shard not in check.verified:
+                attempt.record_progress()
             check.add_signature(name, shard, digest)
             self._review_shard(current, shard)
 
@@ -231,9 +231,11 @@ class Verifier:
         if current is None or current.check.is_complete:
             return
         timeout = attempt.timings.get_deadline(current.cohort) - current.cohort.started_at
-        for name in [
-            name for name, since in current.awaited_since.items() if now > since + timeout
-        ]:
+        late = {
+            name: since for name, since in current.awaited_since.items() if now > since + timeout
+        }
+        get_slowness = self._services.scheduler.get_slowness
+        for name in [n for n, since in late.items() if now > since + timeout * get_slowness(n)]:
             self.remove_worker(name)
             if current.cohort.median_seconds is not None:
                 attempt.penalize(name, Offense.LATE_ATTESTATION)
@@ -292,8 +294,9 @@ class Verifier:
             statements = current.attestations[shard]
             accuser = LEADER if shard in check.recomputed else None
             self._services.disputes.add_statements(attempt.plan.context, statements, accuser)
-            tasks.conflicting[shard], tasks.short[shard] = check.list_opponents(shard), None
-            for name in tasks.conflicting[shard] if shard in check.verified else ():
+            opponents = check.list_opponents(shard)
+            self._services.scheduler.record_conflict(tasks, shard, opponents)
+            for name in opponents if shard in check.verified else ():
                 attempt.penalize(name, Offense.CONTRADICTED)
         if current is self.round and shard in check.verified and shard not in tasks.settled:
             self._services.scheduler.settle_shards(tasks, [shard])
@@ -323,7 +326,7 @@ class Verifier:
 
     def _settle(self, current: KeyRound, shard: int, summary: bytes) -> None:
         current.check.settle_shard(shard, summary)
-        self._attempt.progressed_at = self._attempt.environment.get_time()
+        self._attempt.record_progress()
         self._review_shard(current, shard)
 
     def _check_error_reports(self, weights: FloatArray) -> None:

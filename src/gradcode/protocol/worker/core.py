@@ -69,7 +69,7 @@ class WorkerStep:
     orders: list[Encode] = field(default_factory=list)
     request: AttestationRequest | None = None
     reported: set[int] = field(default_factory=set)  # The results that this attempt knows of.
-    computed: set[int] = field(default_factory=set)  # Those that it has computed itself.
+    computed: dict[int, float] = field(default_factory=dict)  # The seconds of its own results.
     failed: set[int] = field(default_factory=set)
     attested: set[int] = field(default_factory=set)  # Under the key of request.
     prefetched: set[int] = field(default_factory=set)
@@ -334,7 +334,13 @@ class WorkerCore:
         checksum = self.compute_checksum(step.results[shard].quantized)
         fields = (shard, checksum, fetched_slices, shard not in step.computed)
         is_sending = any(shard in range(*order.bundle) for order in step.orders)
-        report = Progress(step.plan.step_id, *fields, self._count_earlier_bytes(step), is_sending)
+        report = Progress(
+            step.plan.step_id,
+            *fields,
+            self._count_earlier_bytes(step),
+            is_sending,
+            step.computed.get(shard, 0.0),
+        )
         self.send_frame(step, LEADER, report)
         if len(step.reported) <= MAX_PREFETCHED_COUNT:  # The next step probably has this task too.
             self._prefetch_batch(step.version + 1, shard)
@@ -367,7 +373,7 @@ class WorkerCore:
             record_span(phase, step.version, started_at, now, f"shard {task.shard}")
             if isinstance(result, ShardResult):
                 step.results[task.shard] = result
-                step.computed.add(task.shard)
+                step.computed[task.shard] = now - started_at
             elif result is not None and self.steps.get(task.step_id) is step:
                 self._report_failure(step, task.shard, result)
             self._advance()

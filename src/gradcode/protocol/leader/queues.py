@@ -1,0 +1,85 @@
+"""One worker's tasks, and the choice of the workers that will finish further audits first."""
+
+import heapq
+from bisect import bisect_right
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from operator import attrgetter
+from typing import NamedTuple
+
+from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.leader.tasks import StepTasks
+from gradcode.protocol.messages import Task
+
+# An audit of version N runs after the bundles of N + 1, while the worker would otherwise wait for
+# the network, and before those of N + 2.
+AUDIT_PRIORITY_OFFSET = 1.5
+# Of a task. A worker keeps its number of audits unless another would finish this much earlier.
+AFFINITY_FRACTION = 0.25
+
+get_priority = attrgetter("priority")
+
+
+class Entry(NamedTuple):
+    priority: float
+    step: StepTasks
+    task: Task
+
+
+@dataclass(eq=False, slots=True)
+class Queue:
+    member: Member
+    name: str
+    task_seconds: float = 0.0  # The estimate for this worker.
+    extra_seconds: float = 0.0  # What its deadlines allow beyond the median task.
+    max_held_count: int = 0  # Of the gradients that it keeps until their steps are verified.
+    busy_since: float = 0.0
+    entries: list[Entry] = field(default_factory=list)
+    hidden_count: int = 0  # The last entries, which it gets once it has room for their gradients.
+    is_overdue: bool = False  # Nothing counts on it until its next report.
+    # Its recent audits, oldest first. It has cached their data, and prefetches their next batches.
+    recent_shards: dict[int, None] = field(default_factory=dict)
+    audit_count: int = 0  # That it got with the last plan.
+
+    @property
+    def is_busy(self) -> bool:
+        return len(self.entries) > self.hidden_count
+
+    def find_entry(self, step: StepTasks, shard: int) -> Entry | None:
+        for entry in self.entries:
+            if entry.task.shard == shard and entry.step is step:
+                return entry
+        return None
+
+    def estimate_finish(self, task_count: int, now: float) -> float:
+        """Return the seconds until the worker will have finished its first task_count tasks."""
+        elapsed = min(now - self.busy_since, self.task_seconds) if self.is_busy else 0.0
+        return task_count * self.task_seconds - elapsed
+
+    def estimate_audit_finish(self, step: StepTasks, is_newest: bool, now: float) -> float:
+        """Likewise for a further audit. One of the newest step may yield to the next bundle."""
+        count = bisect_right(self.entries, step.version + AUDIT_PRIORITY_OFFSET, key=get_priority)
+        return self.estimate_finish(count + 1 + is_newest * step.bundle_length, now)
+
+
+def select_auditors(
+    step: StepTasks, queues: Sequence[Queue], audit_count: int, is_newest: bool, now: float
+) -> list[Queue]:
+    """Return a queue for each of audit_count audits, so that the last ends as early as possible."""
+    heap = []
+    for index, queue in enumerate(queues):
+        seconds = queue.estimate_audit_finish(step, is_newest, now)
+        heap.append(
+            (seconds - AFFINITY_FRACTION * queue.task_seconds * (queue.audit_count > 0), index, 1)
+        )
+    heapq.heapify(heap)
+    selected: list[Queue] = []
+    while heap and len(selected) < audit_count:
+        seconds, index, count = heap[0]
+        selected.append(queue := queues[index])
+        if step.held_counts[queue.name] + count < queue.max_held_count:
+            seconds += queue.task_seconds * (1 + AFFINITY_FRACTION * (count == queue.audit_count))
+            heapq.heapreplace(heap, (seconds, index, count + 1))
+        else:
+            heapq.heappop(heap)
+    return selected

@@ -1,0 +1,87 @@
+"""Who computes each shard of one attempt, and how many signers each shard still lacks."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from gradcode.protocol.health.lateness import Cohort
+from gradcode.protocol.leader.placement import Placement
+from gradcode.schema.job import JobSpec
+
+
+class StepTasks:
+    """The scheduler is the only writer."""
+
+    def __init__(
+        self, spec: JobSpec, step_id: bytes, version: int, placement: Placement, now: float
+    ) -> None:
+        self.spec, self.step_id, self.version = spec, step_id, version
+        self.groups = {m.name: g for g, members in enumerate(placement.groups) for m in members}
+        self.group_count = len(placement.groups)
+        self.active = set(self.groups)  # They may get further tasks.
+        shards = range(spec.shard_count)
+        members = [{member.name for member in group} for group in placement.groups]
+        self._local_names = [members[self.find_group(shard)] for shard in shards]
+        self.assigned: list[set[str]] = [set() for _ in shards]
+        # Workers with shards. The report of a task may cross its cancellation, and is not repeated.
+        self.withdrawn: set[tuple[str, int]] = set()
+        self.counted: list[set[str]] = [set() for _ in shards]  # Expected to sign.
+        self.checksums: list[dict[str, bytes]] = [{} for _ in shards]  # Of the finished copies.
+        self.majority: list[bytes | None] = [None for _ in shards]
+        self.outvoted: dict[int, set[str]] = {}  # By their checksums.
+        self.conflicting: dict[int, set[str]] = {}  # By their attestations.
+        self.settled: set[int] = set()  # These need no further signers.
+        self.short: dict[int, None] = {}  # These may.
+        self.is_sum_fixed = False
+        self.held_counts = dict.fromkeys(self.groups, 0)
+        self.reporters: set[str] = set()
+        self.penalized: set[str] = set()
+        self.cohort = Cohort(len(self.groups), now)  # Of each worker's first report.
+        self._signer_count = spec.config.coding.signer_count
+        self._local_count = spec.config.coding.max_liars + 1
+        self.share = spec.shard_count * self._signer_count / len(self.groups)
+        self.bundle_length = max(len(bundle.shards) for bundle in placement.list_bundles())
+
+    def find_group(self, shard: int) -> int:
+        return self.spec.find_serving_group(shard, self.group_count)
+
+    def record_checksum(self, name: str, shard: int, checksum: bytes) -> None:
+        """The majority changes only if another checksum has strictly more copies."""
+        checksums, majority = self.checksums[shard], self.majority[shard]
+        checksums[name] = checksum
+        if majority is None:
+            self.majority[shard] = checksum
+        elif checksum != majority:
+            counts = Counter(checksums.values())
+            if counts[checksum] > counts[majority]:
+                self.majority[shard] = majority = checksum
+            self.outvoted[shard] = {key for key, value in checksums.items() if value != majority}
+            self.short[shard] = None
+
+    def is_in_majority(self, name: str, shards: Iterable[int]) -> bool:
+        return all(self.checksums[s].get(name, b"") == self.majority[s] for s in shards)
+
+    def count_missing(self, shard: int) -> tuple[int, int]:
+        """Return how many more signers the shard needs: from anywhere, and from its own group."""
+        if shard in self.settled:
+            return 0, 0
+        names = self.counted[shard]
+        if shard in self.outvoted or shard in self.conflicting:
+            names = names.difference(self.outvoted.get(shard, ()), self.conflicting.get(shard, ()))
+        local_count = max(self._local_count - len(names & self._local_names[shard]), 0)
+        return max(self._signer_count - len(names) - local_count, 0), local_count
+
+    def count_open_audits(self) -> int:
+        """Return the missing signers of all shards, and keep only their shards in short."""
+        counts = {shard: sum(self.count_missing(shard)) for shard in self.short}
+        self.short = {shard: None for shard, count in counts.items() if count}
+        return sum(counts.values())
+
+    def may_audit(self, name: str, shard: int) -> bool:
+        if name in self.assigned[shard]:
+            return False
+        any_count, local_count = self.count_missing(shard)
+        return bool(any_count or (local_count and name in self._local_names[shard]))
+
+    def discount(self, name: str, shard: int) -> None:
+        self.counted[shard].discard(name)
+        self.short[shard] = None
