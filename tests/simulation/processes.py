@@ -15,7 +15,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 
 from gradcode.common.hashing import Buffer
-from gradcode.pki.credentials import Identity
+from gradcode.pki.credentials import Identity, verify_signature
 from gradcode.protocol.environment import Executor
 from gradcode.protocol.messages import Message
 
@@ -67,7 +67,13 @@ class HashKey:
 
 @contextmanager
 def use_hash_signatures() -> Iterator[None]:
-    with patch("gradcode.pki.credentials.Ed25519PublicKey", HashKey):
+    def verify_signatures(statements):
+        return [verify_signature(*statement) for statement in statements]
+
+    with (
+        patch("gradcode.pki.credentials.Ed25519PublicKey", HashKey),
+        patch("gradcode.protocol.leader.signature_queue.verify_signatures", verify_signatures),
+    ):
         yield
 
 
@@ -133,6 +139,8 @@ class Process:
 
     def draw_task_seconds(self, executor: Executor) -> float:
         schedule = self.simulation.schedule
+        if executor == "signature":
+            return schedule.latency_seconds  # Long enough for other frames to overtake the batch.
         seconds = schedule.shard_seconds * self.compute_factor
         seconds *= 1 + schedule.jitter * self.random.random()
         return seconds if executor in ("gradient", "audit") else seconds * KERNEL_DURATION_FRACTION

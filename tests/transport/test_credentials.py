@@ -9,6 +9,7 @@ from gradcode.errors import InputError
 from gradcode.pki.authority import Authority, create_cluster
 from gradcode.pki.credentials import Credentials, verify_signature
 from gradcode.storage.etcd_binary import find_etcd
+from gradcode.transport.signatures import SignedStatement, verify_signatures
 
 
 @pytest.fixture
@@ -30,6 +31,23 @@ def test_signature_is_bound_to_key_and_data(credentials):
     assert not verify_signature(public_key, signature[:10], b"statement")
     assert not verify_signature(credentials["relay"].identity.public_key, signature, b"statement")
     assert not verify_signature(b"short", signature, b"statement")
+
+
+def test_a_batch_has_the_verdict_of_each_signature(credentials):
+    public_key = credentials["worker"].identity.public_key
+    valid = SignedStatement(public_key, credentials["worker"].sign(b"statement"), b"statement")
+    statements = [
+        valid,
+        valid._replace(statement=b"statemenT"),
+        valid._replace(signature=valid.signature[:10]),
+        valid._replace(signature=b""),
+        valid._replace(public_key=credentials["relay"].identity.public_key),
+        valid._replace(public_key=b"short"),
+        valid._replace(public_key=b"\xff" * 32),
+        valid,
+    ]
+    assert verify_signatures(statements) == [True, *[False] * 6, True]
+    assert verify_signatures([]) == []
 
 
 def test_private_keys_are_readable_only_by_their_owner(cluster_directory):

@@ -1,4 +1,4 @@
-/* Python bindings of the TLS sessions. tls.pyi documents the arguments. */
+/* Python bindings of the TLS sessions and of signature checks. tls.pyi documents the arguments. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
@@ -249,12 +249,61 @@ BINDING(serve_transfers) {
   Py_RETURN_NONE;
 }
 
+typedef struct {
+  const unsigned char *key, *signature, *message;
+  Py_ssize_t key_size, signature_size, message_size;
+} Statement;
+
+/* Returns 1 if the signature is valid, 0 if not, and -1 without memory. */
+static int verify_statement(const Statement* item) {
+  if (item->key_size != 32) return 0;
+  EVP_PKEY* key = EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, NULL, item->key, item->key_size);
+  EVP_MD_CTX* context = EVP_MD_CTX_new();
+  int result = -1;
+  if (key && context && EVP_DigestVerifyInit(context, NULL, NULL, NULL, key) == 1)
+    result = EVP_DigestVerify(context, item->signature, item->signature_size, item->message,
+                              item->message_size) == 1;
+  EVP_MD_CTX_free(context);
+  EVP_PKEY_free(key);
+  ERR_clear_error();
+  return result;
+}
+
+BINDING(verify_signatures) {
+  PyObject* tuple;
+  if (!PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &tuple)) return NULL;
+  Py_ssize_t count = PyTuple_Size(tuple);
+  Statement* items = PyMem_Malloc(count * sizeof *items);
+  PyObject* result = items ? PyBytes_FromStringAndSize(NULL, count) : PyErr_NoMemory();
+  for (Py_ssize_t index = 0; result && index < count; index++) {
+    Statement* item = &items[index];
+    if (!PyArg_ParseTuple(PyTuple_GetItem(tuple, index), "y#y#y#", &item->key, &item->key_size,
+                          &item->signature, &item->signature_size, &item->message,
+                          &item->message_size))
+      Py_CLEAR(result);
+  }
+  if (result) {
+    char* flags = PyBytes_AsString(result);
+    int status = 0;
+    WITHOUT_GIL(for (Py_ssize_t index = 0; index < count && status >= 0; index++) {
+      flags[index] = status = verify_statement(&items[index]);
+    });
+    if (status < 0) {
+      Py_DECREF(result);
+      result = PyErr_NoMemory();
+    }
+  }
+  PyMem_Free(items);
+  return result;
+}
+
 #define METHOD(name) {#name, name, METH_VARARGS}
 static PyMethodDef methods[] = {
     METHOD(create_context),  METHOD(create_session),       METHOD(advance_handshake),
     METHOD(get_failure),     METHOD(get_peer_certificate), METHOD(export_key),
     METHOD(receive_records), METHOD(send_records),         METHOD(start_transfer),
-    METHOD(finish_transfer), METHOD(serve_transfers),      {NULL},
+    METHOD(finish_transfer), METHOD(serve_transfers),      METHOD(verify_signatures),
+    {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tls", NULL, -1, methods};
 

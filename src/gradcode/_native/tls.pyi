@@ -60,3 +60,6 @@ def finish_transfer(session: Session, /) -> int:
 
 def serve_transfers(epoll_descriptor: int, stop_descriptor: int, /) -> None:
     """Run transfers without the GIL until stop_descriptor is readable."""
+
+def verify_signatures(statements: tuple[tuple[bytes, bytes, bytes], ...], /) -> bytes:
+    """Return 1 or 0 for each Ed25519 public key, signature and message. Releases the GIL."""

@@ -13,7 +13,9 @@ from gradcode.training.chain import Checkpoint
 Result = TypeVar("Result")
 # Each executor has its own threads, so a long gradient never delays an encoding. The kernels
 # of "gradient" use all cores; those of "audit" use one, and several run at once.
-Executor = Literal["gradient", "audit", "coding", "update", "optimizer", "check", "batch"]
+Executor = Literal[
+    "gradient", "audit", "coding", "update", "optimizer", "check", "signature", "batch"
+]
 
 
 class Environment(Protocol):

@@ -31,9 +31,10 @@ class Check:
     def is_complete(self) -> bool:
         return len(self.verified) == self._spec.shard_count
 
-    def add_summary(self, summary: bytes) -> bytes:
-        digest = compute_short_digest(summary)
-        self._summaries[digest] = summary
+    def add_summary(self, summary: bytes, digest: bytes = b"") -> bytes:
+        """digest is that of summary, if the caller has computed it."""
+        digest = digest or compute_short_digest(summary)
+        self._summaries.setdefault(digest, summary)
         return digest
 
     def add_signature(self, name: str, shard: int, digest: bytes) -> None:
@@ -70,5 +71,6 @@ class Check:
         self._summaries = {}
 
     def _detect_conflict(self, shard: int) -> None:
-        if self._signers[shard] and self.list_opponents(shard):
+        digests, verified = self._signers[shard].keys(), self.verified.get(shard)
+        if len(digests) > 1 or (digests and verified and verified not in digests):
             self.conflicts.add(shard)

@@ -69,6 +69,7 @@ class LeadershipEnvironment(NodeEnvironment):
                 "coding": thread_count,
                 "optimizer": thread_count,
                 "check": max(2, thread_count // 2),
+                "signature": 1,
             },
         )
         self._replica = replica

@@ -26,7 +26,9 @@ from gradcode.protocol.leader.fleet import Fleet, Member
 from gradcode.protocol.leader.loopback import LoopbackEnvironment
 from gradcode.protocol.leader.pipeline import Pipeline, describe_outage
 from gradcode.protocol.leader.scheduler import Scheduler
+from gradcode.protocol.leader.signature_queue import SignatureQueue
 from gradcode.protocol.leader.status import project_finish
+from gradcode.protocol.leader.verifier import Verifier
 from gradcode.protocol.messages import (
     LEADER,
     MAX_UNSAVED_STEPS,
@@ -34,9 +36,11 @@ from gradcode.protocol.messages import (
     Attestation,
     Backlog,
     Bounds,
+    BudgetSpent,
     CopyOffer,
     Dismissal,
     Drain,
+    ErrorReport,
     JobOffer,
     JoiningUsage,
     Message,
@@ -55,7 +59,6 @@ from gradcode.protocol.messages import (
     Total,
     UpdateSlice,
     Usage,
-    WorkerReport,
     WrongTerms,
 )
 from gradcode.protocol.parts import IntegerArray
@@ -117,6 +120,7 @@ class LeaderCore:
         self.fleet.has_store = bool(spec.inputs.dataset_location)
         self._recomputer = Recomputer(environment, start.job)
         self._scheduler = Scheduler(environment, self.fleet)
+        self._signatures = SignatureQueue(environment)
         self._disputes = Disputes(
             environment, start.job, self._recomputer, self._is_excluded, start.notes
         )
@@ -188,11 +192,16 @@ class LeaderCore:
         if member := self.fleet.workers.get(name):
             if not (member.is_compatible or isinstance(message, Probe | Drain)):
                 return
-            self._handle_worker_message(member, message, payload)
-            if isinstance(message, Progress | Ready):  # Most frames. The next tick does the rest.
+            # These are most frames. The next tick or callback does the rest.
+            if isinstance(message, (Progress, Ready)):
+                self._handle_report(member, message)
                 if self._scheduler.has_changes:
                     self._scheduler.send_assignments(self.pipeline.live_steps)
                 return
+            if isinstance(message, Attestation):
+                self._check_attestation(name, message, payload)
+                return
+            self._handle_worker_message(member, message, payload)
         elif member := self.fleet.relays.get(name):
             if isinstance(message, Usage):
                 member.step_bytes = message.step_bytes
@@ -258,21 +267,43 @@ class LeaderCore:
             pipeline.weights.add_request(
                 name, SyncRequest(message.known_ids[:MAX_KNOWN_WEIGHTS_COUNT])
             )
-        elif isinstance(message, WorkerReport):
-            step = pipeline.find_step(message.step_id)
-            if not isinstance(message, Attestation) and self._is_recent(message.step_id):
-                member.has_synced, member.unacknowledged_since = True, None
-            if step and isinstance(message, Progress) and message.fetched_slices:
-                step.record_fetches(member, message.fetched_slices)
-            if step and not isinstance(message, Ready):
-                step.handle_worker_report(name, message, payload)
-                if pipeline.is_committing and step is pipeline.steps[0]:
-                    step.verifier.record_save()
-            elif isinstance(message, Attestation) and message.step_id in pipeline.retired:
-                verifier, _, is_saved = pipeline.retired[message.step_id]
-                verifier.handle_attestation(name, message, payload)
+        elif isinstance(message, BudgetSpent | ErrorReport):
+            self._handle_report(member, message)
+
+    def _handle_report(
+        self, member: Member, report: Ready | Progress | BudgetSpent | ErrorReport
+    ) -> None:
+        pipeline = self.pipeline
+        step = pipeline.find_step(report.step_id)
+        if step or self._is_recent(report.step_id):
+            member.has_synced, member.unacknowledged_since = True, None
+        if step is None or isinstance(report, Ready):
+            return
+        if isinstance(report, Progress) and report.fetched_slices:
+            step.record_fetches(member, report.fetched_slices)
+        step.handle_worker_report(member.name, report)
+        if pipeline.is_committing and step is pipeline.steps[0]:
+            step.verifier.record_save()
+
+    def _find_verifier(self, step_id: bytes) -> tuple[Verifier | None, bool]:
+        """Also return whether the save of its attempt has started."""
+        pipeline = self.pipeline
+        if step := pipeline.find_step(step_id):
+            return step.verifier, pipeline.is_committing and step is pipeline.steps[0]
+        retired = pipeline.retired.get(step_id)
+        return (retired.verifier, retired.is_saved) if retired else (None, False)
+
+    def _check_attestation(self, name: str, message: Attestation, payload: Buffer) -> None:
+        def accept_attestation(is_valid: bool) -> None:
+            verifier, is_saved = self._find_verifier(message.step_id)
+            if verifier:
+                verifier.handle_attestation(name, message, payload, is_valid)
                 if is_saved:
                     verifier.record_save()
+
+        verifier, _ = self._find_verifier(message.step_id)
+        if statement := verifier and verifier.expect_attestation(name, message):
+            self._signatures.add_statement(statement, accept_attestation)
 
     def _is_recent(self, step_id: bytes) -> bool:
         pipeline = self.pipeline

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterable
 
-from gradcode.common.hashing import Buffer
 from gradcode.common.spans import record_span
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
@@ -16,7 +15,6 @@ from gradcode.protocol.leader.supplier import Supplier
 from gradcode.protocol.leader.verifier import Comparison, Verifier
 from gradcode.protocol.messages import (
     Accusation,
-    Attestation,
     Backlog,
     BudgetSpent,
     ErrorReport,
@@ -71,15 +69,11 @@ class Step:
             return None
         return comparison if comparison.metadata == self.candidate.metadata else None
 
-    def handle_worker_report(
-        self, name: str, report: Progress | BudgetSpent | ErrorReport | Attestation, payload: Buffer
-    ) -> None:
+    def handle_worker_report(self, name: str, report: Progress | BudgetSpent | ErrorReport) -> None:
         attempt = self.attempt
         if name not in attempt.members:
             return
-        if isinstance(report, Attestation):
-            self.verifier.handle_attestation(name, report, payload)
-        elif isinstance(report, BudgetSpent):
+        if isinstance(report, BudgetSpent):
             self.verifier.record_sent_bytes(name, report.sent_bytes)
             self.senders.exhaust_budget(name)
         elif self.is_final or not 0 <= report.shard < attempt.spec.shard_count:

@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gradcode.common.hashing import Buffer, compute_short_digest
-from gradcode.pki.credentials import verify_signature
 from gradcode.protocol.evidence.proofs import PROVABLE_ERROR_KINDS, AttestedShard, ReportedError
 from gradcode.protocol.evidence.proofs import is_statement_signed as is_signed
 from gradcode.protocol.health.lateness import Cohort
@@ -24,6 +23,7 @@ from gradcode.protocol.statements import encode_attestation_statement
 from gradcode.schema.task import FloatArray
 from gradcode.training.shard import ShardFailure, ShardResult
 from gradcode.training.step_builder import Candidate
+from gradcode.transport.signatures import SignedStatement
 from gradcode.verification.check import KEY_SIZE, Check
 from gradcode.verification.fingerprint import compute_fingerprints, expand_key
 from gradcode.verification.summary import (
@@ -52,6 +52,7 @@ class KeyRound:
         self.attested: dict[str, set[int]] = {}  # By worker.
         self.first_awaited = set(awaited)
         self.awaited_since = dict.fromkeys(awaited, now)
+        self.unchecked_names: set[str] = set()  # Their attestations wait for the signature check.
         self.cohort = Cohort(len(awaited), now)
         self.summarized: set[int] = set()  # By the leader.
         self.fingerprints: NDArray[np.uint64] | None = None  # Of the sum.
@@ -120,8 +121,10 @@ class Verifier:
         awaited = [name for name in self._reported_shards if name in tasks.active]
         current = KeyRound(Check(attempt.spec, key, members), awaited, environment.get_time())
         self.round = self._rounds[key[:KEY_PREFIX_SIZE]] = current
-        for name, group in tasks.groups.items():
-            environment.send(name, AttestationRequest(attempt.step_id, key, group))
+        for group, names in enumerate(attempt.placement.groups):
+            request = AttestationRequest(attempt.step_id, key, group)
+            for member in names:
+                environment.send(member.name, request)
         self._services.scheduler.fix_sum(tasks, self.trusted)
 
     def fingerprint_sum(self, candidate: Candidate) -> None:
@@ -161,16 +164,27 @@ class Verifier:
         if self.round:
             self.round.awaited_since.setdefault(name, now)
 
-    def handle_attestation(self, name: str, message: Attestation, payload: Buffer) -> None:
+    def expect_attestation(self, name: str, message: Attestation) -> SignedStatement | None:
+        """Return the signature to check before handle_attestation, unless message is ignored."""
         attempt, current = self._attempt, self._rounds.get(message.key_prefix)
         if current is None or name in self._ignored_names or name not in attempt.members:
+            return None
+        current.unchecked_names.add(name)
+        fields = (attempt.step_id, current.check.key, message.shards, message.digests)
+        public_key = attempt.members[name].identity.public_key
+        return SignedStatement(public_key, message.signature, encode_attestation_statement(*fields))
+
+    def handle_attestation(
+        self, name: str, message: Attestation, payload: Buffer, is_valid: bool
+    ) -> None:
+        attempt, current = self._attempt, self._rounds[message.key_prefix]
+        current.unchecked_names.discard(name)
+        if name in self._ignored_names:
             return
         attested, check = current.attested.setdefault(name, set()), current.check
         signer, shards = attempt.members[name].identity, message.shards
         summaries = self._split_summaries(name, message, payload)
         fields = (check.key, shards, message.digests)
-        statement = encode_attestation_statement(attempt.step_id, *fields)
-        is_valid = verify_signature(signer.public_key, message.signature, statement)
         if summaries is None or not is_valid:
             attempt.penalize(name, Offense.INVALID_ATTESTATION)
         if summaries is None or not is_valid or not attested.isdisjoint(shards):
@@ -188,15 +202,16 @@ class Verifier:
             shards
         ):
             current.awaited_since[name] = now
-        for summary in summaries:
-            check.add_summary(summary)
+        for digest, summary in summaries:
+            check.add_summary(summary, digest)
+        if not all(map(check.verified.__contains__, shards)):
+            attempt.record_progress()
         for shard, digest in zip(shards, message.digests, strict=True):
             item = AttestedShard(signer, shard, *fields, message.signature)
             current.attestations.setdefault(shard, []).append(item)
-            if shard not in check.verified:
-                attempt.record_progress()
             check.add_signature(name, shard, digest)
-            self._review_shard(current, shard)
+            if shard in check.verified or shard in check.conflicts:
+                self._review_shard(current, shard)
 
     def handle_error_report(self, name: str, report: ErrorReport) -> None:
         """The worker takes no further part, and the leader computes that shard to learn why."""
@@ -236,6 +251,8 @@ class Verifier:
         }
         get_slowness = self._services.scheduler.get_slowness
         for name in [n for n, since in late.items() if now > since + timeout * get_slowness(n)]:
+            if name in current.unchecked_names:
+                continue
             self.remove_worker(name)
             if current.cohort.median_seconds is not None:
                 attempt.penalize(name, Offense.LATE_ATTESTATION)
@@ -273,8 +290,10 @@ class Verifier:
         if candidate and current.check.is_complete and not self.comparison:
             self._compare_sum(current, candidate)
 
-    def _split_summaries(self, name: str, message: Attestation, data: Buffer) -> list[bytes] | None:
-        """Return the summaries of the worker's own group, or None if message is malformed."""
+    def _split_summaries(
+        self, name: str, message: Attestation, data: Buffer
+    ) -> list[tuple[bytes, bytes]] | None:
+        """Return the digests and summaries of the worker's own group, or None if malformed."""
         spec, size, shards = self._attempt.spec, self._summary_size, message.shards
         if not shards or len(shards) != len(message.digests) or len(set(shards)) < len(shards):
             return None
@@ -286,7 +305,8 @@ class Verifier:
         if min(shards) < 0 or max(shards) >= spec.shard_count or len(data) != size * len(digests):
             return None
         summaries = [bytes(data[start : start + size]) for start in range(0, len(data), size)]
-        return summaries if list(map(compute_short_digest, summaries)) == digests else None
+        is_matching = list(map(compute_short_digest, summaries)) == digests
+        return list(zip(digests, summaries, strict=True)) if is_matching else None
 
     def _review_shard(self, current: KeyRound, shard: int) -> None:
         attempt, check, tasks = self._attempt, current.check, self._attempt.tasks
