@@ -122,7 +122,7 @@ class Verifier:
         current = KeyRound(Check(attempt.spec, key, members), awaited, environment.get_time())
         self.round = self._rounds[key[:KEY_PREFIX_SIZE]] = current
         for group, names in enumerate(attempt.placement.groups):
-            request = AttestationRequest(attempt.step_id, key, group)
+            request = AttestationRequest(attempt.step_id, key, group, len(members))
             for member in names:
                 environment.send(member.name, request)
         self._services.scheduler.fix_sum(tasks, self.trusted)

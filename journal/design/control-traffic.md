@@ -1,0 +1,66 @@
+# Control traffic and unequal workers
+
+At 4M parameters on 480 machines a step took 0.76 s. Shards were done at 0.15 s, but the median upload started at
+0.43 s, because its order waited behind 4,600 frames in the leader's event loop. A fleet with a third of its workers
+3 times slower took 1.9 times as long as its capacity allowed.
+
+All figures here are from the simulation (`tests/simulation/fleet.py`), on a loaded machine.
+
+## Standing orders
+
+Frames that the leader queues for a worker in one event share one write. So the plan, the upload order, the tasks and
+the previous step's key remain four messages, and cost one system call. The key is still drawn only after its totals
+are fixed. An order omits its routes if they follow from the worker's relay directory.
+
+Two stragglers among three senders would stall a step, so `m + s` members get the order. Mean step of 48 workers whose
+relays' links limit it:
+
+| Senders | No fault | One relay 4 times slower |
+| --- | --- | --- |
+| The first three, each ordered after its report (0.3.0) | 0.263 s | 0.287 s |
+| All four, by standing order | 0.249 s | 0.312 s |
+| Standing orders, and the fourth is cancelled (chosen) | 0.247 s | 0.281 s |
+
+The cancellation costs one frame for each team. A sender no longer waits for a majority of checksums, so an honest
+one can follow a liar's first report. Such a sender is banned only once more than `b` copies contradict it.
+
+## Audits by speed
+
+The queue of two tasks assumed equal workers. A slower one took an audit that a faster one would have finished
+earlier, was marked overdue at twice the median, and delayed the verification that the plan after the next waits for.
+Now a heap of estimated finish times assigns every audit with the plan, and a worker's deadlines follow its own time.
+
+Step time over the time that the fleet's capacity allows, for 48 workers on a job that computation limits:
+
+| Task times | Before | After | `Assign` frames for each worker and step |
+| --- | --- | --- | --- |
+| Equal | 1.00 | 1.00 | 2.7, then 1.0 |
+| Equal, 2% stragglers at 5x | 1.11 | 1.05 | 2.4, then 1.2 |
+| A third at 3x | 1.89 | 1.02 | 3.1, then 1.0 |
+| Half at 3x | 1.70 | 1.01 | 3.8, then 1.4 |
+| Spread evenly over 3x | 1.56 | 1.01 | 2.8, then 1.1 |
+| The same, with stragglers | 1.65 | 1.07 | 2.7, then 1.3 |
+| 2, 4 and 8 cores in thirds | 2.09 | 1.01 | 2.9, then 1.0 |
+| One worker 50 times faster | 5 of 12 shards | 12 of 12 shards | 2.7, then 1.0 |
+
+The first task of a step includes the wait for the update, so a worker with few audits would seem slow and get even
+fewer. A report therefore has the time of the computation. The leader uses it only if it is below its own
+measurement, and only for this worker's estimate: the fleet's timeouts do not depend on it. A worker with
+probation points gets at most a typical share, since one that takes many audits and withholds them leaves many open.
+
+Teams are not dealt by speed, because each change of rank would move workers away from their cached data. Two workers
+are exchanged only if that makes the slowest team 10% faster.
+
+## Not done
+
+- **Cancelling a running audit for the next bundle.** Where most workers still audit when a plan comes, computation
+  limits the step, and the discarded work would lengthen it. Elsewhere the other members of the team hide the wait.
+- **Holding back attestations until a worker's last task.** If the network limits a step, each worker sends one
+  already. Otherwise it sends one for each task. Holding them back would hide a straggler's finished shards.
+- **Checking a signature only in a conflict.** TLS authenticates the sender, but more than `c` colluders could then
+  forge a step and leave no evidence.
+
+## Signatures
+
+One check takes 130 microseconds. `cryptography` releases the interpreter lock for each, so a thread would wait up to
+the switch interval of 500 microseconds between two. `verify_signatures` checks a batch in one call to OpenSSL.

@@ -1,0 +1,98 @@
+"""Fleets of unequal workers, on a job that their computation limits."""
+
+from collections import Counter
+from dataclasses import replace
+from itertools import cycle
+from statistics import fmean
+
+import pytest
+from protocol.protocol_fixtures import (
+    WITH_RELAYS,
+    finish_simulation,
+    list_probation_names,
+    record_frames,
+    run_until_planned,
+    select_frames,
+)
+from simulation.cluster import Simulation
+
+from gradcode.protocol.leader import scheduler
+from gradcode.protocol.messages import Assign, Attestation, Progress
+
+WARMUP_COUNT, TIMED_COUNT = 6, 8
+SCHEDULE = replace(
+    WITH_RELAYS, group_count=3, shard_seconds=1.0, step_count=WARMUP_COUNT + TIMED_COUNT + 2
+)
+SIGNER_COUNT = 11
+
+
+def start_fleet(factors, schedule=SCHEDULE):
+    """Return the simulation after its warmup. factors repeat, and scale each worker's task time."""
+    simulation = Simulation(schedule)
+    for name, factor in zip(schedule.worker_names, cycle(factors)):
+        simulation.clients[name].compute_factor = factor
+    simulation.run_until_saved(WARMUP_COUNT)
+    return simulation
+
+
+@pytest.mark.parametrize(
+    "factors", [(1, 1, 3), (1, 3), (0.5, 1, 2), (1,) * 15 + (3,)], ids=lambda f: str(len(f))
+)
+def test_unequal_workers_run_within_a_fifth_of_their_capacity(factors):
+    simulation = start_fleet(factors)
+    started_at = simulation.clock.now
+    simulation.run_until_saved(WARMUP_COUNT + TIMED_COUNT)
+    tasks_per_second = len(SCHEDULE.worker_names) * fmean(1 / factor for factor in factors)
+    least_seconds = SIGNER_COUNT * simulation.spec.shard_count / tasks_per_second
+    assert (simulation.clock.now - started_at) / TIMED_COUNT < 1.2 * least_seconds
+    assert len(list_probation_names(finish_simulation(simulation))) <= (len(factors) > 3) * 3
+
+
+def test_a_far_faster_worker_signs_every_shard_once():
+    simulation = start_fleet((0.02,) + (1,) * 47)
+    frames = record_frames(simulation)
+    step = run_until_planned(simulation, WARMUP_COUNT + 4)
+    finish_simulation(simulation)
+    messages = [f.message for f in select_frames(frames, Attestation) if f.sender == "worker-0"]
+    shards = [shard for m in messages if m.step_id == step.step_id for shard in m.shards]
+    assert sorted(shards) == list(range(simulation.spec.shard_count))
+
+
+@pytest.mark.parametrize("factors", [(1,), (0.02,) + (1,) * 47], ids=["equal", "one_fast"])
+def test_a_worker_without_spare_memory_holds_few_gradients(factors, monkeypatch):
+    monkeypatch.setattr(scheduler, "SMALL_HELD_VALUE_COUNT", 0)
+    simulation, counts = start_fleet(factors), set()
+    workers = [simulation.clients[name].core for name in SCHEDULE.worker_names]
+    started_at = simulation.clock.now
+    while len(simulation.history.commits) < WARMUP_COUNT + TIMED_COUNT:
+        simulation.run_for_seconds(0.2)
+        counts.update(sum(len(step.results) for step in w.steps.values()) for w in workers)
+    # 1.8 shares of 2.75 tasks. A worker that has all five in one step still gets its next bundle.
+    assert max(counts) == 5 + (len(factors) > 1)
+    assert (simulation.clock.now - started_at) / TIMED_COUNT < 1.2 * 2.75
+
+
+def test_the_faster_workers_of_a_group_are_spread_over_its_teams():
+    simulation = start_fleet((1, 2))
+    placement = run_until_planned(simulation, WARMUP_COUNT + 3).attempt.placement
+
+    def count_fast_members(members):
+        return sum(simulation.clients[member.name].compute_factor == 1 for member in members)
+
+    for bundle in placement.list_bundles():
+        share = count_fast_members(placement.groups[bundle.group]) // 4
+        assert count_fast_members(bundle.team) >= min(share, 2)
+
+
+def test_a_step_takes_one_assignment_and_one_attestation_of_each_worker():
+    """The network limits this job, so every audit precedes the key."""
+    simulation = start_fleet((1,), replace(SCHEDULE, shard_seconds=0.1, transfer_seconds=0.1))
+    first = run_until_planned(simulation, WARMUP_COUNT + 3)
+    frames = record_frames(simulation)
+    last = run_until_planned(simulation, WARMUP_COUNT + 5)
+    expected = dict.fromkeys(SCHEDULE.worker_names, 2)
+    assert len(select_frames(frames, Assign)) < 1.1 * 2 * len(expected)  # A few audits are moved.
+    assert Counter(frame.sender for frame in select_frames(frames, Attestation)) == expected
+    assert len(select_frames(frames, Progress)) == 2 * SIGNER_COUNT * simulation.spec.shard_count
+    pairs = zip(first.attempt.tasks.assigned, last.attempt.tasks.assigned, strict=True)
+    assert fmean(len(earlier & later) for earlier, later in pairs) > 0.9 * SIGNER_COUNT
