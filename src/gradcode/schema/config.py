@@ -41,6 +41,7 @@ class ModelConfig(Section, frozen=True):
     # Omit from the export the frozen parameters that the factory creates, such as a LoRA's base.
     # It is off because a strict load_state_dict needs them (journal/design/pytorch-user-code.md).
     omit_frozen_parameters: bool = False
+    requirements: tuple[str, ...] = ()  # Packages that each node installs for the factory.
 
 
 class TrainingConfig(Section, frozen=True):

@@ -193,7 +193,13 @@ def _describe_previous_model(
 def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: int) -> JobInputs:
     if config.model.arguments:
         raise InputError("model.arguments is set, but model.factory is not")
-    for key in ("files", "loss_reduction", "weight_average_decay", "omit_frozen_parameters"):
+    for key in (
+        "files",
+        "loss_reduction",
+        "weight_average_decay",
+        "omit_frozen_parameters",
+        "requirements",
+    ):
         if getattr(config.model, key):
             raise InputError(f"model.{key} is set, but model.factory is not")
     _check_quantiles(config.model.quantiles)

@@ -221,6 +221,10 @@ def prepare_torch_inputs(
         factory = read_factory(
             str(config.model.factory), config.model.arguments, rules.ships_local_files
         )
+        if config.model.requirements:  # An installation without uv and packaging runs other jobs.
+            from gradcode.tasks.pytorch.requirements import lock_requirements
+
+            factory = factory.add_lock(lock_requirements(config.model.requirements))
         selection = FileSelection(factory, config.model.files)
         has_history = uses_history(factory.load_function(OperatorPolicy(revision)))
         if config.data.path is not None and not has_history:

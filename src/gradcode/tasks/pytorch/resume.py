@@ -28,6 +28,7 @@ from gradcode.tasks.pytorch.manifest import TorchManifest, read_manifest
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
 from gradcode.tasks.pytorch.source import (
+    LOCK_FILE,
     Factory,
     read_factory,
     report_model_errors,
@@ -95,6 +96,8 @@ def describe_torch_change(
         arguments, ships_files = config.model.arguments, spec.rules.ships_local_files
         factory = read_factory(str(config.model.factory), arguments, ships_files)
         factory = FileSelection(factory, config.model.files).create_shipped_factory()
+    if config.model.requirements:  # A resume keeps the lock, whatever has been released since.
+        factory = factory.add_lock(read_chunks(read_blob, manifest.modules[LOCK_FILE]))
     if not _has_stored_code(factory, manifest, read_blob):
         return f"{subject} ships other files"
     try:

@@ -29,6 +29,7 @@ from types import ModuleType
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_object_digest
 from gradcode.errors import GradcodeError, InputError
@@ -36,6 +37,7 @@ from gradcode.stores.blobs import MAX_BLOB_SIZE
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 
 PACKAGE_PREFIX = "gradcode_model_"  # Of the names and the file names of the modules.
+LOCK_FILE = "gradcode-requirements.txt"  # The shipped file that locks model.requirements.
 # The functions whose first argument is the name of a module, by their own module.
 LOOKUP_FUNCTIONS = {
     "importlib": ["import_module"],
@@ -166,12 +168,17 @@ def _lock_directory(path: Path) -> ExitStack:
         return stack.pop_all()
 
 
-def _extract_files(files: dict[str, bytes], package: str) -> Path:
-    """Return this process's directory with only files, and delete those of ended processes."""
+def _create_private_directory() -> Path:
     parent = Path(tempfile.gettempdir(), f"gradcode-models-{os.getuid()}")
     parent.mkdir(0o700, exist_ok=True)
     if (status := parent.lstat()).st_uid != os.getuid() or status.st_mode & 0o077:
         raise GradcodeError(f"{parent} is not a private directory; delete it, or set TMPDIR")
+    return parent
+
+
+def _extract_files(files: dict[str, bytes], package: str) -> Path:
+    """Return this process's directory with only files, and delete those of ended processes."""
+    parent = _create_private_directory()
     directory = parent / f"{package}-{os.getpid()}-{_PROCESS_TOKEN}"
     for path in parent.glob("[!.]*"):
         with suppress(OSError), _lock_directory(path):
@@ -208,12 +215,19 @@ class Factory(Struct, frozen=True):
     def list_files(self) -> dict[str, bytes]:
         return self.modules | {self.file_name: self.source}
 
+    def add_lock(self, lock: bytes) -> "Factory":
+        return replace(self, modules=self.modules | {LOCK_FILE: lock})
+
     def get_package_name(self) -> str:
         return PACKAGE_PREFIX + compute_object_digest(sorted(self.list_files().items()))[:12]
 
     def load_function(self, policy: OperatorPolicy) -> Callable[..., Any]:
         """Run the source as a new module, and return the factory function."""
         files, package = self.list_files(), self.get_package_name()
+        if (lock := files.get(LOCK_FILE)) is not None:
+            from gradcode.tasks.pytorch.requirements import activate_packages
+
+            activate_packages(lock, _create_private_directory())
         directory = self.source_directory or package
         if self.source_directory is None and policy.rules.ships_local_files:
             directory = str(_extract_files(files, package))
