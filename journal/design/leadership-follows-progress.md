@@ -30,3 +30,21 @@ of etcd's port looks like a stall of all disks, so the rule waits until the term
 **Cost.** 40 kB/s of probes from each coordinator.
 
 **Not covered.** With one coordinator down, nothing shows which end of the remaining link is faulty.
+
+## Seeded faults of a whole cluster
+
+`tests/cluster/partial_faults.py` ran seeds 0 to 26, and twelve more with the leader's loss and large packets.
+
+| Fault of the leader | Result | Change |
+| --- | --- | --- |
+| Packets over 1,400 bytes from its node port (seed 672) | No save in 31 s. The workers' heartbeats arrived, so it counted all of them as reached. | A node counts only if TCP has not timed out twice in a row on a frame to it. Saves resume after 13 s. |
+| 30% loss (seeds 4, 70, 164) | A handover in two of four runs; otherwise 0.30 and 0.46 of the speed | None |
+| 10% loss (seeds 29, 74, 505) | 0.69, 1.00 and 0.81 of the speed | None |
+
+A rule on the share of retransmitted segments was not built: only the leader sends many, and congestion or tail-loss
+probes would make a healthy one look worse than an idle follower. It needs the counts of the coordinators' own probes.
+
+**Workers cannot cause a handover.** Ten colluders that stop answering the leader alone were over a quarter of any
+fleet below 40 workers. The difference must now exceed `coding.max_colluders`, and a worker's relay does not count.
+The exception is a leader with too few workers for a step. The cost: a leader that loses up to ten workers of a
+small fleet keeps the lease, and the job runs without them.

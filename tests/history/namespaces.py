@@ -80,7 +80,20 @@ def enter_node_namespace(role, credentials_directory, *_):
             _call_libc("setns", namespace.fileno(), CLONE_NEWNET)
 
 
+def replace_drop_rules(conditions):
+    """In the router's namespace, each nftables condition selects packets to drop."""
+    commands = [
+        "add table ip faults",
+        "add chain ip faults drops { type filter hook forward priority 0; }",
+        "flush chain ip faults drops",
+        *(f"add rule ip faults drops {condition} drop" for condition in conditions),
+    ]
+    subprocess.run(["nft", "-f", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+
+
 class PartitionableCluster(LocalCluster):
+    mtu = 65000
+
     def __enter__(self):
         self._hosts, self._rules = {}, []
         with ExitStack() as stack:
@@ -119,11 +132,23 @@ class PartitionableCluster(LocalCluster):
         _run_ip_commands(f"rule del {rule}" for rule in self._rules)
         self._rules = []
 
+    def limit_rate(self, name, megabits):
+        """Limit both directions of the machine's link."""
+        port = f"port{list(self._hosts).index(name)}"
+        prefix = ["nsenter", f"--net={self.directory / NAMESPACE_DIRECTORY / name}"]
+        for command, device in (([], port), (prefix, "eth0")):
+            options = f"dev {device} root tbf rate {megabits}mbit burst 32k latency 200ms"
+            subprocess.run([*command, "tc", "qdisc", "replace", *options.split()], check=True)
+
+    def get_host(self, name):
+        return self._hosts[name]
+
     def _get_host(self, name):
         if name not in self._hosts:
             self._create_machine(name)
         return self._hosts[name]
 
     def _create_machine(self, name):
-        self._hosts[name], namespace_path = create_machine(len(self._hosts), self._network_stack)
+        index = len(self._hosts)
+        self._hosts[name], namespace_path = create_machine(index, self._network_stack, self.mtu)
         (self.directory / NAMESPACE_DIRECTORY / name).symlink_to(namespace_path)

@@ -1,8 +1,6 @@
 """Three replica processes, each in its own network namespace, with a firewall between them."""
 
-import subprocess
-
-from history.namespaces import create_machine, enter_router_namespace
+from history.namespaces import create_machine, enter_router_namespace, replace_drop_rules
 from storage.replica_cluster import ALL, ReplicaCluster
 
 
@@ -27,10 +25,4 @@ class NamespaceCluster(ReplicaCluster):
             "storage_ports": {address.storage_port for address in self.addresses},
             "etcd_ports": {address.etcd_peer_port for address in self.addresses},
         }
-        commands = [
-            "add table ip faults",
-            "add chain ip faults drops { type filter hook forward priority 0; }",
-            "flush chain ip faults drops",
-            *(f"add rule ip faults drops {item.format(**fields)} drop" for item in conditions),
-        ]
-        subprocess.run(["nft", "-f", "-"], input="\n".join(commands) + "\n", text=True, check=True)
+        replace_drop_rules(condition.format(**fields) for condition in conditions)

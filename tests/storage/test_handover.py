@@ -104,7 +104,7 @@ def test_monitor_reports_the_steal_time_of_the_last_window(monkeypatch):
         times.steal += stolen_cpus
         asyncio.run(monitor.add_sample())
         asyncio.run(monitor.add_steal_sample())
-    result = monitor.get_health(8, True, False, None)
+    result = monitor.get_health(health.Workload(8, True), True, False, None)
     assert (result.steal_fraction, result.steal_share) == (0.25, 0.5)
 
 
@@ -224,3 +224,17 @@ def test_busy_timer_counts_overlapping_and_unfinished_waits_once(monkeypatch):
     with timer, timer:
         assert timer.get_busy_seconds() == 2
     assert timer.get_busy_seconds() == 4
+
+
+@pytest.mark.parametrize(
+    ("leader_count", "follower_count", "expected"),
+    [(6, 16, False), (22, 32, False), (21, 32, True), (3, 13, False), (2, 12, True), (0, 4, True)],
+)
+def test_ten_workers_cause_no_handover_while_the_job_can_run(
+    leader_count, follower_count, expected
+):
+    leader, follower = (
+        Health(count, colluder_count=10, required_count=3)
+        for count in (leader_count, follower_count)
+    )
+    assert bool(decide_handover("a", leader, {"b": follower, "c": follower})) is expected

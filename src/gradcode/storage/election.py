@@ -154,7 +154,7 @@ class Election:
         is_running = ledger.has_quorum and now - self.application_ran_at < MAX_APPLICATION_SILENCE_S
         ends = self._term_end_times
         return self._monitor.get_health(
-            workload.reached_count,
+            workload,
             is_eligible=workload.is_prepared and is_running and self._is_eligible(ledger),
             is_in_cooldown=bool(ends) and now - ends[-1] < compute_cooldown(len(ends)),
             link=self._link_monitor.get_health(),

@@ -87,7 +87,11 @@ def is_probe_due(plan: ProbePlan, last: ProbeResult, age_s: float) -> bool:
 
 
 def _reaches_far_fewer(own: Health, other: Health) -> bool:
-    return own.reached_count < MIN_REACHED_FRACTION * other.reached_count
+    """A difference that colluders could cause counts only if own cannot run the job."""
+    is_proven = other.reached_count - own.reached_count > own.colluder_count
+    is_blocked = own.reached_count < own.required_count
+    is_far = own.reached_count < MIN_REACHED_FRACTION * other.reached_count
+    return is_far and (is_proven or is_blocked)
 
 
 def _describe_slowness(own: Health, other: Health, link_rate: float | None = None) -> str | None:

@@ -70,10 +70,12 @@ class BusyTimer:
 
 
 class Workload(NamedTuple):
-    """What the application reports while a job is running."""
+    """What the application reports while a job is running. Health describes the counts."""
 
-    reached_count: int  # Workers and relays.
+    reached_count: int
     is_prepared: bool  # It holds the job's recent state.
+    colluder_count: int = 0
+    required_count: int = 0
 
 
 class Sample(NamedTuple):
@@ -147,14 +149,14 @@ class HealthMonitor:
         return Sample(*map(float.__sub__, self._samples[-1], self._samples[0]))
 
     def get_health(
-        self, reached_count: int, is_eligible: bool, is_in_cooldown: bool, link: LinkHealth | None
+        self, workload: Workload, is_eligible: bool, is_in_cooldown: bool, link: LinkHealth | None
     ) -> Health | None:
         """Return None until the samples cover WINDOW_S."""
         if (window := self._compute_window()) is None:
             return None
         stolen_cpus, busy_cpus = self._steal_window.compute_rates() or (0.0, 0.0)
         return Health(
-            reached_count,
+            workload.reached_count,
             is_eligible,
             is_in_cooldown,
             disk_fraction=window.disk_s / window.wall_s,
@@ -164,4 +166,6 @@ class HealthMonitor:
             steal_fraction=stolen_cpus / self._cpu_count,
             steal_share=stolen_cpus / max(stolen_cpus + busy_cpus, 1e-3),
             link=link,
+            colluder_count=workload.colluder_count,
+            required_count=workload.required_count,
         )

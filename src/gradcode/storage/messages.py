@@ -27,7 +27,7 @@ class LinkHealth(Struct, frozen=True):
 class Health(Struct, frozen=True):
     """How well a coordinator is placed to lead the running job. Fractions are of recent time."""
 
-    reached_count: int  # The workers and relays that it has heard from.
+    reached_count: int  # The workers and separate relays that it has heard from.
     is_eligible: bool = True  # It could continue the job at once.
     is_in_cooldown: bool = False  # It has led recently.
     disk_fraction: float = 0.0  # A write waited for the disk.
@@ -37,6 +37,8 @@ class Health(Struct, frozen=True):
     steal_fraction: float = 0.0  # The hypervisor withheld the host's CPUs.
     steal_share: float = 0.0  # Steal time divided by the sum of steal time and busy time.
     link: LinkHealth | None = None
+    colluder_count: int = 0  # So many nodes may choose which coordinators hear from them.
+    required_count: int = 0  # With fewer nodes, the job waits.
 
 
 class Status(Struct, frozen=True):

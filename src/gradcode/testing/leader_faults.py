@@ -40,6 +40,8 @@ def _delay_on_slow_disk(function: Callable[..., Any]) -> Callable[..., Any]:
     def call_late(*arguments: Any, **options: Any) -> Any:
         if _is_active("slow-disk"):
             time.sleep(SYNC_DELAY_SECONDS)
+        while _is_active("hung-disk"):
+            time.sleep(SYNC_DELAY_SECONDS)
         return function(*arguments, **options)
 
     return call_late
@@ -66,6 +68,10 @@ def _create_marker(fault: str, cluster: LocalCluster, name: str) -> Iterator[Non
         yield
     finally:
         path.unlink()
+
+
+def hang_disk(cluster: LocalCluster, name: str) -> AbstractContextManager[None]:
+    return _create_marker("hung-disk", cluster, name)
 
 
 def _list_host_processes(cluster: LocalCluster, name: str) -> list[psutil.Process]:

@@ -211,6 +211,12 @@ class Connection:
         for limit in (self._quota.frames, self._quota.payload_bytes):
             limit.extend_delay(self._loop.time(), seconds)
 
+    def read_retransmission_count(self) -> int:
+        """Return how often in a row TCP has timed out on the oldest unacknowledged segment."""
+        if self.is_closed:
+            return 0
+        return self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[2]  # See tcp(7).
+
     def close(self, reason: str = "closed locally") -> None:
         """Close at once and drop the queued frames. Await flush first to send them."""
         if self.is_closed:

@@ -33,6 +33,7 @@ from gradcode.pki.credentials import CA_FILE, Credentials, read_cluster_config
 from gradcode.pki.revocation_file import RevocationFile
 from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import (
+    HOSTED_RELAY_SUFFIX,
     PROTOCOL_VERSION,
     FollowerReport,
     Hello,
@@ -61,6 +62,7 @@ MAX_DEFAULT_THREADS = 16
 REPORT_SECONDS = 0.2
 STATUS_TIMEOUT_SECONDS = 2.0
 MAX_SILENT_SECONDS = 2.5  # Of a node that counts as reached.
+MAX_RETRANSMISSION_COUNT = 1  # Likewise. Its heartbeats may arrive while no order reaches it.
 # After a failure of its own, a coordinator lets the others win the next term.
 FAILURE_BACKOFF_SECONDS = 3.0
 
@@ -311,10 +313,13 @@ class Coordinator:
             return None
         reached_count = sum(
             session.silent_seconds <= MAX_SILENT_SECONDS
-            for session in self._sessions.by_name.values()
+            and session.connection.read_retransmission_count() <= MAX_RETRANSMISSION_COUNT
+            for name, session in self._sessions.by_name.items()
             if session.connection.peer.role != "coordinator"
+            and not name.endswith(HOSTED_RELAY_SUFFIX)
         )
-        return Workload(reached_count, self._standby.is_prepared(job))
+        counts = job.spec.config.coding.max_colluders, job.spec.min_group_size
+        return Workload(reached_count, self._standby.is_prepared(job), *counts)
 
     async def _follow_revocations(self) -> None:
         while True:
