@@ -137,6 +137,10 @@ class Process:
         heapq.heapreplace(threads, ends_at)
         self.clock.call_at(ends_at, partial(self.run_event, lambda: callback(function())))
 
+    def post_event(self, handler: Handler) -> None:
+        """A simulated task runs within the event of its callback."""
+        self.run_event(handler)
+
     def draw_task_seconds(self, executor: Executor) -> float:
         schedule = self.simulation.schedule
         if executor == "signature":

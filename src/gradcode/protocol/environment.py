@@ -42,6 +42,9 @@ class Environment(Protocol):
     ) -> None:
         """Evaluate function off the event loop; later, pass its result to callback as an event."""
 
+    def post_event(self, handler: Callable[[], None]) -> None:
+        """From a function that submit runs: make handler an event, ahead of that callback."""
+
     def sign(self, statement: bytes) -> bytes: ...
 
 

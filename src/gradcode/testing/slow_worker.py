@@ -10,6 +10,7 @@ from typing import TypeVar
 from weakref import WeakKeyDictionary
 
 from gradcode.common.hashing import Buffer
+from gradcode.compression.quantized_shard import SliceStream
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
     Assign,
@@ -140,6 +141,11 @@ class SlowWorkerCore(WorkerCore):
         self._enter_phase(step, "cut")
         if not faults.is_silent:
             super()._send_message(step, order)
+
+    def _create_stream(self, step: WorkerStep, shard: int) -> SliceStream | None:
+        """Faults act on a whole shard, so no part may leave before they do."""
+        stream = super()._create_stream(step, shard)
+        return None if stream and self.get_faults(step).faults else stream
 
     def _record_part(self, faults: StepFaults, part: Part) -> None:
         if part.bundle in faults.orders:

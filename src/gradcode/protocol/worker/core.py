@@ -11,8 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradcode.common.hashing import Buffer, compute_short_digest, derive_seed
-from gradcode.common.parallel import ComputationCancelled, cancel_on
+from gradcode.common.parallel import ComputationCancelled, cancel_on, limit_to_one_thread
 from gradcode.common.spans import record_span
+from gradcode.compression.quantized_shard import SliceStream
 from gradcode.protocol.buffers import ByteQuota
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.manifests import assign_round_robin, get_snapshot_piece, list_slices
@@ -25,6 +26,7 @@ from gradcode.protocol.messages import (
     AttestationRequest,
     Blob,
     BlobRequest,
+    Bounds,
     BudgetSpent,
     CancelEncode,
     Encode,
@@ -55,6 +57,8 @@ from gradcode.verification.summary import compute_checksum, summarize_shard
 
 MAX_DETAIL_LENGTH = 2000
 MAX_REPORTED_SLICE_COUNT = 64
+# Below this, the upload is too short to repay the smaller chunks of a streamed quantization.
+MIN_STREAMED_PARAMETER_COUNT = 16_000_000
 MAX_PREFETCHED_COUNT = 6  # Of the batches of the next version.
 # For each relay, outside the bit budget. A relay that has used it up asks the leader.
 SNAPSHOT_BURST_BYTES, SNAPSHOT_BYTES_PER_SECOND = 64 << 20, 2 << 20
@@ -76,6 +80,9 @@ class WorkerStep:
     addresses: dict[str, RelayAddress] = field(default_factory=dict)  # Of other sites' relays.
     sent_bytes: int = 0
     is_budget_spent: bool = False
+    stream: SliceStream | None = None  # Of the shard that is being computed.
+    # By bundle and point: the relays and slices of the parts that left before their shard's end.
+    streamed_parts: dict[tuple[Bounds, int], set[tuple[str, int]]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.version, self.parent_id = self.plan.context.version, self.plan.context.parent_id
@@ -125,9 +132,15 @@ class WorkerCore:
             if routes := message.routes or assign_round_robin(self._newest_directory, slice_count):
                 step.orders.append(replace(message, routes=routes))
         elif isinstance(message, CancelEncode):
-            step.orders = [order for order in step.orders if order.bundle != message.bundle]
+            step.orders = [  # The relays may already rely on a stream that has started.
+                order
+                for order in step.orders
+                if order.bundle != message.bundle
+                or step.streamed_parts.get((order.bundle, order.point))
+            ]
         else:
             step.request, step.attested, step.orders = message, set(), []
+            step.streamed_parts = {}
             self._cancel_parts({message.step_id})  # The sum is fixed.
         self._advance()
 
@@ -166,7 +179,8 @@ class WorkerCore:
     def compute_shard(
         self, step: WorkerStep, weights: FloatArray, shard: int
     ) -> ShardResult | ShardFailure:
-        return self.job.compute_shard(weights, step.version, shard, step.scales, step.weights_cache)
+        arguments = (step.version, shard, step.scales, step.weights_cache, step.stream)
+        return self.job.compute_shard(weights, *arguments)
 
     def encode_slice(
         self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
@@ -276,36 +290,80 @@ class WorkerCore:
                 self.environment.submit("coding", create, partial(self._send_attestation, step))
         self._schedule_computation()
 
-    def _send_message(self, step: WorkerStep, order: Encode) -> None:
+    def _prepare_upload(self, step: WorkerStep, order: Encode) -> list[tuple[str, int]]:
+        """Connect to the relays. Return the relay and the slice of each part, in sending order."""
         if order.addresses:
             step.addresses.update({address.name: address for address in order.addresses})
             self._connect_relays()
-        shards = [step.results[shard].quantized for shard in range(*order.bundle)]
-        slices, started_at = list_slices(step.plan.slice_bounds), self.environment.get_time()
         # Slices leave in waves, one to each relay, so that the first sums are complete early.
         # Workers start a wave at different relays, so that all relays receive at once.
         queues = [[(name, index) for index in indexes] for name, indexes in order.routes.items()]
         offset = derive_seed(self.name) % len(queues)
-        parts = list(filter(None, chain(*zip_longest(*queues[offset:], *queues[:offset]))))
+        return list(filter(None, chain(*zip_longest(*queues[offset:], *queues[:offset]))))
+
+    def _create_part(
+        self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
+    ) -> tuple[Part, Buffer]:
+        payload = self.encode_slice(step, order, segments, shards)
+        bounds = (segments.start, segments.stop)
+        header = Part(order.step_id, order.bundle, order.point, bounds, (), b"")
+        statement = encode_part_statement(header, compute_short_digest(payload))
+        return replace(header, signature=self.environment.sign(statement)), payload
+
+    def _create_stream(self, step: WorkerStep, shard: int) -> SliceStream | None:
+        """If shard completes an ordered message, send each part as soon as it is quantized.
+
+        A part is encoded on the thread that has quantized it, whose cache still holds the values.
+        """
+        slices = list_slices(step.plan.slice_bounds)
+        order = next((o for o in step.orders if shard in range(*o.bundle)), None)
+        if order is None or self.job.layout.parameter_count < MIN_STREAMED_PARAMETER_COUNT:
+            return None
+        others = [step.results.get(n) for n in range(*order.bundle) if n != shard]
+        if not all(others) or sum(map(len, order.routes.values())) < len(slices):
+            return None
+        shards = [result.quantized for result in others if result]
+        parts = self._prepare_upload(step, order)
+        sent_parts = step.streamed_parts.setdefault((order.bundle, order.point), set())
+
+        def send_part(part: tuple[str, int], frame: tuple[Part, Buffer]) -> None:
+            # Once the step has ended, the computation may have read overwritten weights.
+            if self.steps.get(order.step_id) is step and order in step.orders:
+                sent_parts.add(part)
+                self.send_frame(step, part[0], *frame)
+
+        def create_part(quantized: QuantizedShard, position: int) -> None:
+            if (part := parts[position]) not in sent_parts and order in step.orders:
+                with limit_to_one_thread():
+                    frame = self._create_part(step, order, slices[part[1]], [*shards, quantized])
+                self.environment.post_event(partial(send_part, part, frame))
+
+        return SliceStream([slices[index] for _, index in parts], create_part)
+
+    def _send_message(self, step: WorkerStep, order: Encode) -> None:
+        shards = [step.results[shard].quantized for shard in range(*order.bundle)]
+        slices, started_at = list_slices(step.plan.slice_bounds), self.environment.get_time()
+        sent_parts = step.streamed_parts.pop((order.bundle, order.point), set())
+        parts = [part for part in self._prepare_upload(step, order) if part not in sent_parts]
         self.upload_count += len(parts)
         request = step.request
 
         def create_part(segments: range) -> tuple[Part, Buffer] | None:
             if step.request is not request:
                 return None
-            payload = self.encode_slice(step, order, segments, shards)
-            bounds = (segments.start, segments.stop)
-            header = Part(order.step_id, order.bundle, order.point, bounds, (), b"")
-            statement = encode_part_statement(header, compute_short_digest(payload))
-            return replace(header, signature=self.environment.sign(statement)), payload
+            return self._create_part(step, order, segments, shards)
+
+        def record_upload() -> None:
+            if not self.upload_count:
+                record_span("upload", step.version, started_at, self.environment.get_time())
 
         def send_part(destination: str, frame: tuple[Part, Buffer] | None) -> None:
             self.upload_count -= 1
             if frame and order.step_id in self.steps:
                 self.send_frame(step, destination, *frame)
-            if not self.upload_count:
-                record_span("upload", step.version, started_at, self.environment.get_time())
+            record_upload()
 
+        record_upload()
         for name, index in parts:
             create = partial(create_part, slices[index])
             self.environment.submit("coding", create, partial(send_part, name))
@@ -359,6 +417,7 @@ class WorkerCore:
         step, task = tasks[0]
         computation = self._computation = Computation(step.results, task.shard, threading.Event())
         weights, started_at = self.store.weights[step.parent_id], self.environment.get_time()
+        step.stream = self._create_stream(step, task.shard)
 
         def compute() -> ShardResult | ShardFailure | None:
             try:
@@ -369,6 +428,7 @@ class WorkerCore:
 
         def finish(result: ShardResult | ShardFailure | None) -> None:
             self._computation, now = None, self.environment.get_time()
+            step.stream = None
             phase = "audit" if task.is_audit else "compute"
             record_span(phase, step.version, started_at, now, f"shard {task.shard}")
             if isinstance(result, ShardResult):
