@@ -25,6 +25,16 @@ The owner's announcement names the relay. A coordinator has 24 MB of requests ou
 that takes three times the median is requested from the owner; before, a withheld one was noticed only
 0.6 s after the last other one. Both digests moved from the event loop to the optimizer's threads.
 
+## One push for each slice
+
+An owner sent each slice of the update to a relay of every site: 53 MB a step. It now sends a merged slice
+to its root, and only the digest to the root's two children, which makes 22 MB. Its last six slices
+still go directly, since the workers wait for those.
+
+A child that forwarded whatever its root sent would spend its budget on false slices and be penalized
+for them, so it checks the digest. A relay has no timer. It requests a missing slice from the owner when
+the next step's order arrives, which is when the workers start to wait.
+
 ## The last slices of the update
 
 | Option | Verdict |
@@ -40,10 +50,12 @@ Otherwise the relay of the last slice would be penalized in every step.
 ## Estimates
 
 A Monte Carlo model of the real job, with 200 MB/s for each coordinator and 64 MB/s for each flow,
-gives these mean steps. They are not measurements.
+gives these mean steps. They are not measurements, and the model lets both directions share a link.
 
 | Change | With a shard of 0.61 s | With a shard of 0.4 s, packed and streamed messages |
 | --- | --- | --- |
 | None | 3.25 s | 2.50 s |
 | Deferred copies | 2.97 s | 2.07 s |
+| One push for each slice | 3.17 s | 2.38 s |
+| Deferred copies and one push | 2.94 s | 1.92 s |
 | Deferred copies and early fetches | 2.82 s | 1.97 s |

@@ -25,9 +25,11 @@ def test_relays_merge_the_sums_of_both_sites(start_job, tmp_path, monkeypatch, o
     path = tmp_path / "terms.log"
     path.touch()
     monkeypatch.setenv("TERM_LOG_FILE", str(path))
-    job = start_merged_job(start_job, preload_modules=["cluster.preload_term_log"], **options)
+    modules = ["cluster.preload_term_log", "cluster.preload_forwarded_updates"]
+    job = start_merged_job(start_job, preload_modules=modules, **options)
     slice_count = 4 if options else 2  # One for each relay of a site.
     expected = {f"{index} 2" for index in range(slice_count)}
+    expected |= {"handle_offer", "handle_root_slice"}
     job.wait_until(lambda _: expected <= set(path.read_text().splitlines()))
     job.wait_for_more_versions()
     job.finish()

@@ -113,7 +113,7 @@ def test_blob_requests_take_neither_a_relay_beyond_its_budget_nor_its_sums_from_
     frames, relay_name = record_frames(simulation), "worker-1/relay"
     run_until_planned(simulation, 3)
     simulation.run_for_seconds(0.03)
-    digest = next(reversed(simulation.clients[relay_name].blobs._cache._blobs))
+    digest = next(reversed(simulation.clients[relay_name].blobs._pushed._blobs))
     for _ in range(100):
         simulation.clients["worker-0"].send(relay_name, BlobRequest((digest,) * 16))
     finish_simulation(simulation)

@@ -98,7 +98,7 @@ def test_a_relay_that_spoils_its_updates_loses_its_duty_and_blames_no_worker(beh
 def test_the_last_slice_is_fetched_early_and_only_a_withheld_push_is_penalized(
     monkeypatch, is_withheld
 ):
-    monkeypatch.setattr("gradcode.protocol.worker.weights.MIN_EARLY_FETCH_UPDATE_BYTES", 0)
+    monkeypatch.setattr("gradcode.protocol.worker.weights.MIN_LARGE_UPDATE_BYTES", 0)
     monkeypatch.setattr("gradcode.protocol.worker.weights.EARLY_FETCH_FRACTION", 1 / 8)
     monkeypatch.setattr("gradcode.protocol.worker.weights.GRACE_SLACKS", 1000)
     schedule = replace(WITH_RELAYS, segment_count=8, relay_count=8, shard_seconds=1.0)

@@ -25,6 +25,7 @@ from gradcode.protocol.messages import (
     RelayOrder,
     SyncReply,
     Term,
+    UpdateOffer,
     UpdateSlice,
     WorkerOrder,
 )
@@ -196,7 +197,7 @@ class WorkerProcess(ClientProcess):
 
 
 class RelayProcess(ClientProcess):
-    pass_types = (Dismissal, UpdateSlice, CopyRequest, Blob)
+    pass_types = (Dismissal, UpdateSlice, UpdateOffer, CopyRequest, Blob)
 
     def __init__(self, simulation: "Simulation", identity: Identity) -> None:
         super().__init__(simulation, identity)
@@ -220,6 +221,8 @@ class RelayProcess(ClientProcess):
     def handle_peer_frame(self, connection: Connection, message: Message, payload: Buffer) -> None:
         peer = connection.client.identity
         if connection.client is self:
+            if self.core and isinstance(message, UpdateSlice):
+                self.core.forwarded_slices.handle_root_slice(payload)
             return
         if not isinstance(message, RelayInput) or isinstance(message, Term) != (
             peer.role == "relay"
@@ -241,7 +244,11 @@ class RelayProcess(ClientProcess):
                 self.blobs.add_update_slice(payload)
             case CopyRequest() if self.core:
                 self.core.send_copy(name, message)
+            case UpdateOffer() if self.core:
+                self.core.forwarded_slices.handle_offer(name, message)
             case Blob():
+                if self.core:
+                    self.core.forwarded_slices.handle_coordinator_blob(message, payload)
                 self.blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():
                 self.core = self.simulation.create_relay_core(self)

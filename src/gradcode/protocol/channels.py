@@ -30,6 +30,7 @@ from gradcode.protocol.messages import (
     SyncRequest,
     Term,
     Total,
+    UpdateOffer,
     UpdateSlice,
     WorkerOrder,
     WorkerReport,
@@ -53,6 +54,7 @@ CoordinatorOutput = (
     | SpanRequest
     | Blob
     | UpdateSlice
+    | UpdateOffer
     | SyncReply
     | Denylist
     | ReplacedKeys

@@ -7,6 +7,8 @@ from gradcode.protocol.messages import DIGEST_SIZE, RelayAddress, UpdateManifest
 from gradcode.schema.task import FloatArray
 
 SNAPSHOT_PIECE_SIZE = 1 << 20
+# From this size, an update is worth the round trips that save its bytes or spread them over relays.
+MIN_LARGE_UPDATE_BYTES = 16 << 20
 # Coordinators keep this many updates, or as many as fit these bytes.
 MAX_UPDATE_COUNT, MIN_UPDATE_COUNT, RETAINED_UPDATE_BYTES = 32, 8, 512 << 20
 

@@ -176,6 +176,15 @@ class UpdateSlice(Message, frozen=True):
 
     version: int
     sites: tuple[str, ...] = ()
+    children: tuple[str, ...] = ()  # To a root: the relays to which it forwards the slice.
+
+
+class UpdateOffer(Message, frozen=True):
+    """To a child relay: its root forwards the UpdateSlice that has this short digest."""
+
+    version: int
+    sites: tuple[str, ...]
+    digest: str
 
 
 class UpdateManifest(Struct, frozen=True, array_like=True):

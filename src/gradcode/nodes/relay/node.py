@@ -34,6 +34,7 @@ from gradcode.protocol.messages import (
     ReplacedKeys,
     SumOrder,
     Term,
+    UpdateOffer,
     UpdateSlice,
 )
 from gradcode.protocol.relay.blobs import EXPIRY_SECONDS, BlobServer
@@ -82,8 +83,8 @@ class Relay(Network):
             credentials, *self._listen_address, RelayInput, self, CLIENT_LIMITS, self._access
         )
         hello = Hello(PROTOCOL_VERSION, self._advertise_host, listener.port, RELEASE_DIGEST)
-        self._roots = RelayLinks(credentials, hello, lambda *_: None)
-        pass_types = (UpdateSlice, CopyRequest, Blob, ReplacedKeys)
+        self._roots = RelayLinks(credentials, hello, self._handle_root_frame)
+        pass_types = (UpdateSlice, UpdateOffer, CopyRequest, Blob, ReplacedKeys)
         self._coordinators = CoordinatorLinks(
             credentials, hello, self._handle_coordinator_frame, pass_types
         )
@@ -192,6 +193,10 @@ class Relay(Network):
         else:
             self.send_frame(worker, header, data)
 
+    def _handle_root_frame(self, name: str, message: Message, payload: Buffer) -> None:
+        if self._core and isinstance(message, UpdateSlice):
+            self._core.forwarded_slices.handle_root_slice(payload)
+
     def _handle_coordinator_frame(self, name: str, message: Message, payload: Buffer) -> None:
         match message:
             case _ if self._core and isinstance(message, RelayOrder):
@@ -203,7 +208,11 @@ class Relay(Network):
                 self._blobs.add_update_slice(payload)
             case CopyRequest() if self._core:
                 self._core.send_copy(name, message)
+            case UpdateOffer() if self._core:
+                self._core.forwarded_slices.handle_offer(name, message)
             case Blob():
+                if self._core:
+                    self._core.forwarded_slices.handle_coordinator_blob(message, payload)
                 self._blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():
                 self._core = self.create_core(message.spec) if message.spec else None

@@ -15,7 +15,7 @@ from gradcode.common.spans import record_span
 from gradcode.compression.packing import is_packed_vector, unpack_integers
 from gradcode.protocol.buffers import BlobCache, EarlyFrames
 from gradcode.protocol.environment import OwnerEnvironment
-from gradcode.protocol.manifests import count_retained_updates, list_slices
+from gradcode.protocol.manifests import MIN_LARGE_UPDATE_BYTES, count_retained_updates, list_slices
 from gradcode.protocol.messages import (
     KEY_PREFIX_SIZE,
     LEADER,
@@ -31,6 +31,7 @@ from gradcode.protocol.messages import (
     Term,
     TermCheck,
     Total,
+    UpdateOffer,
     UpdateSlice,
     Verified,
     WrongTerms,
@@ -43,6 +44,7 @@ from gradcode.verification.fingerprint import add_fingerprints, compute_fingerpr
 
 EARLY_TERM_BYTES = 16 << 20
 STATUS_SECONDS = 0.25
+DIRECT_PUSH_COUNT = 6  # An owner sends its last slices to every site, which saves them a hop.
 
 
 @dataclass(eq=False)
@@ -97,6 +99,7 @@ class OwnerCore:
         self.steps: dict[bytes, OwnedStep] = {}
         update_size = sum(numerics.chunk_sizes)
         self.updates = BlobCache(count_retained_updates(update_size) * update_size)
+        self._has_large_update = update_size >= MIN_LARGE_UPDATE_BYTES
         self._early_terms: EarlyFrames[Term] = EarlyFrames(EARLY_TERM_BYTES)
         self._early_totals: EarlyFrames[Total | CopyOffer] = EarlyFrames(
             4 * numerics.layout.padded_length
@@ -322,10 +325,7 @@ class OwnerCore:
         if index not in step.unpublished:
             return
         step.unpublished.remove(index)
-        for lane, sites in plan.sites_by_lane.items():
-            if lane in route.sources and sites:
-                header = UpdateSlice(plan.context.version, sites)
-                self._environment.send(route.sources[lane][-1], header, applied.update)
+        self._push_slice(step, index, applied.update, digest)
         self._share_total(step, index, applied.total)
         sums = applied.square_sums.tobytes()
         step.new_reports.append(
@@ -337,6 +337,27 @@ class OwnerCore:
             record_span("optimize", version, step.last_term_at, now)
             self._send_report(step)
             step.copies.send_requests(has_unfinished_slices=False)
+
+    def _push_slice(self, step: OwnedStep, index: int, update: Buffer, digest: bytes) -> None:
+        """Send a slice of the update to its relays, or only to a root that has merged them."""
+        plan, item, version = step.plan, step.slices[index], step.plan.context.version
+        sites = {
+            names[-1]: plan.sites_by_lane.get(lane, ())
+            for lane, names in item.route.sources.items()
+        }
+        relays = [name for names in item.route.sources.values() for name in names]
+        is_merged = len(item.terms) == 1 and len(relays) == len(sites) > 1
+        is_early = self._has_large_update and len(step.unpublished) >= DIRECT_PUSH_COUNT
+        if is_merged and is_early and plan.has_copies:
+            root = item.terms[0][1]
+            children = tuple(name for name in sites if name != root and sites[name])
+            self._environment.send(root, UpdateSlice(version, sites[root], children), update)
+            for name in children:
+                self._environment.send(name, UpdateOffer(version, sites[name], digest.hex()))
+            return
+        for lane, names in item.route.sources.items():
+            if lane_sites := plan.sites_by_lane.get(lane):
+                self._environment.send(names[-1], UpdateSlice(version, lane_sites), update)
 
     def _share_total(self, step: OwnedStep, index: int, total: Buffer) -> None:
         """Name the relay that has a slice's whole total to the peers, or else send them total."""

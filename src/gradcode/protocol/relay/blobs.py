@@ -10,7 +10,7 @@ from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import DIGEST_SIZE, LEADER, Blob, BlobRequest
 from gradcode.protocol.worker.fetcher import WINDOW_SIZE
 
-CACHE_BYTES = 128 << 20
+CACHE_BYTES, PUSHED_CACHE_BYTES = 128 << 20, 16 << 20
 MAX_CACHED_COUNT = 1024  # Otherwise the updates of a small model fill CACHE_BYTES for hours.
 # For each worker. One that has used it up is told to ask elsewhere.
 QUOTA_BURST_BYTES, QUOTA_BYTES_PER_SECOND = 256 << 20, 8 << 20
@@ -42,12 +42,16 @@ class BlobServer:
         self._environment, self._coordinators = environment, coordinators
         self._select_worker, self._send_blob = select_worker, send_blob
         self._cache = BlobCache(CACHE_BYTES, MAX_CACHED_COUNT)
+        self._pushed = BlobCache(PUSHED_CACHE_BYTES, MAX_CACHED_COUNT)
         self._quota = ByteQuota(QUOTA_BURST_BYTES, QUOTA_BYTES_PER_SECOND)
         self._downloads: dict[str, Download] = {}
         self._awaited_counts: Counter[str] = Counter()
 
     def add_update_slice(self, payload: Buffer) -> None:
-        self._finish_download(compute_short_digest(payload).hex(), payload)
+        if (digest := compute_short_digest(payload).hex()) in self._downloads:
+            self._finish_download(digest, payload)
+        else:
+            self._pushed.add_blob(digest, payload)
 
     def handle_request(self, worker: str, request: BlobRequest) -> None:
         now, missing = self._environment.get_time(), {}
@@ -55,7 +59,7 @@ class BlobServer:
             is_joining = bool(request.snapshot_id) or len(digest) == FULL_LENGTH
             if len(digest) not in (SHORT_LENGTH, FULL_LENGTH):
                 return
-            if (data := self._cache.get_blob(digest)) is not None:
+            if (data := self._cache.get_blob(digest) or self._pushed.get_blob(digest)) is not None:
                 self._send_reply(worker, digest, data, is_joining)
             elif self._awaited_counts[worker] < MAX_AWAITED_COUNT and not self._quota.get_delay(
                 worker, now

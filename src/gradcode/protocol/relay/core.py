@@ -35,6 +35,7 @@ from gradcode.protocol.messages import (
     Usage,
 )
 from gradcode.protocol.parts import IntegerArray, ReceivedPart, is_part_well_formed
+from gradcode.protocol.relay.forwarding import ForwardedSlices
 from gradcode.protocol.relay.sums import Adder, Evidence, SliceSum
 from gradcode.schema.job import JobSpec
 from gradcode.transport.frames import get_wire_size
@@ -76,6 +77,7 @@ class RelayCore:
         self._sent_bytes = self._reply_bytes = 0  # Since the last report.
         self._byte_budget: float = inf
         self._pushed_version = 0
+        self.forwarded_slices = ForwardedSlices(self.send_frame, self.push_update)
         # By step_id and slice. A follower may request a term after the step has been verified.
         self._sent_terms: dict[bytes, dict[int, tuple[Term, Buffer]]] = {}
         self._early: EarlyFrames[Part | Term] = EarlyFrames(EARLY_QUOTA_BYTES)
@@ -111,7 +113,7 @@ class RelayCore:
                 lambda queued: isinstance(queued, UpdateSlice) and queued.version < version - 1
             )
         forwarded = UpdateSlice(header.version)
-        for name in self._list_workers(header.sites):
+        for name in (*header.children, *self._list_workers(header.sites)):
             self.send_frame(name, forwarded, payload)
 
     def send_copy(self, coordinator: str, request: CopyRequest) -> None:
@@ -150,6 +152,7 @@ class RelayCore:
             self._sent_bytes = self._reply_bytes = 0
             self.send_frame(LEADER, usage)
             self._early.expire_frames()
+            self.forwarded_slices.handle_plan(order.version)
             recent_terms = list(self._sent_terms.items())[-MAX_UNSAVED_STEPS + 1 :]
             self._sent_terms = dict([*recent_terms, (order.step_id, {})])
         if ended := self.steps.keys() - order.live_steps:

@@ -12,6 +12,7 @@ from gradcode.protocol.environment import Environment
 from gradcode.protocol.health.lateness import Cohort
 from gradcode.protocol.manifests import (
     MAX_UPDATE_COUNT,
+    MIN_LARGE_UPDATE_BYTES,
     count_retained_updates,
     find_update_path,
     get_snapshot_piece,
@@ -30,7 +31,7 @@ MIN_BUFFERED_SLICE_COUNT = 4
 # In units of the plan's slack: the wait for pushes beyond the cohort's deadline, and without one.
 GRACE_SLACKS, STALL_SLACKS, FETCH_SLACKS = 1.5, 10, 3
 # The last slices of a large update are fetched at once, since one relay's pushes take up to 0.5 s.
-EARLY_FETCH_FRACTION, MIN_EARLY_FETCH_UPDATE_BYTES = 1 / 32, 16 << 20
+EARLY_FETCH_FRACTION = 1 / 32
 EARLY_FETCH_RELAY_COUNT = 4  # That share the workers of a site, for each slice.
 MAX_BATCH_BYTES = 1 << 20  # Of one task of the "update" executor.
 MAX_PREFETCH_BYTES = 16 << 20  # Of the updates after the one that is being applied.
@@ -50,7 +51,7 @@ class Build:
     undo_log: UndoLog | None = None
     is_fetching: bool = False
     fetched: dict[str, list[int]] = field(default_factory=dict)  # Unless pushed in time, too.
-    push_deadline: float = -inf  # Of the slices that are fetched early.
+    push_deadline: float = -inf  # Until then, a push excuses the relay of a fetched slice.
 
 
 class WeightStore:
@@ -136,13 +137,14 @@ class WeightStore:
             slack, cohort = self._plans[-1].slack_seconds, build.cohort
             deadline = cohort.deadline + GRACE_SLACKS * slack
             deadline = cohort.started_at + STALL_SLACKS * slack if deadline == inf else deadline
-            if now > deadline:
+            is_large = self._update_size >= MIN_LARGE_UPDATE_BYTES and bool(self._fetcher.relays)
+            if is_large:  # A relay whose root has withheld the slice needs this time to request it.
+                build.push_deadline = deadline + FETCH_SLACKS * slack
+            early_count = EARLY_FETCH_FRACTION * (cohort.finished_count + len(build.missing))
+            if is_large and len(build.missing) <= early_count:
+                self._fetch_missing(build, self._relay_offset)
+            elif now > deadline:
                 self._fetch_missing(build)
-            elif self._update_size >= MIN_EARLY_FETCH_UPDATE_BYTES and self._fetcher.relays:
-                slice_count = cohort.finished_count + len(build.missing)
-                if len(build.missing) <= EARLY_FETCH_FRACTION * slice_count:
-                    build.push_deadline = deadline + FETCH_SLACKS * slack
-                    self._fetch_missing(build, self._relay_offset)
 
     def _add_updates(self, updates: Sequence[UpdateManifest]) -> None:
         self._updates.update({update.weights_id: update for update in updates})
