@@ -1,4 +1,4 @@
-"""Measures the peak resident memory of workers with their hosted relays, on one machine.
+"""Measures the peak resident memory of coordinators, workers and hosted relays, on one machine.
 
 The defaults give each worker the load of the real job: 2.75 shards of 272 samples in a step, 11
 signers of a shard, and 2% stragglers. At 200M parameters the whole cluster needs about 100 GB.
@@ -37,7 +37,7 @@ def main() -> None:
     parser.add_argument("--faults", type=Path, default=DEFAULT_FAULT_FILE)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
-    shard_count = options.workers // WORKERS_PER_SHARD
+    shard_count = max(options.workers // WORKERS_PER_SHARD, 2)
     settings = [
         f"model.parameters={options.parameters}",
         f"training.steps={options.steps + 10}",  # The nodes are measured while the job runs.
@@ -64,7 +64,10 @@ def main() -> None:
             relay_peaks = [
                 read_peak_gigabytes(worker.children(recursive=True)[-1]) for worker in workers
             ]
+            pids = map(cluster.get_pid, filter(cluster.is_running, cluster.names("coordinator")))
+            coordinator_peaks = [read_peak_gigabytes(psutil.Process(pid)) for pid in pids]
             cpu_seconds = sum(sum(worker.cpu_times()[:2]) for worker in workers)
+    print("coordinators, GB:", *(f"{peak:.2f}" for peak in coordinator_peaks))
     print("workers, GB:", *(f"{peak:.2f}" for peak in sorted(worker_peaks)))
     print("relays, GB:", *(f"{peak:.2f}" for peak in sorted(relay_peaks)))
     first, last = records[len(records) // 4], records[-1]

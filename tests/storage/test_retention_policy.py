@@ -170,7 +170,7 @@ def test_resume_needs_space_for_the_snapshots_that_precede_a_deletion(overrides,
 def test_fast_job_with_keep_versions_gets_a_snapshot_for_each_interval(
     monkeypatch, waits_for_snapshot
 ):
-    monkeypatch.setattr("gradcode.nodes.coordinator.standby.encode_checkpoint", lambda *_: [])
+    monkeypatch.setattr("gradcode.nodes.coordinator.standby.stream_checkpoint", lambda *_: [])
     monkeypatch.setattr("gradcode.nodes.coordinator.standby.POLL_SECONDS", 3600)
     record = create_job("job", "storage.snapshot_interval=1", "storage.keep_versions=2")
     standby = Standby(AsyncMock(), lambda: ControlState(replace(record, state="running")))

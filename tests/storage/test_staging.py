@@ -10,13 +10,13 @@ from storage.replica_cluster import ALL, STREAM, create_payload, wait_until
 from gradcode.jobs.reader import apply_entry
 from gradcode.nodes.coordinator import staging
 from gradcode.storage import majority, service, term
-from gradcode.training import chain, step_builder
+from gradcode.training import chain, moments
 from gradcode.training.numerics import Numerics
 
 
 async def test_staged_payload_is_sent_once_and_a_refused_one_is_deleted(cluster, monkeypatch):
     monkeypatch.setattr(staging, "BLOB_SIZE", 10_000)
-    monkeypatch.setattr(step_builder, "TILE_SEGMENT_COUNT", 1)
+    monkeypatch.setattr(moments, "TILE_SEGMENT_COUNT", 1)
     monkeypatch.setattr(term, "STAGING_ENTRY_COUNT", 2)
     numerics = Numerics(create_spec())
     task = QuadraticTask(numerics.spec)

@@ -167,17 +167,19 @@ typedef struct {
 } TensorStep;
 
 typedef struct {
+  /* These start at the first segment, at first_weight and first_value. Each output may be its
+     input, or NULL. If both are NULL, only signal is written. */
   const float *weights;
   float *new_weights;
   const uint32_t *moments;
   uint32_t *new_moments;
   int moment_count; /* Words per value. */
   int has_gate;
-  uint8_t *update; /* If NULL, only signal is written. */
+  uint8_t *update; /* NULL in a replay, whose outputs are read again at once. */
   /* These two start at the weight with index first_weight, and may be NULL. */
   const float *factors; /* Multiply the unrotated total. */
   float *signal;        /* Receives the gradient where the gate is open, and else zero. */
-  long first_weight;
+  long first_weight, first_value;
   const TensorStep *tensor_steps; /* Disjoint and in ascending order. They require has_gate. */
   long tensor_step_count;
 } Optimizer;

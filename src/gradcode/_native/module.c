@@ -259,18 +259,20 @@ BINDING(optimize_segments) {
         &terms, &views[3], &views[11], &views[12], &optimizer.has_gate, &views[4], &views[5],
         &views[6], &views[7], &views[8], &views[9], &views[10], &views[13], &views[14], &views[15]);
   long block_count = 0, size = 0;
-  PARSE_ROTATION(LONG_MAX, views[4].len / 4);
+  PARSE_ROTATION(LONG_MAX, LONG_MAX);
   ALLOCATE_SCRATCH();
   REQUIRE(prepare_terms(&resources, terms, &views[3]));
   REQUIRE(segment_count > 0 && views[11].len == segment_count * (long)sizeof(SegmentStep));
-  REQUIRE(views[6].len == views[4].len && views[7].len == views[5].len);
-  REQUIRE(optimizer.has_gate || views[8].len);
+  REQUIRE(!views[6].len || views[6].len == views[4].len);
+  REQUIRE(!views[7].len || views[7].len == views[5].len);
+  REQUIRE(views[8].len ? views[6].len : views[7].len || (optimizer.has_gate && !views[6].len));
   REQUIRE(check_formats(&views[12], segments, segment_count, 0, views[8].len ?: LONG_MAX));
   const SegmentStep* steps = views[11].buf;
   const UpdateFormat* formats = views[12].buf;
   optimizer.moment_count = optimizer.has_gate || steps[0].is_adam ? 2 : 1;
   optimizer.weights = views[4].buf, optimizer.moments = views[5].buf;
-  optimizer.new_weights = views[6].buf, optimizer.new_moments = views[7].buf;
+  optimizer.new_weights = views[6].len ? views[6].buf : NULL;
+  optimizer.new_moments = views[7].len ? views[7].buf : NULL;
   optimizer.update = views[8].len ? views[8].buf : NULL;
   optimizer.factors = views[13].len ? views[13].buf : NULL;
   optimizer.signal = views[14].len ? views[14].buf : NULL;
@@ -278,11 +280,14 @@ BINDING(optimize_segments) {
   optimizer.tensor_steps = views[15].buf;
   optimizer.tensor_step_count = views[15].len / sizeof(TensorStep);
   long stop = optimizer.first_weight = segments[0].weight_offset;
+  optimizer.first_value = segments[0].offset;
   for (long i = 0; i < segment_count; i++) {
     REQUIRE(segments[i].weight_offset == stop && (optimizer.moment_count == 2 || !steps[i].is_adam));
-    REQUIRE(segments[i].offset + segments[i].length <= views[5].len / 4 / optimizer.moment_count);
+    REQUIRE(segments[i].offset == optimizer.first_value + block_count * BLOCK_LENGTH);
     block_count += segments[i].length / BLOCK_LENGTH, stop += segments[i].weight_count;
   }
+  REQUIRE(views[4].len == 4 * (stop - optimizer.first_weight));
+  REQUIRE(views[5].len >= 4 * optimizer.moment_count * block_count * BLOCK_LENGTH);
   REQUIRE(!views[13].len || views[13].len == 4 * (stop - optimizer.first_weight));
   REQUIRE(!views[14].len || views[14].len == 4 * (stop - optimizer.first_weight));
   REQUIRE(views[9].len == 8 * segment_count &&

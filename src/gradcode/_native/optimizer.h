@@ -148,12 +148,12 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
   for (long i = 0; i < segment->length; i += BLOCK_LENGTH) {
     float changes[BLOCK_LENGTH] ALIGNED, buffers[2][BLOCK_LENGTH] ALIGNED;
     uint32_t words[2 * BLOCK_LENGTH] ALIGNED, gates[BLOCK_LENGTH] ALIGNED;
-    long moment_offset = (segment->offset + i) * moment_count;
+    long moment_offset = (segment->offset + i - optimizer->first_value) * moment_count;
     long offset = segment->weight_offset + MIN(i, count);
     long line_offset = offset - optimizer->first_weight;
     long weight_count = MAX(MIN(BLOCK_LENGTH, count - i), 0);
     const uint32_t *moments = optimizer->moments + moment_offset;
-    const float *weights = pad_block(optimizer->weights + offset, weight_count, buffers[0]);
+    const float *weights = pad_block(optimizer->weights + line_offset, weight_count, buffers[0]);
     prefetch_ahead(moments, moment_count * BLOCK_LENGTH * sizeof(float));
     const float *factors = ones;
     if (optimizer->has_gate) {
@@ -164,7 +164,7 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
         for (long j = 0; j < weight_count; j++)
           optimizer->signal[line_offset + j] =
               get_float(get_bits(gradient[i + j] * factors[j]) & -(gates[j] > GATE_CLOSED));
-      if (!optimizer->update) continue;
+      if (!optimizer->new_weights && !optimizer->new_moments) continue;
       compute_changes(step, deviation, gradient + i, factors, gates, weights, moments, words,
                       changes);
     } else {
@@ -182,11 +182,22 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
                          MIN(tensor->stop - offset, weight_count), deviation, gradient + i, factors,
                          gates, weights, moments, words, changes);
     }
-    uint8_t *block = optimizer->update + format.offset + get_update_size(i, format.bits);
+    long moment_size = moment_count * BLOCK_LENGTH * sizeof *words;
+    if (optimizer->update) {
+      uint8_t *block = optimizer->update + format.offset + get_update_size(i, format.bits);
+      encode_update_block(changes, format.bits, words, block);
+      if (optimizer->new_moments)
+        stream_bytes(optimizer->new_moments + moment_offset, words, moment_size);
+      update_block(block, format, weight_count, weights, optimizer->new_weights + line_offset);
+      continue;
+    }
+    uint8_t block[sizeof(float) + BLOCK_LENGTH * PRECISE_UPDATE_BITS / 8];
     encode_update_block(changes, format.bits, words, block);
-    stream_bytes(optimizer->new_moments + moment_offset, words,
-                 moment_count * BLOCK_LENGTH * sizeof *words);
-    update_block(block, format, weight_count, weights, optimizer->new_weights + offset);
+    memcpy(optimizer->new_moments + moment_offset, words, moment_size);
+    if (!optimizer->new_weights) continue;
+    decode_update_block(block, format, changes);
+    for (long j = 0; j < weight_count; j++)
+      optimizer->new_weights[line_offset + j] = weights[j] - changes[j];
   }
   return square_sum;
 }

@@ -53,10 +53,6 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     summary_bytes_per_parameter: float = 12 / 65536  # Per shard: a fingerprint and an energy.
     framing_overhead: float = 1.003  # TLS records and padding, as a factor.
 
-    # Peak resident memory in multiples of the state: the saved version and three candidates.
-    follower_state_count: float = 4.0
-    leader_state_count: float = 4.0
-
     # Resident bytes that do not depend on the model.
     worker_base_bytes: float = 25e6
     torch_base_bytes: float = 250e6

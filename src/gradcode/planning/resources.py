@@ -20,6 +20,7 @@ from gradcode.protocol.manifests import count_retained_updates
 from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.protocol.worker.versions import VECTOR_COUNT
 from gradcode.schema.job import JobSpec
+from gradcode.training.optimizer import count_resident_vectors
 
 
 class Resources(Struct, frozen=True):
@@ -71,10 +72,14 @@ def estimate_resources(
     base_bytes = costs.coordinator_base_bytes + framework_bytes + retained_bytes
     base_bytes += MAX_UNSAVED_STEPS * payload_bytes
     base_bytes += max(1, work.sum_count / work.owner_count) * sum_bytes
-    follower_bytes = base_bytes + costs.follower_state_count * state_bytes
-    leader_bytes = base_bytes + costs.leader_state_count * state_bytes + part_bytes
     weight_bytes = 4 * parameter_count
-    leader_bytes += weight_bytes  # A snapshot for a joining worker.
+    moment_bytes = int(costs.state_bytes * parameter_count) - weight_bytes
+    weight_count, moment_count = count_resident_vectors(moment_bytes)
+    follower_bytes = base_bytes + weight_count * (state_bytes - moment_bytes)
+    follower_bytes += moment_count * moment_bytes
+    # A validation, a snapshot or a joining worker retains the weights of an older version.
+    follower_bytes += weight_bytes * (weight_count <= MAX_UNSAVED_STEPS)
+    leader_bytes = follower_bytes + weight_bytes * (weight_count > MAX_UNSAVED_STEPS) + part_bytes
     recomputed_bytes = min(work.trusted_count * 2 * parameter_count, MAX_CACHED_BYTES)
     leader_bytes += MAX_UNSAVED_STEPS * recomputed_bytes
     leader_bytes += costs.leader_bytes_per_worker * fleet.worker_count

@@ -1,5 +1,6 @@
 """The chain of checkpoints, and the reference computation of a step in one process."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -18,7 +19,12 @@ from gradcode.training.numerics import (
     QuantizationOverflow,
     TrainingState,
 )
-from gradcode.training.serialization import decode_sections, encode_sections, read_array
+from gradcode.training.serialization import (
+    create_stream,
+    decode_sections,
+    read_array,
+    stream_sections,
+)
 from gradcode.training.step_builder import StepBuilder
 
 MAX_PROBE_COUNT = 16  # A shard without targets does not show the magnitude of the gradient.
@@ -66,9 +72,15 @@ def advance_checkpoint(
 
 
 def encode_checkpoint(numerics: Numerics, checkpoint: Checkpoint) -> list[memoryview]:
+    return list(stream_checkpoint(numerics, checkpoint))
+
+
+def stream_checkpoint(numerics: Numerics, checkpoint: Checkpoint) -> Iterator[memoryview]:
+    """Return a snapshot's buffers. Reading them may take as long as several optimizer steps."""
     ratios = [[] if r is None else [r] for r in (checkpoint.ratios, checkpoint.previous_ratios)]
-    state = numerics.encode_state(checkpoint.state)
-    return encode_sections(b"snapshot", [state, [checkpoint.weights_id.encode()], *ratios])
+    state = numerics.stream_state(checkpoint.state)
+    sections = [create_stream([checkpoint.weights_id.encode()]), *map(create_stream, ratios)]
+    return stream_sections(b"snapshot", [state, *sections]).buffers
 
 
 def decode_checkpoint(numerics: Numerics, data: Buffer) -> Checkpoint:

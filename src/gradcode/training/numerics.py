@@ -19,8 +19,17 @@ from gradcode.compression.scales import MAX_REFINEMENT_COUNT, ScaleRule, ScaleSt
 from gradcode.schema.gradient_metadata import MetadataFormat
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
-from gradcode.training.optimizer import Optimizer, OptimizerStep, Update
-from gradcode.training.serialization import decode_sections, encode_sections, read_array, view_array
+from gradcode.training.moments import Moments
+from gradcode.training.optimizer import Optimizer, OptimizerStep, PackedRange, Update
+from gradcode.training.serialization import (
+    BufferStream,
+    create_stream,
+    decode_sections,
+    encode_sections,
+    read_array,
+    stream_sections,
+    view_array,
+)
 
 __all__ = [
     "NonFiniteGradient",
@@ -45,7 +54,7 @@ class TrainingState:
 
     version: int
     weights: FloatArray
-    moments: NDArray[np.uint32]  # Error feedback and optimizer moments.
+    moments: Moments  # Error feedback and optimizer moments.
     scale_state: ScaleState
     references: tuple[FloatArray, ...]  # One per group in DIANA mode, else empty.
     axis_state: AxisState  # From the totals before that of this version.
@@ -123,7 +132,7 @@ class Numerics(Quantizer):
         return TrainingState(
             0,
             own_weights,
-            moments,
+            Moments.from_words(layout, own_weights, moments),
             scale_state,
             (np.zeros(layout.padded_length, np.float32),) * self._reference_count,
             axis_state,
@@ -255,12 +264,13 @@ class Numerics(Quantizer):
         self,
         state: TrainingState,
         step: OptimizerStep,
+        total: Sequence[PackedRange],
         group_sums: Sequence[NDArray[np.int32]] | None,
         line_mean_squares: NDArray[np.float64],
         gradient_norm: float,
     ) -> TrainingState:
         """Return the state after step, whose ranges are all optimized."""
-        scales, max_norm = step.scales, self.spec.config.training.max_gradient_norm or 0.0
+        scales, max_norm = step.settings.scales, self.spec.config.training.max_gradient_norm or 0.0
         residuals, references = [], []
         if state.references:
             for reference, group_sum in zip(state.references, group_sums or (), strict=True):
@@ -274,7 +284,7 @@ class Numerics(Quantizer):
         return TrainingState(
             state.version + 1,
             step.new_weights,
-            step.new_moments,
+            self.optimizer.create_moments(step, total),
             scale_state,
             tuple(references),
             axis_state,
@@ -346,11 +356,14 @@ class Numerics(Quantizer):
         )
 
     def encode_state(self, state: TrainingState) -> list[memoryview]:
+        return list(self.stream_state(state).buffers)
+
+    def stream_state(self, state: TrainingState) -> BufferStream:
+        """Return the buffers of encode_state. The stream releases each array once it is read."""
         scale_state = state.scale_state
         arrays: list[NDArray] = [
             np.array([state.version], np.int64),
             state.weights,
-            state.moments,
             scale_state.scales,
             scale_state.variances,
             scale_state.previous_variances,
@@ -362,7 +375,9 @@ class Numerics(Quantizer):
             arrays.append(np.concatenate([*state.axis_state, state.line_mean_squares, norms]))
         if indexes := self.optimizer.skippable_indexes:
             arrays.append(np.array([state.skipped_counts.get(i, 0) for i in indexes], np.int64))
-        return encode_sections(b"state", [[array] for array in arrays])
+        sections = [create_stream([array]) for array in arrays]
+        sections.insert(2, BufferStream(state.moments.nbytes, state.moments.iterate_tiles()))
+        return stream_sections(b"state", sections)
 
     def decode_state(self, data: Buffer) -> TrainingState:
         """Invert encode_state. Raise ValueError if data is malformed."""
@@ -383,7 +398,7 @@ class Numerics(Quantizer):
         return TrainingState(
             int(read_array(sections[0], np.int64, 1)[0]),
             weights,
-            moments,
+            Moments.from_words(layout, weights, moments),
             ScaleState(
                 read_array(sections[3], np.float32, layout.segment_count),
                 *(read_array(s, np.float64, layout.segment_count) for s in sections[4:7]),

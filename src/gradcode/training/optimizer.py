@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from math import fsum, sqrt
 from typing import NamedTuple
 
@@ -14,9 +15,11 @@ from gradcode._native.arrays import Workspace, require_vector
 from gradcode._native.pool import ArrayPool
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
+from gradcode.compression.packing import locate_segments
 from gradcode.compression.quantizer import Quantizer
 from gradcode.schema.gradient_metadata import MetadataFormat
 from gradcode.schema.task import FloatArray
+from gradcode.training.moments import Moments, StateRange, WordArray, get_word_range
 from gradcode.training.step_settings import compute_step_settings, compute_tensor_settings
 from gradcode.training.update_format import create_update_formats
 
@@ -27,11 +30,20 @@ Summand = NDArray[np.int32] | Buffer
 MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
 TARGET_CHUNK_SIZE = 896 * 1024
-# Segments per kernel call. Each call needs the GIL once, and room for its largest packed total.
-TILE_SEGMENT_COUNT = 16
-# The packed total of a step fills pages of this size.
-PAGE_SIZE = 16 << 20
+# From this size, versions share one vector of moments, at one or two more passes of the optimizer.
+MIN_SHARED_MOMENT_BYTES = 512 << 20
+MAX_REPLAYED_STEP_COUNT = 5  # A version that is referenced for longer keeps the vector for itself.
+WEIGHT_OFFSET_COLUMN = 2  # Of Layout.table.
 EMPTY = np.empty(0, np.float32)  # An optional buffer that a kernel call omits.
+
+
+def count_resident_vectors(moment_bytes: int) -> tuple[int, int]:
+    """Return how many vectors of weights, and how many of moments, a coordinator needs.
+
+    They are those of the saved version, two candidates, and a snapshot that is being written. A
+    large model allocates the last only when it needs it.
+    """
+    return (3, 1) if moment_bytes >= MIN_SHARED_MOMENT_BYTES else (4, 4)
 
 
 class UndoRecord(NamedTuple):
@@ -40,6 +52,11 @@ class UndoRecord(NamedTuple):
     segments: range
     data: Buffer
     residuals: NDArray[np.uint16]
+
+
+class PackedRange(NamedTuple):
+    segments: range
+    data: memoryview  # The total of these segments in the format of pack_integers.
 
 
 class TermReader:
@@ -60,18 +77,22 @@ class TermReader:
                 raise ValueError(f"term {index} has more than {self.length} integers")
 
 
+class StepSettings(NamedTuple):
+    by_segment: FloatArray
+    by_tensor: NDArray  # They override those of their segments.
+    scales: FloatArray
+
+
 @dataclass(frozen=True, eq=False)
 class OptimizerStep:
     """The inputs of one step, and the arrays that Optimizer.optimize_range fills."""
 
     version: int
-    settings: FloatArray
-    tensor_settings: NDArray  # They override those of their segments.
-    scales: FloatArray
+    settings: StepSettings
     weights: FloatArray
-    moments: NDArray[np.uint32]
+    moments: Moments
     new_weights: FloatArray
-    new_moments: NDArray[np.uint32]
+    new_moments: WordArray  # Empty if the new version shares the vector of moments.
     update: NDArray[np.uint8]
     energies: NDArray[np.float64]  # Of each segment of the total.
     skipped_counts: Mapping[int, int]  # Of the earlier steps, by skippable index.
@@ -108,24 +129,25 @@ class Optimizer:
         self.skippable_indexes = range(len(metadata_format.tensors)) or self._conditional_segments
         self._weight_pool = ArrayPool(layout.parameter_count, np.float32)
         self._workspace = Workspace()
-        self._moment_pool = ArrayPool(self.moment_length, np.uint32)
+        self._shares_moments = 4 * self.moment_length >= MIN_SHARED_MOMENT_BYTES
+        self._moment_pool = ArrayPool(self.moment_length, np.uint32, 2 * (not self._shares_moments))
         self._update_pool = ArrayPool(self._update_size, np.uint8)
-        max_packed_size = self.get_max_packed_size(range(layout.segment_count))
-        self.page_pool = ArrayPool(
-            min(PAGE_SIZE, max_packed_size), np.uint8, 16 + max_packed_size // PAGE_SIZE // 2
-        )
 
     def allocate_state(self) -> tuple[FloatArray, NDArray[np.uint32]]:
         """Return uninitialized weights and moments."""
         return self._weight_pool.allocate_array(), self._moment_pool.allocate_array()
 
-    def reserve_states(self, count: int) -> None:
-        self._weight_pool.reserve_arrays(count)
-        self._moment_pool.reserve_arrays(count)
+    def reserve_states(self) -> None:
+        """Make the states of a leader resident: a virtual machine may need 5 s for a gigabyte."""
+        weight_count, moment_count = count_resident_vectors(4 * self.moment_length)
+        self._weight_pool.reserve_arrays(weight_count)
+        self._moment_pool.reserve_arrays(moment_count)
 
-    def get_max_packed_size(self, segments: range) -> int:
+    def get_packing_buffer(self, segments: range) -> memoryview:
+        """Return room for any packed total of segments. This thread's next call reuses it."""
         length = self._layout.offsets[segments.stop] - self._layout.offsets[segments.start]
-        return int(length) // kernels.BLOCK_LENGTH * kernels.MAX_PACKED_BLOCK_SIZE
+        size = int(length) // kernels.BLOCK_LENGTH * kernels.MAX_PACKED_BLOCK_SIZE
+        return self._workspace.get_array("packed_total", (size,), np.uint8).data
 
     def split_update(self, update: NDArray[np.uint8]) -> Update:
         return [update.data[part] for part in self._chunk_slices]
@@ -154,20 +176,23 @@ class Optimizer:
     def start_step(
         self,
         weights: FloatArray,
-        moments: NDArray[np.uint32],
+        moments: Moments,
         version: int,
         scales: FloatArray,
         skipped_counts: Mapping[int, int],
         metadata: bytes,
     ) -> OptimizerStep:
         """Allocate the results of the step that produces version."""
+        is_shared = (
+            self._shares_moments and moments.count_replayed_steps() < MAX_REPLAYED_STEP_COUNT
+        )
         return OptimizerStep(
             version,
-            *self._compute_settings(version, skipped_counts, metadata),
-            scales,
+            StepSettings(*self._compute_settings(version, skipped_counts, metadata), scales),
             weights,
             moments,
-            *self.allocate_state(),
+            self._weight_pool.allocate_array(),
+            np.empty(0, np.uint32) if is_shared else self._moment_pool.allocate_array(),
             self._update_pool.allocate_array(),
             np.empty(self._layout.segment_count),
             skipped_counts,
@@ -207,7 +232,7 @@ class Optimizer:
         norm = sqrt(fsum(map(fsum, parts)))
         norm *= abs(self._metadata_format.compute_gradient_factor(step.metadata))
         factor = min((spec.config.training.max_gradient_norm or np.inf) / (norm + 1e-6), 1)
-        step.settings[:], step.tensor_settings[:] = self._compute_settings(
+        step.settings.by_segment[:], step.settings.by_tensor[:] = self._compute_settings(
             step.version, step.skipped_counts, step.metadata, factor
         )
         return norm
@@ -225,41 +250,110 @@ class Optimizer:
 
         signal receives the gradient where the noise gate is open. It and packed_total may be empty.
         """
-        rows = slice(segments.start, segments.stop)
+        layout, weights = self._layout, self._layout.get_weight_slice(segments)
+        source = StateRange(step.weights[weights], step.moments.read_range(segments))
+        new_moments = get_word_range(layout, step.new_moments, segments)
+        destination, update = StateRange(step.new_weights[weights], new_moments), step.update
+        if not is_applied:
+            destination, update = StateRange(EMPTY, new_moments[:0]), update[:0]
+        energies = step.energies[segments.start : segments.stop]
+        outputs = (update, energies, packed_total, signal)
+        return self._run_kernel(step.settings, segments, reader, source, destination, *outputs)
+
+    def create_moments(self, step: OptimizerStep, total: Sequence[PackedRange]) -> Moments:
+        """Return the moments after step, whose ranges are all optimized. total is in order."""
+        if len(step.new_moments):
+            return Moments.from_words(self._layout, step.new_weights, step.new_moments)
+        replay = partial(self._replay_range, step.settings, total)
+        return step.moments.create_child(step.new_weights, replay)
+
+    def _replay_range(
+        self,
+        settings: StepSettings,
+        total: Sequence[PackedRange],
+        segments: range,
+        source: StateRange,
+        destination: StateRange,
+    ) -> None:
+        layout = self._layout
+        index = bisect_right(total, segments.start, key=lambda part: part.segments.stop)
+        for part, data in total[index:]:
+            run = range(max(part.start, segments.start), min(part.stop, segments.stop))
+            if not run:
+                break
+            if run != part:
+                offsets = locate_segments(data, layout, part)
+                data = data[offsets[run.start - part.start] : offsets[run.stop - part.start]]
+            reader = TermReader([data], layout.get_length(run))
+            states = [self._select_range(state, segments, run) for state in (source, destination)]
+            outputs = (np.empty(0, np.uint8), np.empty(len(run)), EMPTY.data, EMPTY)
+            self._run_kernel(settings, run, reader, states[0], states[1], *outputs)
+
+    def _select_range(self, state: StateRange, segments: range, part: range) -> StateRange:
+        """Return part of state, which holds segments."""
+        layout, bounds = self._layout, [part.start, part.stop]
+        weights = layout.weight_offsets[bounds] - layout.weight_offsets[segments.start]
+        values = layout.offsets[bounds] - layout.offsets[segments.start]
+        words = values * (self.moment_length // layout.padded_length)
+        return StateRange(state.weights[slice(*weights)], state.moments[slice(*words)])
+
+    def _run_kernel(
+        self,
+        settings: StepSettings,
+        segments: range,
+        reader: TermReader,
+        source: StateRange,
+        destination: StateRange,
+        update: NDArray[np.uint8],
+        energies: NDArray[np.float64],
+        packed_total: memoryview,
+        signal: FloatArray,
+    ) -> int:
+        rows, originals = slice(segments.start, segments.stop), {}
+        for segment in filter(segments.__contains__, self._conditional_segments):
+            original = self._select_range(source, segments, range(segment, segment + 1))
+            if np.may_share_memory(source.moments, destination.moments):
+                original = StateRange(original.weights.copy(), original.moments.copy())
+            originals[segment] = original
         size = kernels.optimize_segments(
             self._layout.table[rows],
             self._quantizer.signs,
-            step.scales[rows],
+            settings.scales[rows],
             reader.buffers,
             reader.cursors,
-            step.settings[rows],
+            settings.by_segment[rows],
             self._formats[rows],
             self._has_gate,
-            step.weights,
-            step.moments,
-            step.new_weights,
-            step.new_moments,
-            step.update if is_applied else EMPTY,
-            step.energies[rows],
+            *source,
+            *destination,
+            update,
+            energies,
             packed_total,
-            self._quantizer.axes.expand_factors(step.scales, segments),
+            self._quantizer.axes.expand_factors(settings.scales, segments),
             signal,
-            step.tensor_settings,
+            settings.by_tensor,
         )
         if size < 0:
             raise ValueError(f"a term is not a packed vector of {reader.length} integers")
-        for segment in filter(segments.__contains__, self._conditional_segments):
-            if is_applied and step.energies[segment] == 0:
-                self._skip_segment(step, segment)
+        for segment, original in originals.items():
+            if energies[segment - segments.start] == 0:
+                output = self._select_range(destination, segments, range(segment, segment + 1))
+                self._skip_segment(segment, original, output, update)
         return size
 
-    def _skip_segment(self, step: OptimizerStep, segment: int) -> None:
+    def _skip_segment(
+        self, segment: int, source: StateRange, destination: StateRange, update: NDArray[np.uint8]
+    ) -> None:
         """Keep the weights and the moments, as PyTorch does for a parameter whose grad is None."""
-        start, stop = 2 * self._layout.offsets[segment : segment + 2]
-        step.new_moments[start:stop] = step.moments[start:stop]
-        update = step.update[self._update_offsets[segment] : self._update_offsets[segment + 1]]
-        update.fill(0)
-        self.apply_slice(range(segment, segment + 1), update.data, step.weights, step.new_weights)
+        start, stop = self._update_offsets[segment : segment + 2]
+        update[start:stop] = 0
+        if len(destination.moments):
+            destination.moments[:] = source.moments
+        if len(destination.weights):  # As on a worker, where a weight of -0 may become +0.
+            table = self._layout.table[segment : segment + 1].copy()
+            table[0, WEIGHT_OFFSET_COLUMN] = 0
+            formats, zeros = self._formats[segment : segment + 1], bytes(stop - start)
+            kernels.update_segments(table, formats, zeros, source.weights, destination.weights)
 
     def limit_weight_buffers(self, count: int) -> None:
         """Free each weight vector beyond count as soon as it is unused."""

@@ -1,7 +1,9 @@
 """The container of stored payloads, states and checkpoints: a header and sized sections."""
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -12,6 +14,13 @@ from gradcode.common.hashing import Buffer
 FORMAT_VERSION = 1
 # Kind, format version and section count. The 64-bit size of each section follows.
 HEADER = struct.Struct("<8sII")
+
+
+class BufferStream(NamedTuple):
+    """Bytes that are produced while they are read, once."""
+
+    size: int
+    buffers: Iterator[memoryview]
 
 
 def _view_bytes(part: Buffer | NDArray) -> memoryview:
@@ -29,9 +38,25 @@ def encode_sections(
 ) -> list[memoryview]:
     """Return buffers to be written back to back. Each section is a list of parts."""
     views = [[_view_bytes(part) for part in section] for section in sections]
-    sizes = [sum(map(len, section)) for section in views]
+    header = _encode_header(kind, [sum(map(len, section)) for section in views])
+    return [header, *(part for section in views for part in section)]
+
+
+def create_stream(parts: Sequence[Buffer | NDArray]) -> BufferStream:
+    views = [_view_bytes(part) for part in parts]
+    return BufferStream(sum(map(len, views)), iter(views))
+
+
+def stream_sections(kind: bytes, sections: Sequence[BufferStream]) -> BufferStream:
+    """Like encode_sections."""
+    sizes = [section.size for section in sections]
+    header, buffers = _encode_header(kind, sizes), [section.buffers for section in sections]
+    return BufferStream(len(header) + sum(sizes), chain([header], *buffers))
+
+
+def _encode_header(kind: bytes, sizes: Sequence[int]) -> memoryview:
     header = HEADER.pack(kind, FORMAT_VERSION, len(sizes)) + struct.pack(f"<{len(sizes)}Q", *sizes)
-    return [memoryview(header), *(part for section in views for part in section)]
+    return memoryview(header)
 
 
 def decode_sections(kind: bytes, data: Buffer, section_count: int) -> list[memoryview]:

@@ -1,7 +1,7 @@
 """Builds the next version from the sum of a step, one range of segments at a time."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from math import sqrt
 from typing import NamedTuple
@@ -20,20 +20,16 @@ from gradcode.common.parallel import raise_if_cancelled, run_in_ranges
 from gradcode.compression.axes import add_rows
 from gradcode.compression.packing import locate_segments
 from gradcode.schema.task import FloatArray
+from gradcode.training.moments import TILE_SEGMENT_COUNT, split_tiles
 from gradcode.training.numerics import Numerics, TrainingState
-from gradcode.training.optimizer import EMPTY, TILE_SEGMENT_COUNT, Summand, TermReader, Update
+from gradcode.training.optimizer import EMPTY, PackedRange, Summand, TermReader, Update
 
 MIN_TILES_PER_THREAD = 8  # Fewer take less time to fingerprint than handing them to another thread.
 COARSE_NOISE_THRESHOLD = 7.5  # In standard deviations, like that which first opens a gate.
 
 
-class PackedRange(NamedTuple):
-    segments: range
-    data: memoryview  # The total of these segments in the format of pack_integers.
-
-
 class AppliedRange(NamedTuple):
-    total: Buffer  # Packed.
+    total_parts: list[Buffer]  # Their concatenation is the packed total.
     update: memoryview
     chunk_digests: tuple[str, ...]
     square_sums: NDArray[np.float64]  # Of each segment of the total.
@@ -110,12 +106,12 @@ class StepBuilder:
     ) -> None:
         self._numerics, self._optimizer = numerics, numerics.optimizer
         self._parent, self._parent_id = parent_state, parent_id
-        self._metadata = metadata
+        self._metadata, self._scales = metadata, numerics.check_scales(scales)
         self._step = self._optimizer.start_step(
             parent_state.weights,
             parent_state.moments,
             parent_state.version + 1,
-            numerics.check_scales(scales),
+            self._scales,
             parent_state.skipped_counts,
             metadata,
         )
@@ -128,7 +124,6 @@ class StepBuilder:
         self._is_applied = np.zeros(numerics.layout.segment_count, bool)
         self._line_mean_squares = np.zeros(numerics.axes.line_count)
         self._packed_total: list[PackedRange] = []
-        self._free_space: list[memoryview] = []  # The unused ends of pages of the packed total.
 
     def apply_range(
         self, segments: range, terms: Sequence[Summand]
@@ -146,9 +141,11 @@ class StepBuilder:
     def read_range(self, segments: range) -> AppliedRange:
         """Return the results for whole chunks that one call of apply_range was given."""
         with self._lock:
-            parts = [part.data for part in self._packed_total if part.segments.start in segments]
+            parts: list[Buffer] = [
+                part.data for part in self._packed_total if part.segments.start in segments
+            ]
         return AppliedRange(
-            parts[0] if len(parts) == 1 else b"".join(parts),
+            parts,
             self._optimizer.get_update_slice(self._step.update, segments),
             tuple(self._chunk_digests[i] for i, _ in self._optimizer.find_chunks(segments)),
             self._step.energies[segments.start : segments.stop],
@@ -160,7 +157,7 @@ class StepBuilder:
             raise ValueError(f"cannot apply {len(terms)} terms to segments {segments}")
         reader = TermReader(terms, self._numerics.layout.get_length(segments))
         mean_squares = np.zeros_like(self._line_mean_squares)
-        parts = [self._apply_tile(tile, reader, mean_squares) for tile in _split_tiles(segments)]
+        parts = [self._apply_tile(tile, reader, mean_squares) for tile in split_tiles(segments)]
         reader.check_end()
         with self._lock:
             if self._is_applied[segments.start : segments.stop].any():
@@ -219,19 +216,19 @@ class StepBuilder:
         """Return the candidate once every call of apply_range has returned."""
         if not all(self._chunk_digests):
             raise RuntimeError(f"segment {self._is_applied.argmin()} has not been applied")
+        total = sorted(self._packed_total, key=lambda part: part.segments.start)
+        results = (total, group_sums, self._line_mean_squares, self._gradient_norm)
         return Candidate(
             self._numerics,
-            self._numerics.advance_state(
-                self._parent, self._step, group_sums, self._line_mean_squares, self._gradient_norm
-            ),
+            self._numerics.advance_state(self._parent, self._step, *results),
             compute_weights_id(self._parent_id, self._chunk_digests),
             self._parent_id,
             tuple(self._chunk_digests),
             self._chunks,
             self._step.energies,
-            sorted(self._packed_total, key=lambda part: part.segments.start),
+            total,
             list(group_sums) if group_sums else None,
-            self._step.scales,
+            self._scales,
             self._metadata,
         )
 
@@ -239,11 +236,7 @@ class StepBuilder:
         self, segments: range, reader: TermReader, mean_squares: NDArray[np.float64]
     ) -> PackedRange:
         raise_if_cancelled()
-        required_size = self._optimizer.get_max_packed_size(segments)
-        with self._lock:
-            space = self._free_space.pop() if self._free_space else None
-        if space is None or len(space) < required_size:
-            space = self._optimizer.page_pool.allocate_array().data
+        space = self._optimizer.get_packing_buffer(segments)
         numerics, is_deferred = self._numerics, self._numerics.needs_whole_total
         signal, weights = EMPTY, numerics.layout.get_weight_slice(segments)
         if is_deferred or len(mean_squares):
@@ -261,16 +254,14 @@ class StepBuilder:
             self._remove_coarse_noise(segments, signal)
             np.maximum(
                 mean_squares,
-                numerics.axes.measure_lines(signal, self._step.scales, segments),
+                numerics.axes.measure_lines(signal, self._scales, segments),
                 out=mean_squares,
             )
-        with self._lock:
-            self._free_space.append(space[size:])
-        return PackedRange(segments, space[:size])
+        return PackedRange(segments, np.array(space[:size]).data)
 
     def _remove_coarse_noise(self, segments: range, signal: FloatArray) -> None:
         """Zero the noise that open gates have passed at a coarse scale. It would raise levels."""
-        numerics, scales = self._numerics, self._step.scales
+        numerics, scales = self._numerics, self._scales
         first_weight = numerics.layout.get_weight_slice(segments).start
         threshold = COARSE_NOISE_THRESHOLD * sqrt(numerics.spec.shard_count / 12)
         for index in filter(self._is_coarse.__getitem__, segments):
@@ -278,8 +269,3 @@ class StepBuilder:
             factors = numerics.axes.expand_factors(scales, range(index, index + 1))
             values = signal[start:stop]
             values[np.abs(values / factors) < np.float32(threshold) * scales[index]] = 0
-
-
-def _split_tiles(segments: range) -> Iterator[range]:
-    for start in range(0, len(segments), TILE_SEGMENT_COUNT):
-        yield segments[start : start + TILE_SEGMENT_COUNT]

@@ -11,7 +11,7 @@ import math
 import threading
 import time
 import traceback
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -39,7 +39,7 @@ from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.chain import (
     Checkpoint,
     create_checkpoint,
-    encode_checkpoint,
+    stream_checkpoint,
 )
 
 logger = logging.getLogger(__name__)
@@ -49,9 +49,6 @@ MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snap
 MIN_VALIDATION_INTERVAL_SECONDS = 5.0
 VALIDATION_DUTY_CYCLE = 0.1
 MAX_STANDBY_LAG_SECONDS = 5.0
-# A follower reserves a leader's states: a virtual machine may need 5 s for each new gigabyte.
-# They are the saved one, two candidates, and one that a snapshot still occupies.
-STATE_COUNT = 4
 ADOPTION_TIMEOUT_SECONDS, ADOPTION_POLL_SECONDS = 2.0, 0.01
 
 
@@ -107,13 +104,7 @@ def release_idle_memory(job: LoadedJob) -> None:
     """Return the buffers of a load, a restore or a term as leader, which no step reuses."""
     gc.collect()
     trim_heap()
-    job.resources.numerics.optimizer.reserve_states(STATE_COUNT)
-
-
-def _iterate_once(buffers: list[memoryview]) -> Iterator[memoryview]:
-    """Yield buffers, and drop the list's reference to each."""
-    while buffers:
-        yield buffers.pop(0)
+    job.resources.numerics.optimizer.reserve_states()
 
 
 class Standby:
@@ -293,11 +284,11 @@ class Standby:
         is_due = version // interval > job.snapshot_version // interval
         if version > job.snapshot_version and (is_due or record.state != "running"):
             # The state is freed as soon as it is in the page cache, long before it is on the disk.
-            buffers = encode_checkpoint(job.resources.numerics, job.checkpoint)
+            buffers = stream_checkpoint(job.resources.numerics, job.checkpoint)
             await self._replica.write_snapshot(
                 job_id,
                 version,
-                _iterate_once(buffers),
+                buffers,
                 keeps_older=storage.keep_versions is not None,
             )
             job.snapshot_version = version

@@ -53,13 +53,18 @@ class OwnedSlice:
 
     route: SliceRoute
     terms: list[tuple[Term, str, Buffer]] = field(default_factory=list)  # Of disjoint lanes.
-    total: Buffer | None = None  # Packed: from its owner, or from this coordinator's builder.
+    # The parts of the packed total: from its owner, or from this coordinator's builder.
+    total: list[Buffer] | None = None
 
-    def list_inputs(self) -> list[Buffer] | None:
-        if self.total is not None:
-            return [self.total]
-        is_complete = sum(len(term.lanes) for term, _, _ in self.terms) == len(self.route.sources)
-        return [payload for _, _, payload in self.terms] if is_complete else None
+    @property
+    def has_inputs(self) -> bool:
+        lane_count = sum(len(term.lanes) for term, _, _ in self.terms)
+        return self.total is not None or lane_count == len(self.route.sources)
+
+    def list_inputs(self) -> list[Buffer]:
+        if self.total is None:
+            return [payload for _, _, payload in self.terms]
+        return self.total if len(self.total) == 1 else [b"".join(self.total)]
 
 
 @dataclass(eq=False)
@@ -83,7 +88,7 @@ class OwnedStep:
 
     def list_held_slices(self) -> set[int]:
         """Return the slices for which nothing more has to arrive."""
-        return {index for index, item in self.slices.items() if item.list_inputs() is not None}
+        return {index for index, item in self.slices.items() if item.has_inputs}
 
 
 class OwnerCore:
@@ -105,6 +110,7 @@ class OwnerCore:
             4 * numerics.layout.padded_length
         )
         self._copy_durations = create_duration_median()
+        self._is_freeing = False
         self._status = (-1, 0.0)  # The last version that was reported, and when.
 
     def handle_order(self, order: OwnerOrder) -> None:
@@ -175,13 +181,14 @@ class OwnerCore:
                 step.copies.add_offer(item.route.owner, header)
                 step.copies.send_requests(bool(step.unpublished))
         elif item.route.owner == self._name:  # The peer requests the total.
-            if inputs := item.list_inputs():
-                self._environment.send(source, header, inputs[0])
+            if item.total is not None:
+                self._environment.send(source, header, *item.list_inputs())
         elif len(payload):
             self._accept_total(step, header.slice_index, payload)
 
     def handle_tick(self) -> None:
         self.keep_saved_parents()
+        self._free_obsolete_steps()
         for step in self.steps.values():
             self._send_report(step)
             step.copies.send_requests(bool(step.unpublished))
@@ -207,6 +214,16 @@ class OwnerCore:
             if is_current and step.plan.context.version == version:
                 return step
         return None
+
+    def _free_obsolete_steps(self) -> None:
+        """Shared moments would otherwise retain an old version's weights until the next step."""
+        moments = self._get_saved().state.moments
+        if not self._is_freeing and moments.has_obsolete_steps():
+            self._is_freeing = True
+            self._environment.submit("check", moments.apply_obsolete_steps, self._finish_freeing)
+
+    def _finish_freeing(self, _: None) -> None:
+        self._is_freeing = False
 
     def _is_expected(self, route: SliceRoute, source: str, header: Term) -> bool:
         return (
@@ -237,7 +254,7 @@ class OwnerCore:
     def _accept_total(self, step: OwnedStep, index: int, total: Buffer) -> None:
         step.copies.remove_slice(index)
         if step.slices[index].total is None:
-            step.slices[index].total = total
+            step.slices[index].total = [total]
             self._start_slice(step, index)
 
     def _set_routes(self, step: OwnedStep, order: RouteOrder) -> None:
@@ -272,7 +289,7 @@ class OwnerCore:
 
     def _start_slice(self, step: OwnedStep, index: int) -> None:
         item, context = step.slices[index], step.plan.context
-        if index in step.started or (inputs := item.list_inputs()) is None:
+        if index in step.started or not item.has_inputs:
             return
         if step.builder is None:
             if step.metadata is None or (parent := self._find_parent(step)) is None:
@@ -281,7 +298,7 @@ class OwnerCore:
             step.builder = StepBuilder(
                 self._numerics, parent, context.parent_id, scales, step.metadata
             )
-        builder, segments = step.builder, step.segments[index]
+        builder, segments, inputs = step.builder, step.segments[index], item.list_inputs()
         step.started.add(index)
 
         def apply_slice() -> tuple[AppliedRange, bytes] | None:
@@ -320,13 +337,14 @@ class OwnerCore:
     ) -> None:
         item, plan = step.slices[index], step.plan
         self.updates.add_blob(digest.hex(), applied.update)
-        item.total = applied.total  # This frees a received buffer.
+        item.total = applied.total_parts  # This frees a received buffer.
         route = item.route
         if index not in step.unpublished:
             return
         step.unpublished.remove(index)
         self._push_slice(step, index, applied.update, digest)
-        self._share_total(step, index, applied.total)
+        if plan.peers:
+            self._share_total(step, index)
         sums = applied.square_sums.tobytes()
         step.new_reports.append(
             SliceReport(index, route.epoch, digest, applied.chunk_digests, sums)
@@ -359,11 +377,12 @@ class OwnerCore:
             if lane_sites := plan.sites_by_lane.get(lane):
                 self._environment.send(names[-1], UpdateSlice(version, lane_sites), update)
 
-    def _share_total(self, step: OwnedStep, index: int, total: Buffer) -> None:
-        """Name the relay that has a slice's whole total to the peers, or else send them total."""
+    def _share_total(self, step: OwnedStep, index: int) -> None:
+        """Name the relay that has a slice's whole total to the peers, or else send it to them."""
         plan, route = step.plan, step.slices[index].route
         terms = step.slices[index].terms
         if len(terms) != 1 or terms[0][1] == LEADER or not plan.has_copies:
+            (total,) = step.slices[index].list_inputs()
             for peer in plan.peers:
                 self._environment.send(peer, Total(plan.step_id, index, route.epoch), total)
             return

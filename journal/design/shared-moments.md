@@ -1,0 +1,46 @@
+# Versions share one vector of moments
+
+## Problem
+
+A coordinator held four states of 12 bytes a parameter: the saved one, two candidates, and one for a
+third candidate or a snapshot. That is 9.6 GB of its 10 to 11 GB at 200M parameters, and 48 GB at 1B.
+Two thirds of it are moments, which only the next step's optimizer and snapshots read.
+
+## Options
+
+| Option | States at 200M | Verdict |
+| --- | --- | --- |
+| Candidates only for a coordinator's own slices | 4.0 GB, and 0.8 GB for each vector of weights that the leader needs | After a failover or a follower's probation the leader owns every slice, so the worst case stays at 9.6 GB. The model digest and a recomputation need whole weights. |
+| Optimize a step only once its parent is saved | 4.8 GB | Puts the audits and the save on the critical path. |
+| Update the newest moments in place, and undo | 4.0 GB | Rounding loses the old moments, so the undo log is as large as they are. |
+| Keep the oldest moments, and replay the later steps | 4.0 GB, or 4.8 GB with a fourth vector of weights | Chosen. It does not depend on who owns what. |
+
+A step's packed total is kept anyway until its version is saved, and it determines the step. So a
+candidate's moments are its parent's and that total. To optimize 16 segments, a thread first advances the
+shared vector in place to the oldest version that is still referenced, and then replays the later steps
+into 8 MB of scratch memory. No digest and no stored format changes.
+
+The first plan had calls to commit a version and to pin one for a snapshot. A forgotten pin would have
+given a wrong answer. The vector instead follows weak references to the versions, so a state stays
+immutable for whoever holds it, and a stray reference costs only time and memory. After five replayed
+steps a version gets a vector of its own.
+
+Weight decay makes the moments depend on the weights. A replay therefore rebuilds them too, from those of
+the vector's version. Keeping each step's weights would have cost 0.8 GB for every step that a snapshot
+takes.
+
+The owner also kept a second, joined copy of every total, and the first lay in pages that were a quarter
+empty. Each tile of a total is now one allocation of its exact size.
+
+## Measurements
+
+On a loaded 32-core virtual machine with AVX-512.
+
+| | Own vectors | Shared vector |
+| --- | --- | --- |
+| One thread's optimizer pass with a saved parent, ns a parameter | 2.4 | 4.8 |
+| Peak of the three coordinators at 70M parameters, 16 steps with two snapshots | 3.4 GB for the states alone, by calculation | 2.38, 2.25 and 2.24 GB |
+
+An unsaved parent costs a third pass. At 200M that makes 1.0 to 1.4 core-seconds a step in place of 0.5,
+on eight cores, and delays an owner's slice by 3 to 6 ms. Models below 67M parameters keep their own
+vectors, since on one machine that CPU time would be the workers'.
