@@ -128,6 +128,7 @@ async def test_export_whose_factory_blocks_ends_when_its_client_disconnects(monk
     monkeypatch.setattr(api, "read_best_weights", AsyncMock(return_value=None))
     coordinator = AsyncMock()
     coordinator.replica.read_snapshot.return_value = None
+    coordinator.standby.find_weights.return_value = None
     with pytest.raises(GradcodeError, match="the restore was cancelled"):
         await api.OperatorApi(coordinator)._get_weights(request)
     assert await asyncio.to_thread(has_ended.wait, 60)

@@ -48,3 +48,20 @@ def test_leader_writes_snapshots_after_a_resume_has_failed_to_load(stored_run):
     asyncio.run(fail_resume_and_save())
     assert [call.args[:2] for call in replica.write_snapshot.call_args_list] == [(spec.job_id, 4)]
     assert standby.is_uploaded_input(spec.inputs.manifest)
+
+
+def test_an_export_gets_the_newest_weights_from_memory_if_they_match_their_record(stored_run):
+    stored = StoredCluster(RunDirectory(stored_run))
+    spec = stored.read_ledger(None).job.spec
+    replica = Mock(wraps=stored.log, get_pruned_before=lambda _: 0)
+    standby = Standby(replica, lambda: None)
+    job = standby._job = load_job(spec, stored.open_input_reader(spec))
+
+    def find_weights(version, job_id=spec.job_id):
+        return asyncio.run(standby.find_weights(job_id, version))
+
+    assert find_weights(2) is job.checkpoint.state.weights
+    assert job.checkpoint.state.version == 2
+    assert (find_weights(1), find_weights(2, "other")) == (None, None)
+    job.checkpoint.state.weights[0] += 1
+    assert find_weights(2) is None

@@ -24,6 +24,7 @@ from gradcode.pki.credentials import AUTHORITY_NAME
 from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
 from gradcode.schema.records import JobRecord
 from gradcode.schema.revocations import RevocationRecord
+from gradcode.schema.task import FloatArray
 from gradcode.storage.entry import DIGEST_PATTERN, LeadershipLost, Unavailable
 from gradcode.storage.files import FileStore
 from gradcode.transport.http import serve_http
@@ -182,12 +183,20 @@ class OperatorApi:
         ledger = await read_ledger(self._coordinator.job_index, request.match_info["job_id"])
         spec, version = ledger.get_job().spec, ledger.check_saved(_get_version(request, "version"))
         read_blob = partial(read_input_blob, self._replica, asyncio.get_running_loop(), spec.inputs)
+
+        async def load_weights() -> FloatArray:
+            weights = await self._coordinator.standby.find_weights(spec.job_id, version)
+            if weights is None:
+                weights = await restore_weights(spec, read_blob, self._replica, version)
+            return weights
+
         async with self._restore_lock:
             if (weights := await read_best_weights(self._replica, spec.job_id, version)) is None:
                 await self._coordinator.retention.check_version_is_kept(spec.job_id, version)
-                restore = restore_weights(spec, read_blob, self._replica, version)
                 # The job's code may block, so the lock is held only while the client is connected.
-                weights = await await_while(lambda: request.transport, restore, "the restore")
+                weights = await await_while(
+                    lambda: request.transport, load_weights(), "the restore"
+                )
         return await self._stream_response(request, weights.data)
 
     async def _submit_job(self, request: web.Request) -> web.Response:

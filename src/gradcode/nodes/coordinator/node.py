@@ -120,8 +120,8 @@ class Coordinator:
         self._sessions = Sessions(
             credentials, self.replica, lambda: self.control, failure_timeout, self.revocations
         )
-        self._standby = Standby(self.replica, lambda: self.control)
-        self._sessions.is_uploaded_input = self._standby.is_uploaded_input
+        self.standby = Standby(self.replica, lambda: self.control)
+        self._sessions.is_uploaded_input = self.standby.is_uploaded_input
         self.retention = Retention(self.replica, data_directory)
         self.job_index = JobIndex(self.replica)  # Of saved entries only.
         self._meter = TrafficMeter(self.replica)
@@ -253,9 +253,9 @@ class Coordinator:
             credentials, Hello(PROTOCOL_VERSION), self._handle_peer_frame, (Message,)
         )
         self._follower = Follower(
-            credentials, self.replica, self._sessions, self._peers, self._standby
+            credentials, self.replica, self._sessions, self._peers, self.standby
         )
-        self._sessions.handler, self._standby.find_verified = (
+        self._sessions.handler, self.standby.find_verified = (
             self._follower,
             self._follower.find_verified,
         )
@@ -274,7 +274,7 @@ class Coordinator:
                 tasks.create_task(self._sessions.run()).add_done_callback(
                     lambda _: listener.close()
                 )
-                tasks.create_task(self._standby.run(self._is_validator))
+                tasks.create_task(self.standby.run(self._is_validator))
                 tasks.create_task(self._send_reports())
                 tasks.create_task(self._follow_revocations())
                 tasks.create_task(self._follow_control())
@@ -319,7 +319,7 @@ class Coordinator:
             and not name.endswith(HOSTED_RELAY_SUFFIX)
         )
         counts = job.spec.config.coding.max_colluders, job.spec.min_group_size
-        return Workload(reached_count, self._standby.is_prepared(job), *counts)
+        return Workload(reached_count, self.standby.is_prepared(job), *counts)
 
     async def _follow_revocations(self) -> None:
         while True:
@@ -347,7 +347,7 @@ class Coordinator:
             self.replica.set_workload(self._measure_workload())
             link = self._peers.links.get(self.replica.leader_name or "")
             if link and not self._leader:
-                validation, self._standby.validation = self._standby.validation, None
+                validation, self.standby.validation = self.standby.validation, None
                 report = FollowerReport(*self._meter.take_bytes(), *(validation or ()))
                 lost_records = tuple(self.revocations.unlogged_records[:RECORDS_PER_MESSAGE])
                 link.send(replace(report, lost_revocations=lost_records))
@@ -364,7 +364,7 @@ class Coordinator:
                 logger.exception("resigning term %d after a failure", leadership.term)
                 backoff_seconds = FAILURE_BACKOFF_SECONDS
             finally:
-                self._leader, self._jobs, self._standby.is_following = None, None, True
+                self._leader, self._jobs, self.standby.is_following = None, None, True
             await leadership.resign()
             await asyncio.sleep(backoff_seconds)
 
@@ -383,21 +383,21 @@ class Coordinator:
         state = await ControlLog(self.replica, leadership).read_state()
         records = await self._list_local_records(state)
         self._sessions.enforce_denials()  # Some sessions may precede the replica's recovery.
-        self._standby.is_following = False
+        self.standby.is_following = False
         self._leader = Leader(
             self.credentials,
             self.replica,
             leadership,
             state,
             self._sessions,
-            self._standby,
+            self.standby,
             self._meter,
         )
         self._leader.restore_revocations(
             records, self.replica.founding_id if self._authority_file else None
         )
         self._jobs = JobManager(
-            self._leader, leadership, self.replica, self._standby, self.retention, self.job_index
+            self._leader, leadership, self.replica, self.standby, self.retention, self.job_index
         )
         try:
             async with asyncio.TaskGroup() as tasks:  # Each ends only by an exception.

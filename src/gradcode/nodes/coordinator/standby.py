@@ -23,11 +23,20 @@ import numpy as np
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError
-from gradcode.jobs.reader import apply_entry, decode_entry, read_input_blob, restore_checkpoint
+from gradcode.jobs.reader import (
+    HistoryError,
+    apply_entry,
+    check_checkpoint,
+    decode_entry,
+    read_input_blob,
+    read_records,
+    restore_checkpoint,
+)
 from gradcode.nodes.coordinator.audit_pool import OffloadingJobResources
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.nodes.runtime import trim_heap, yield_to_steps
+from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.protocol.owner.core import OwnedStep
 from gradcode.schema.job import JobSpec, redact_dataset_location
 from gradcode.schema.records import ControlState, JobRecord, VersionRecord
@@ -177,6 +186,23 @@ class Standby:
                     numerics, self._replica, checkpoint, entry
                 )
                 job.update_checkpoint(checkpoint)
+
+    async def find_weights(self, job_id: str, version: int) -> FloatArray | None:
+        """Return a saved version if it is in memory, or soon will be. That saves a restore."""
+        job = self.led_job or self._job
+        if job is None or job.resources.spec.job_id != job_id:
+            return None
+        if not (version and 0 <= version - job.checkpoint.state.version <= MAX_UNSAVED_STEPS):
+            return None
+        with suppress(HistoryError):  # The restore reports what is wrong.
+            if version > job.checkpoint.state.version:
+                await self.advance_job(job, version)
+            checkpoint = job.checkpoint
+            if checkpoint.state.version == version:
+                for record in await read_records(self._replica, job_id, version, version):
+                    await asyncio.to_thread(check_checkpoint, checkpoint, record)
+                    return checkpoint.state.weights
+        return None
 
     def is_uploaded_input(self, digest: str) -> bool:
         return any(job and digest in job.uploaded_digests for job in (self._job, self.led_job))

@@ -71,7 +71,7 @@ class Routes:
         self.reopened: set[int] = set(indexes)  # Likewise.
         self.heard_at = dict.fromkeys(owners, attempt.started_at)
         self.reported_at: dict[str, float] = {}  # By owner: when it last reported a slice.
-        self._has_copies = len(owners) > 1 and attempt.spec.relay_byte_budget is None
+        self._has_copies = attempt.spec.relay_byte_budget is None
         self._changed = set(indexes)
 
     @property
