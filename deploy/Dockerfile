@@ -12,7 +12,6 @@ RUN python -m venv /opt/gradcode && /opt/gradcode/bin/pip install --no-cache-dir
 FROM python:3.11-slim-bookworm
 COPY --from=etcd /usr/local/bin/etcd /usr/local/bin/etcd
 COPY --from=build /opt/gradcode /opt/gradcode
-COPY deploy/nightly.py /opt/gradcode/nightly.py
 RUN useradd --uid 7400 --create-home --home-dir /var/lib/gradcode gradcode
 ENV PATH=/opt/gradcode/bin:$PATH
 USER 7400

@@ -100,7 +100,7 @@ spec:
           containers:
             - name: nightly
               image: gradcode
-              command: [python, /opt/gradcode/nightly.py]
+              command: [gradcode, night]
               args:
                 - /job/job.toml
                 - --cluster=/state/cluster

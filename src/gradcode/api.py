@@ -15,6 +15,8 @@ from gradcode.common.hash_seed import call_with_fixed_hash_seed
 from gradcode.common.parallel import get_core_count, get_thread_count, set_thread_count
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_settings
+from gradcode.night.options import NightOptions
+from gradcode.night.runner import Night, NightResult
 from gradcode.tasks.forecast_model import is_torch_export
 from gradcode.tasks.forecast_predict import PredictOptions, compute_forecasts, write_forecasts
 from gradcode.tasks.prediction.output_files import OutputFile
@@ -47,6 +49,11 @@ def _store_table(table: TableLike, name: str, directory: str) -> str:
     return path
 
 
+def _store_tables(tables: Sequence[TableLike], name: str, directory: str) -> list[str]:
+    tables = tables if isinstance(tables, list | tuple) else [tables]
+    return [_store_table(table, f"{name}-{index}", directory) for index, table in enumerate(tables)]
+
+
 def _list_overrides(
     settings: Sequence[str], covariates: Sequence[TableLike] | None, directory: str
 ) -> list[str]:
@@ -54,8 +61,7 @@ def _list_overrides(
         raise InputError(f"settings = {settings!r} must be a list of KEY=VALUE strings")
     if covariates is None:
         return list(settings)
-    tables = covariates if isinstance(covariates, list | tuple) else [covariates]
-    paths = [_store_table(table, f"covariates-{i}", directory) for i, table in enumerate(tables)]
+    paths = _store_tables(covariates, "covariates", directory)
     return [*settings, f"data.covariate_paths={json.dumps(paths, ensure_ascii=False)}"]
 
 
@@ -72,6 +78,33 @@ def _run_prediction(
             return compute_forecasts(forecaster, table, options)
         write_forecasts(forecaster, table, output, options)
     return None
+
+
+def run_night(
+    job: str | Path | None,
+    state_directory: str | Path,
+    data: Sequence[TableLike] = (),
+    *,
+    cluster: str | Path | None = None,
+    dataset: str | Path | None = None,
+    settings: Sequence[str] = (),
+    covariates: Sequence[TableLike] | None = None,
+    group_by: str | Sequence[str] = (),
+    **options: Any,
+) -> NightResult:
+    """Run `gradcode night`. options are the other fields of NightOptions."""
+    with tempfile.TemporaryDirectory(prefix="gradcode-tables-") as directory:
+        night_options = NightOptions(
+            job_file=None if job is None else Path(job),
+            state_directory=Path(state_directory),
+            cluster=None if cluster is None else Path(cluster),
+            dataset=None if dataset is None else str(dataset),
+            tables=tuple(_store_tables(data, "data", directory)),
+            overrides=tuple(_list_overrides(settings, covariates, directory)),
+            group_columns=_list_columns(group_by),
+            **options,
+        )
+        return Night(night_options).run_stages()
 
 
 def predict(

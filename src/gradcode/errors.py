@@ -1,6 +1,16 @@
 """Exceptions that the command line maps to exit statuses."""
 
+from enum import IntEnum
+
 from gradcode.redaction import redact_text
+
+
+class ExitStatus(IntEnum):
+    DONE = 0
+    FAILED = 1
+    BAD_INPUT = 2
+    MISSED = 3
+    INTERRUPTED = 130
 
 
 class GradcodeError(Exception):
@@ -20,6 +30,10 @@ class UnsupportedTableError(InputError):
 
 class StoreUnavailable(GradcodeError, OSError):
     """An input of a job cannot be read now. No node is at fault, and a retry may succeed."""
+
+
+def get_exit_status(error: Exception) -> ExitStatus:
+    return ExitStatus.BAD_INPUT if isinstance(error, InputError) else ExitStatus.FAILED
 
 
 def find_store_error(error: BaseException | None) -> StoreUnavailable | None:

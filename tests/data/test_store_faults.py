@@ -13,6 +13,7 @@ from types import SimpleNamespace
 
 import fsspec
 import pytest
+from cli.cli_fixtures import create_command
 from data.data_fixtures import build_rows, create_spec, export_model, run_command, write_table
 from fsspec.implementations.memory import MemoryFile
 from mock_store import PASSWORD, USER, serve_directory
@@ -28,8 +29,6 @@ from gradcode.schema.records import Exclusion
 from gradcode.storage.run_directory import write_json
 from gradcode.stores import blobs
 from gradcode.tables import table_files
-
-NIGHTLY_SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"
 
 
 @pytest.fixture
@@ -177,9 +176,11 @@ def test_night_keeps_a_valid_table_that_it_cannot_append(tmp_path, bucket, store
     options = [f"--dataset={dataset}", f"--state-dir={tmp_path / 'state'}", "--attempts=1"]
     with LocalCluster(tmp_path / "cluster", 1) as cluster:
         options.append(f"--cluster={cluster.run.credentials}")
-        command = [sys.executable, NIGHTLY_SCRIPT, tmp_path / "job.toml", *options]
+        command = [*create_command("night"), tmp_path / "job.toml", *options]
         result = subprocess.run(command, capture_output=True, text=True)
-    assert f"append {1 if fault == 'key' else 2}," in result.stderr
+    assert {"key": "append 1,", "dataset": "append 2,", "job": "unknown key"}[
+        fault
+    ] in result.stderr
     assert table.exists()
 
 

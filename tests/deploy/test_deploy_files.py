@@ -22,7 +22,7 @@ def test_gradcode_commands_of_units_and_manifests_parse():
     text = "\n".join(path.read_text() for path in paths).replace("\\\n", "")
     text = re.sub(r"\$\{BOOTSTRAP:\+--bootstrap}|\$GRADCODE_BOOTSTRAP", "--bootstrap", text)
     commands = re.findall(r"(?:bin/|exec |\|\| |^ +)gradcode (.*)", text, re.MULTILINE)
-    assert len(commands) == 9
+    assert len(commands) == 10
     for command in commands:
         create_parser().parse_args(shlex.split(command))
 

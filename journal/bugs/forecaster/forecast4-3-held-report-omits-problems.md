@@ -6,7 +6,7 @@
   without a cluster status, the only source of its problems.
 - **Fix:** The night passes the summary's problems to the report. The report of a night that submitted no
   job also names the tables that are not in the dataset.
-- **Test:** `tests/deploy/test_nightly_stages.py`:
+- **Test:** `tests/night/test_night_stages.py`:
   `test_report_of_a_held_model_keeps_the_problems_of_its_summary` and
   `test_report_of_a_night_without_a_job_names_its_rejected_tables`.
 - **Cost:** None.

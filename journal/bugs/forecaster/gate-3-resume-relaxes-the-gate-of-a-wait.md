@@ -7,5 +7,5 @@
 - **Fix:** A waiting command keeps the two settings that it began with. `nightly.py`, whose rerun may attach
   after such a resume, also checks the metrics against its own margin.
 - **Test:** `tests/cli/test_concurrent_operators.py`: `test_wait_keeps_its_gate_if_a_resume_relaxes_it`;
-  `tests/deploy/test_nightly_stages.py`: `test_model_that_passed_only_another_operators_margin_is_not_published`.
+  `tests/night/test_night_stages.py`: `test_model_that_passed_only_another_operators_margin_is_not_published`.
 - **Cost:** `status` shows the verdict of the latest settings, which can differ from that command's.

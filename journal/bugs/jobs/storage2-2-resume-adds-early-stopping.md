@@ -9,5 +9,5 @@
 - **Test:** `test_wait_does_not_ship_a_job_to_which_a_resume_has_added_early_stopping` in
   `tests/cli/test_concurrent_operators.py`, and
   `test_model_that_another_operators_early_stopping_has_shortened_is_not_published` in
-  `tests/deploy/test_nightly_stages.py`.
+  `tests/night/test_night_stages.py`.
 - **Cost:** none known.

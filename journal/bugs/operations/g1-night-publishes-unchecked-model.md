@@ -8,7 +8,7 @@
 
 **Fix.** The night turns the gate on unless the job sets it, and publishes only the decision `ship`.
 
-**Test.** `tests/deploy/test_nightly_stages.py`: `test_only_a_model_that_passed_the_gate_is_published`.
+**Test.** `tests/night/test_night_stages.py`: `test_only_a_model_that_passed_the_gate_is_published`.
 
 **Cost.** A night with `training.quality_gate = false`, or without a validation WAPE, publishes nothing
 and exits 3.

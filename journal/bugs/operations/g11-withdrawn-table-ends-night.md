@@ -8,6 +8,6 @@
 
 **Fix.** A withdrawn table is skipped, and a file error fails only its stage.
 
-**Test.** `tests/deploy/test_nightly_stages.py`: `test_file_error_skips_no_later_stage`.
+**Test.** `tests/night/test_night_stages.py`: `test_file_error_skips_no_later_stage`.
 
 **Cost.** None measured.

@@ -8,6 +8,6 @@
 
 **Fix.** `start.json` stores it, also if it comes from the job. Only another text changes it.
 
-**Test.** `tests/deploy/test_nightly_stages.py`: `test_all_runs_of_a_night_share_one_deadline`.
+**Test.** `tests/night/test_night_stages.py`: `test_all_runs_of_a_night_share_one_deadline`.
 
 **Cost.** None measured.

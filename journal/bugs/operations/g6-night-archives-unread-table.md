@@ -9,7 +9,7 @@
 **Fix.** It first renames the table into `incoming/.appending/`. A table that a crash leaves there is
 appended first.
 
-**Test.** `tests/deploy/test_nightly_stages.py`:
+**Test.** `tests/night/test_night_stages.py`:
 `test_table_that_is_delivered_again_during_its_append_is_read`,
 `test_table_of_an_interrupted_night_is_appended_first`.
 

@@ -9,6 +9,6 @@ and published that one.
 
 **Fix.** The job has a random name that the night stores first, and a resume names the job's id.
 
-**Test.** `tests/deploy/test_nightly_stages.py`: `test_night_resumes_its_own_job_by_id`.
+**Test.** `tests/night/test_night_stages.py`: `test_night_resumes_its_own_job_by_id`.
 
 **Cost.** None measured.

@@ -11,7 +11,7 @@ also moved `current` back.
 **Fix.** Before a rerun trains, `current` moves to a copy. A night never replaces the model of a later
 one.
 
-**Test.** `tests/deploy/test_nightly_stages.py`:
+**Test.** `tests/night/test_night_stages.py`:
 `test_rerun_replaces_the_published_model_only_if_it_ships`,
 `test_rerun_of_an_earlier_night_keeps_the_newer_model`.
 

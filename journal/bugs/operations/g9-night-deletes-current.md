@@ -8,6 +8,6 @@
 
 **Fix.** Both are resolved.
 
-**Test.** `tests/deploy/test_nightly_stages.py`: `test_night_of_current_stays_if_nights_is_a_link`.
+**Test.** `tests/night/test_night_stages.py`: `test_night_of_current_stays_if_nights_is_a_link`.
 
 **Cost.** None measured.

@@ -6,6 +6,6 @@
 - **Cause:** Each attempt resumed a running job, and a resume is not conditional on the job's state.
 - **Fix:** A retry only waits for a running job that the same run has submitted.
 - **Open:** A new run of the night still resumes, because its settings or the release may have changed.
-- **Test:** `tests/deploy/test_nightly_stages.py`: `test_retry_sends_no_resume_that_could_undo_a_stop`, whose second
+- **Test:** `tests/night/test_night_stages.py`: `test_retry_sends_no_resume_that_could_undo_a_stop`, whose second
   case is the expected failure.
 - **Cost:** None.

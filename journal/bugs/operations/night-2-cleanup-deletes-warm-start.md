@@ -5,5 +5,5 @@
   no `model.json`.
 - **Cause:** The cleanup kept only the nights that `current` and `forecast.csv` point to.
 - **Fix:** It also keeps the night of the warm start.
-- **Test:** `tests/deploy/test_nightly_stages.py`: `test_cleanup_keeps_the_warm_start_that_a_rerun_needs`.
+- **Test:** `tests/night/test_night_stages.py`: `test_cleanup_keeps_the_warm_start_that_a_rerun_needs`.
 - **Cost:** At most one more night on disk.

@@ -5,5 +5,5 @@
   report said that the model may ship.
 - **Cause:** Both have the verdict under the job's settings, and the night applied its own only to `current`.
 - **Fix:** The night writes `hold` and its reason to both.
-- **Test:** `tests/deploy/test_nightly_stages.py`: `test_summary_and_report_say_why_the_night_holds_a_model`.
+- **Test:** `tests/night/test_night_stages.py`: `test_summary_and_report_say_why_the_night_holds_a_model`.
 - **Cost:** The report of such a night has no charts.

@@ -8,6 +8,6 @@
 
 **Fix.** A night never replaces the model of a later one.
 
-**Test.** `tests/deploy/test_nightly_stages.py`: `test_rerun_of_an_earlier_night_keeps_the_newer_model`.
+**Test.** `tests/night/test_night_stages.py`: `test_rerun_of_an_earlier_night_keeps_the_newer_model`.
 
 **Cost.** None measured.

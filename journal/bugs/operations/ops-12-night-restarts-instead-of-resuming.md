@@ -9,7 +9,7 @@ at version 0.
 
 **Fix.** It resumes its job by id, and retries while the cluster is busy.
 
-**Test.** `tests/deploy/test_nightly_stages.py`:
+**Test.** `tests/night/test_night_stages.py`:
 `test_night_that_met_its_deadline_resumes_after_another_job`.
 
 **Cost.** None measured.

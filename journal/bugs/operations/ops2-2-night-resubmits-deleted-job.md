@@ -5,5 +5,5 @@
 - **Cause:** `list_jobs` omits a deleted job, which the night took for one that it had never submitted.
 - **Fix:** `start.json` gets the job's id as soon as `submit` prints it, and each attempt asks the cluster about
   that id. A kill between the submission and that line leaves only the job's name, as before.
-- **Test:** `tests/deploy/test_nightly_stages.py`: `test_deleted_job_is_not_submitted_again`.
+- **Test:** `tests/night/test_night_stages.py`: `test_deleted_job_is_not_submitted_again`.
 - **Cost:** To train such a night again, delete its `start.json`.

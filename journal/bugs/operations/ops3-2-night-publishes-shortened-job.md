@@ -8,5 +8,5 @@
 - **Fix:** Below its `training.steps`, the night publishes only if its own early stopping ends the job at
   the last stored validation.
 - **Test:** `test_model_that_another_operators_early_stopping_has_shortened_is_not_published` in
-  `tests/deploy/test_nightly_stages.py`.
+  `tests/night/test_night_stages.py`.
 - **Cost:** A night that has stopped early needs one more read from the cluster before it publishes.

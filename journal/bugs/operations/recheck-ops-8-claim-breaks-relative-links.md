@@ -8,7 +8,7 @@
 
 **Fix.** Every link that leaves the table becomes absolute.
 
-**Test.** `tests/deploy/test_nightly_stages.py`:
+**Test.** `tests/night/test_night_stages.py`:
 `test_relative_links_in_a_claimed_directory_stay_valid`.
 
 **Cost.** None measured.

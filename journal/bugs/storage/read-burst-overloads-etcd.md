@@ -1,6 +1,6 @@
 # A burst of API reads made every coordinator unavailable
 
-- **Found by:** an intermittent 503 from the status page in `tests/deploy/test_three_nights.py`,
+- **Found by:** an intermittent 503 from the status page in `tests/night/test_three_nights.py`,
   whose mock store calls `get_ledger` for each blob that a worker requests.
 - **How it showed:** on 4 loaded cores, 0.3.0 failed 196 of 200 concurrent `get_ledger` calls
   with a client timeout of 8 s, and the status page answered 503. etcd used 12.6 s of CPU time.

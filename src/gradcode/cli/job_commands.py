@@ -55,6 +55,7 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     parser.add_argument("--faults", metavar="FILE", type=Path, help="a fault file to rehearse")
     parser.add_argument("--etcd", metavar="PATH", help="the etcd program (default: from PATH)")
+    _add_notice_option(parser)
 
     parser = add_command(subparsers, "submit", run_submit, "start a job on a running cluster")
     add_job_options(parser)
@@ -72,7 +73,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--queue", action="store_true", help="start after the running and the queued jobs"
     )
-    # For deploy/nightly.py, which exports a job without a resume only if it has the night's inputs.
+    # For `night`, which exports a job without a resume only if it has the night's inputs.
     parser.add_argument("--verify-only", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--name", metavar="TEXT", default="", help="a name for `jobs` to list")
     parser.add_argument("--wait", action="store_true", help="show progress until the job ends")
@@ -108,6 +109,10 @@ def _add_result_options(parser: argparse.ArgumentParser) -> None:
         type=Path,
         help="after the wait, write the model, summary.json and report.html here",
     )
+    _add_notice_option(parser)
+
+
+def _add_notice_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--notice",
         metavar="TEXT",

@@ -11,6 +11,7 @@ from gradcode.cli import (
     cluster_commands,
     data_commands,
     job_commands,
+    night_command,
     node_commands,
     plan_commands,
     read_commands,
@@ -19,10 +20,11 @@ from gradcode.cli import (
 from gradcode.cli.data_commands import print_data_messages
 from gradcode.cli.options import ExitStatus, discard_output
 from gradcode.common.paths import parse_local_path
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, get_exit_status
 from gradcode.redaction import redact_text
 
 COMMAND_MODULES = (
+    night_command,
     job_commands,
     read_commands,
     trace_command,
@@ -84,7 +86,7 @@ def main(arguments: Sequence[str] | None = None) -> int:
         return ExitStatus.FAILED
     except (GradcodeError, OSError) as error:
         print(f"gradcode: error: {redact_text(str(error))}", file=sys.stderr)
-        return ExitStatus.BAD_INPUT if isinstance(error, InputError) else ExitStatus.FAILED
+        return get_exit_status(error)
     except KeyboardInterrupt:
         print("gradcode: interrupted", file=sys.stderr)
         return ExitStatus.INTERRUPTED

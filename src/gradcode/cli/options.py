@@ -5,9 +5,10 @@ import os
 import socket
 import sys
 from collections.abc import Callable
-from enum import IntEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
+
+from gradcode.errors import ExitStatus as ExitStatus
 
 if TYPE_CHECKING:
     from gradcode.job_file import JobSettings
@@ -20,14 +21,6 @@ CLUSTER_HELP = (
     "an operator's credentials, the output of `init`, or a run directory "
     f"(default: ${CLUSTER_VARIABLE}, else the working directory)"
 )
-
-
-class ExitStatus(IntEnum):
-    DONE = 0
-    FAILED = 1
-    BAD_INPUT = 2
-    MISSED = 3
-    INTERRUPTED = 130
 
 
 def add_command(

@@ -108,13 +108,11 @@ def _follow_job(
     if status is None:
         status = client.read_job_status(job.spec.job_id)  # The next job has started.
     reporter.last_status = status
-    notices = (text.encode(errors="backslashreplace").decode() for text in args.notice)
-    status.events += [Event(time.time(), "notice", 0, text) for text in notices]
     if stored.needs_verdict:
         # The results reuse the leader's validation if it is in time.
         seconds_left = (stored.export_deadline or inf) - time.time()
         client.wait_for_verdict(job.spec.job_id, min(VERDICT_TIMEOUT_SECONDS, seconds_left / 4))
-    return conclude_job(client, job, status, output, first_version, task)
+    return conclude_job(client, job, status, output, first_version, task, args.notice)
 
 
 def _wait_for_start(client: Client, job: JobRecord) -> None:

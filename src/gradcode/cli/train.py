@@ -122,7 +122,9 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
             status, task = _run_job(cluster, job, provenance, faults, earlier_events, reporter)
         else:
             print(f"Version {ledger.saved_version} is already saved", file=sys.stderr)
-        results = conclude_job(client, job, status, run, ledger.saved_version + 1, task)
+        results = conclude_job(
+            client, job, status, run, ledger.saved_version + 1, task, args.notice
+        )
     return print_results(*results, run)
 
 

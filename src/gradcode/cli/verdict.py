@@ -2,6 +2,8 @@
 
 import sys
 import threading
+import time
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, cast
 
@@ -18,7 +20,7 @@ from gradcode.jobs.validation import decide_early_stop
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.quality import judge_quality
 from gradcode.schema.records import JobRecord
-from gradcode.schema.status import ClusterStatus
+from gradcode.schema.status import ClusterStatus, Event
 from gradcode.schema.task import MachineDependentTask, Task
 from gradcode.storage.run_directory import RunDirectory
 
@@ -44,6 +46,7 @@ def conclude_job(
     output: RunDirectory | None,
     first_version: int,
     task: Task | None = None,
+    notices: Sequence[str] = (),
 ) -> tuple[JobRecord, dict[str, Any]]:
     """Write the results of the ended job to output, if given. Return the job and its summary."""
     ledger = _read_final_ledger(client, submitted)
@@ -51,6 +54,8 @@ def conclude_job(
     if job.state == "failed":
         raise GradcodeError(f"the job failed after version {version}: {job.message}")
     status = status or client.get_status()
+    texts = (text.encode(errors="backslashreplace").decode() for text in notices)
+    status.events += [Event(time.time(), "notice", 0, text) for text in texts]
     return collect_results(client, ledger, status, output, first_version, task)
 
 

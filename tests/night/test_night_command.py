@@ -1,19 +1,27 @@
-"""deploy/nightly.py against a LocalCluster."""
+"""`gradcode night` against a LocalCluster."""
 
 import subprocess
-import sys
+from datetime import date
 from pathlib import Path
 
 import psutil
+import pyarrow.parquet as pq
 import pytest
-from cli.cli_fixtures import SMALL_JOB, WORKER_COUNT, read_json, run_command, wait_until
-from deploy.night_sequence import run_nights
+from cli.cli_fixtures import (
+    SMALL_JOB,
+    WORKER_COUNT,
+    create_command,
+    read_json,
+    run_command,
+    wait_until,
+)
+from night.night_sequence import run_nights
 
+import gradcode
 from gradcode.enrollment.messages import Token
 from gradcode.nodes.local_cluster import LocalCluster
 
 pytestmark = pytest.mark.long
-SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"
 
 
 def test_nights_append_resume_predict_and_keep_the_last_good_model(tmp_path):
@@ -29,7 +37,7 @@ def test_nights_append_resume_predict_and_keep_the_last_good_model(tmp_path):
     with LocalCluster(tmp_path / "cluster", WORKER_COUNT) as cluster:
 
         def start_night(day, *options):
-            command = [sys.executable, SCRIPT, tmp_path / "job.toml", f"--night=2030-01-0{day}"]
+            command = [*create_command("night"), tmp_path / "job.toml", f"--night=2030-01-0{day}"]
             command += [f"--cluster={cluster.run.credentials}", f"--dataset={dataset}"]
             command += [f"--state-dir={state}", f"--workers={WORKER_COUNT}", "--deadline=1h"]
             command += ["--token", "east", "--server 127.0.0.1 --site east --count 2"]
@@ -81,7 +89,7 @@ def test_night_waits_for_another_job_and_survives_sigterm_while_it_is_queued(tmp
         options = [f"--cluster={cluster.run.credentials}", f"--workers={WORKER_COUNT}"]
         client, submit = cluster.client, ["submit", job_file, f"--data={dataset}", *options]
         run_command(*submit, "--steps=1000000")
-        command = [sys.executable, SCRIPT, job_file, "--night=2030-01-01", *options]
+        command = [*create_command("night"), job_file, "--night=2030-01-01", *options]
         command += [f"--dataset={dataset}", f"--state-dir={state}", "--set=training.steps=3"]
         with subprocess.Popen(command) as night:
             wait_until(lambda: len(client.list_jobs()) == 2)
@@ -101,13 +109,31 @@ def test_night_waits_for_another_job_and_survives_sigterm_while_it_is_queued(tmp
 
 def test_night_that_submits_no_job_has_a_report(tmp_path):
     with LocalCluster(tmp_path / "cluster", WORKER_COUNT) as cluster:
-        command = [sys.executable, SCRIPT, tmp_path / "job.toml", "--night=2030-01-01"]
+        command = [*create_command("night"), tmp_path / "job.toml", "--night=2030-01-01"]
         command += [f"--cluster={cluster.run.credentials}", f"--dataset={tmp_path / 'dataset'}"]
         for name in cluster.names("coordinator"):
             cluster.kill(name)
         assert subprocess.call([*command, f"--state-dir={tmp_path}", "--attempts=1"]) == 1
     report = (tmp_path / "nights" / "2030-01-01" / "report.html").read_text()
     assert "Do not ship" in report and "the cluster did not answer" in report
+
+
+def test_night_without_a_cluster_starts_one_and_creates_the_dataset(tmp_path):
+    run_command("generate", path := tmp_path / "history.parquet", "--series=8", "--covariates")
+    (job_file := tmp_path / "job.toml").write_text(SMALL_JOB)
+    settings = ["training.steps=3", "training.quality_margin=9", "data.static_columns=['region']"]
+    options = {"settings": settings, "group_by": "region", "worker_count": WORKER_COUNT}
+    options |= {"output_format": "parquet", "night": date(2030, 1, 1), "attempt_count": 1}
+    state = tmp_path / "state"
+    for _ in range(2):  # The second run finds the job finished, and its export equal.
+        result = gradcode.run_night(job_file, state, [pq.read_table(path)], **options)
+        assert (result.exit_status, result.model) == (0, state / "nights/2030-01-01/model")
+    assert len(list(result.directory.glob("runs/*"))) == 1
+    means, totals = (
+        pq.read_table(state / f"{name}.parquet")["mean"].to_numpy()
+        for name in ("forecast", "totals")
+    )
+    assert len(means) == 8 * 14 and totals.sum() == pytest.approx(means.sum(), rel=1e-5)
 
 
 def test_faulty_nights_count_each_table_once_and_publish_only_a_checked_model(tmp_path):

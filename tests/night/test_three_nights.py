@@ -1,4 +1,4 @@
-"""Three nights of deploy/nightly.py on one cluster. The test causes faults and repairs nothing."""
+"""Three nights of `gradcode night` on one cluster. The test causes faults and repairs nothing."""
 
 import csv
 import html
@@ -6,14 +6,13 @@ import os
 import re
 import signal
 import subprocess
-import sys
 from contextlib import ExitStack
 from pathlib import Path
 from types import SimpleNamespace
 from urllib.request import urlopen
 
 import pytest
-from cli.cli_fixtures import read_json, run_command, start_command, wait_until
+from cli.cli_fixtures import create_command, read_json, run_command, start_command, wait_until
 from mock_store import PASSWORD, serve_directory
 
 from gradcode import Client
@@ -21,7 +20,6 @@ from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.storage.run_directory import COORDINATOR_NAMES
 
 pytestmark = [pytest.mark.long, pytest.mark.timeout(600)]
-SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"
 WORKER_COUNT, STEP_COUNT, SERIES_COUNT, NEW_SERIES_COUNT = 6, 120, 3000, 5
 JOB = f"""
 [model]
@@ -96,7 +94,7 @@ def deployment(tmp_path):
 
         def start_night(day, *options):
             write_table(state / "incoming" / f"{day}.csv", parts[day])
-            command = [sys.executable, SCRIPT, tmp_path / "job.toml", f"--night=2030-01-0{day}"]
+            command = [*create_command("night"), tmp_path / "job.toml", f"--night=2030-01-0{day}"]
             command += [f"--cluster={cluster.run.credentials}", f"--dataset={dataset}"]
             command += [f"--state-dir={state}", f"--workers={WORKER_COUNT}", "--deadline=1h"]
             output = stack.enter_context((tmp_path / f"night-{day}.log").open("w"))

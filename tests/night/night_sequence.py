@@ -1,6 +1,6 @@
-"""Consecutive nights of deploy/nightly.py under faults, on one real cluster and a mock HTTP store.
+"""Consecutive nights of `gradcode night` under faults, on one real cluster and a mock HTTP store.
 
-    PYTHONPATH=tests python tests/deploy/night_sequence.py DIRECTORY
+    PYTHONPATH=tests python tests/night/night_sequence.py DIRECTORY
 
 runs all of TWENTY_NIGHTS. Each kill happens while the store holds back a request.
 """
@@ -17,7 +17,14 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
-from cli.cli_fixtures import SMALL_JOB, WORKER_COUNT, read_json, run_command, wait_until
+from cli.cli_fixtures import (
+    SMALL_JOB,
+    WORKER_COUNT,
+    create_command,
+    read_json,
+    run_command,
+    wait_until,
+)
 from data.data_fixtures import FIRST_DATE, get_date, read_series, write_csv
 from mock_store import serve_directory
 
@@ -25,7 +32,6 @@ from gradcode import Client
 from gradcode.dataset.reader import find_dataset
 from gradcode.nodes.local_cluster import LocalCluster
 
-SCRIPT = Path(__file__).parents[2] / "deploy" / "nightly.py"
 SERIES_IDS, HISTORY_LENGTH, HORIZON = "abcdefgh", 240, 14
 TWENTY_NIGHTS = [
     "",
@@ -49,7 +55,7 @@ TWENTY_NIGHTS = [
     "kill_prepare kill_submit kill_predict",
     "late_rows sliding_window renamed_copy rerun",
 ]
-# By fault: the moment of the kill, and whether it includes nightly.py.
+# By fault: the moment of the kill, and whether it includes the night's process.
 KILLS = {
     "kill_prepare": ("blob", False),
     "kill_prepare_at_commit": ("commit", False),
@@ -145,8 +151,8 @@ class NightSequence:
     def submit_other_job(self, *options):
         run_command("submit", self.job_file, f"--data={self.dataset}", *self.options, *options)
 
-    def run_script(self, faults, while_running=lambda: None):
-        command = [sys.executable, SCRIPT, self.job_file, f"--night={self.night}", *self.options]
+    def run_night_command(self, faults, while_running=lambda: None):
+        command = [*create_command("night"), self.job_file, f"--night={self.night}", *self.options]
         command += [f"--dataset={self.dataset}", f"--state-dir={self.state}", "--deadline=1h"]
         command += ["--retry-seconds=0", "--keep-nights=3", "--set=training.steps=10"]
         command += [f"--set=data.overlap={choose_overlap_rule(faults)}"]
@@ -172,10 +178,10 @@ class NightSequence:
         if "other_job_before" in faults:
             self.submit_other_job("--steps=1000000")
         self.pending_kills = dict(KILLS[fault] for fault in faults if fault in KILLS)
-        statuses = [self.run_script(faults, stop_other_job)]
+        statuses = [self.run_night_command(faults, stop_other_job)]
         if statuses == [-signal.SIGKILL]:
             self.check_published_files()
-            statuses.append(self.run_script(faults))
+            statuses.append(self.run_night_command(faults))
         assert not self.pending_kills
         (job,) = self.list_own_jobs()
         if "diverge" not in faults:
@@ -187,7 +193,7 @@ class NightSequence:
         if "other_job_after" in faults:
             self.submit_other_job("--steps=3", "--wait")
         if "rerun" in faults:
-            statuses.append(self.run_script(faults))
+            statuses.append(self.run_night_command(faults))
             self.check_night(faults, statuses)
         print(f"Night {self.night_count} {faults}: exit statuses {statuses}", flush=True)
 

@@ -1,0 +1,1 @@
+"""One night of a deployment: append new rows, train, publish the model and forecast."""

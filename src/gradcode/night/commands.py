@@ -1,0 +1,50 @@
+"""Runs each stage in a process of its own, so that a night survives one that runs out of memory.
+
+Only the exit status is read.
+"""
+
+import logging
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from gradcode.errors import ExitStatus
+from gradcode.night.options import NightOptions
+
+logger = logging.getLogger("gradcode.data.night")
+POLL_SECONDS = 1.0
+
+
+def create_command(*arguments: object) -> list[str]:
+    return [sys.executable, "-P", "-m", "gradcode", *map(str, arguments)]
+
+
+def run_command(*arguments: object, on_poll: Callable[[], None] = lambda: None) -> int:
+    """Return the exit status. Termination by a signal counts as ExitStatus.FAILED.
+
+    on_poll is called while the command runs, and once after it has exited.
+    """
+    with subprocess.Popen(create_command(*arguments)) as process:
+        try:
+            while process.returncode is None:
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(POLL_SECONDS)
+                on_poll()
+        except BaseException:
+            process.terminate()
+            process.wait()
+            raise
+    return ExitStatus.FAILED if process.returncode < 0 else process.returncode
+
+
+def retry_on_failure(options: NightOptions, stage: str, run_attempt: Callable[[], int]) -> int:
+    """Repeat run_attempt while it returns ExitStatus.FAILED; other statuses are final."""
+    for attempt in range(1, options.attempt_count + 1):
+        if attempt > 1:
+            time.sleep(options.retry_seconds)
+        if (status := run_attempt()) != ExitStatus.FAILED:
+            break
+        logger.warning("night: %s: attempt %d of %d failed", stage, attempt, options.attempt_count)
+    return status

@@ -1,0 +1,210 @@
+"""The stages of a night, in order. A failed stage does not skip the later ones."""
+
+import json
+import shlex
+import subprocess
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gradcode.client import Client
+from gradcode.common.atomic_files import write_atomically
+from gradcode.common.deadline import parse_future_time
+from gradcode.dataset.reader import find_dataset
+from gradcode.errors import ExitStatus, GradcodeError, InputError
+from gradcode.job_file import check_early_stopping, load_job_settings
+from gradcode.monitoring.report import write_failure_report
+from gradcode.night import commands
+from gradcode.night.appends import TableAppender
+from gradcode.night.commands import logger, retry_on_failure
+from gradcode.night.decisions import Candidate, decide_publication
+from gradcode.night.options import NightOptions
+from gradcode.night.state import UNFINISHED_FILE, StateDirectory
+from gradcode.night.training import ClusterTraining, JobStopped, LocalTraining, Training
+from gradcode.storage.run_directory import RunDirectory, write_json
+
+# Twice the interval between nights, so that one missed renewal leaves the tokens valid.
+TOKEN_LIFETIME = "48h"
+UNFINISHED_MESSAGE = "The night has no result: it is in progress, or it was interrupted."
+
+
+class NightResult(Struct, frozen=True):
+    stage_statuses: dict[str, int]
+    directory: Path  # With the night's summary.json and report.html.
+    model: Path | None  # The current model, which may be that of an earlier night.
+    forecast_file: Path | None  # None if this run has written none.
+
+    @property
+    def exit_status(self) -> int:
+        """That of the training if it is not 0, else that of the first failed stage."""
+        statuses = self.stage_statuses
+        return statuses["train"] or next(filter(None, statuses.values()), ExitStatus.DONE)
+
+
+class Night:
+    """The constructor raises InputError for invalid options, and changes nothing."""
+
+    def __init__(self, options: NightOptions) -> None:
+        self._settings = load_job_settings(options.job_file, options.overrides)
+        check_early_stopping(config := self._settings.config)
+        self._state = StateDirectory(options.state_directory, options.night)
+        if options.cluster is not None:
+            Client(options.cluster)
+        elif options.tokens:
+            raise InputError("--token requires --cluster")
+        dataset, tables = options.dataset, options.tables
+        if dataset is None and not tables and (path := config.data.path):
+            dataset, tables = (path, ()) if find_dataset(path) else (None, (path,))
+        self._options = options = replace(options, tables=tables)
+        self._dataset = dataset or str(self._state.path / "dataset")
+        may_create_dataset = dataset is None or bool(tables)
+        self._appender = TableAppender(options, self._settings, self._dataset, may_create_dataset)
+        has_tables = tables or self._appender.list_waiting_tables()
+        if dataset is None and not has_tables and find_dataset(self._dataset) is None:
+            raise InputError(
+                f"{self._dataset} does not exist; give the history with --data TABLE, or a "
+                "prepared dataset with --dataset"
+            )
+        self._load_record()
+        self._forecast_file: Path | None = None
+
+    def _load_record(self) -> None:
+        self._record = record = self._state.read_record()
+        text = self._options.deadline or self._settings.config.training.deadline
+        if record.deadline_text != text:
+            record.deadline = parse_future_time(text, "--deadline") if text else None
+            record.deadline_text = text
+        if self._options.retrains:
+            record.retraining_count += 1
+            record.is_decided = True
+
+    def run_stages(self) -> NightResult:
+        state = self._state
+        stages = {
+            "tokens": self._renew_tokens,
+            "append": self._appender.append_tables,
+            "train": self._train_model,
+            "predict": self._write_forecasts,
+            "cleanup": self._delete_old_nights,
+        }
+        statuses = dict.fromkeys(stages, int(ExitStatus.FAILED))
+        with state.hold_lock():
+            self._load_record()
+            state.write_record(self._record)
+            write_atomically(state.path / UNFINISHED_FILE, b"")
+            for stage, run_stage in stages.items():
+                try:
+                    statuses[stage] = int(run_stage())
+                except OSError as error:
+                    logger.warning("night: %s: %s", stage, error)
+            (state.path / UNFINISHED_FILE).unlink(missing_ok=True)
+        text = ", ".join(f"{stage} {status}" for stage, status in statuses.items())
+        logger.info("night: exit statuses of night %s: %s", self._options.night, text)
+        model = state.find_current_model()
+        return NightResult(statuses, state.night.path, model, self._forecast_file)
+
+    def _renew_tokens(self) -> int:
+        status, directory = 0, self._state.path / "tokens"
+        for name, text in self._options.tokens:
+            arguments = [f"--cluster={self._options.cluster}", f"--expires={TOKEN_LIFETIME}"]
+            command = commands.create_command("token", *arguments, *shlex.split(text))
+            result = subprocess.run(command, stdout=subprocess.PIPE)
+            if result.returncode == ExitStatus.DONE:
+                directory.mkdir(mode=0o700, exist_ok=True)
+                write_atomically(directory / f"{name}.token", result.stdout)
+            status = status or result.returncode
+        return status
+
+    def _report_missing_result(self, reason: str) -> None:
+        """The results of an earlier run of this night stay."""
+        if not (night := self._state.night).summary_file.exists():
+            write_failure_report(night.report_file, reason, problems=self._appender.list_problems())
+
+    def _train_model(self) -> int:
+        options, config = self._options, self._settings.config.training
+        training_type = LocalTraining if options.cluster is None else ClusterTraining
+        training = training_type(options, config, self._state, self._record, self._dataset)
+        self._report_missing_result(UNFINISHED_MESSAGE)
+        run_attempt = partial(training.run_attempt, self._appender.list_problems())
+        try:
+            status = retry_on_failure(options, "train", run_attempt)
+        except JobStopped:
+            training.failure_cause = "an operator has stopped or deleted the night's job"
+            logger.warning("night: %s; --retrain starts a new one", training.failure_cause)
+            status = ExitStatus.FAILED
+        if (output := training.output) is None or not output.report_file.exists():
+            self._report_missing_result(f"No job was submitted: {training.failure_cause}.")
+            return status
+        if status in (ExitStatus.DONE, ExitStatus.MISSED) and output.summary_file.exists():
+            summary = json.loads(output.summary_file.read_text())
+            if summary["saved_version"] and summary["state"] in ("finished", "deadline"):
+                model = self._state.store_export(output.model)
+                publish_model = partial(self._publish_model, training, output, summary, model)
+                return retry_on_failure(options, "publish", publish_model)
+        self._copy_results(output)
+        return status or ExitStatus.MISSED
+
+    def _copy_results(self, output: RunDirectory) -> None:
+        night = self._state.night
+        night.summary_file.unlink(missing_ok=True)
+        write_atomically(night.report_file, output.report_file.read_bytes())
+        if output.summary_file.exists():
+            write_atomically(night.summary_file, output.summary_file.read_bytes())
+
+    def _publish_model(
+        self, training: Training, output: RunDirectory, summary: dict[str, Any], model: Path
+    ) -> int:
+        state, config, validations = self._state, self._settings.config.training, []
+        if summary["decision"] == "ship" and summary["saved_version"] < config.steps:
+            try:
+                validations = training.list_validations(summary["job_id"])
+            except GradcodeError as error:
+                logger.warning("night: %s", error)
+                return ExitStatus.FAILED
+        export_time = max(path.stat().st_mtime for path in model.iterdir())
+        candidate = Candidate(self._options.night, summary, validations, export_time)
+        decision = decide_publication(
+            candidate, config, self._record.deadline, state.find_current_night()
+        )
+        logger.info("night: %s %s: %s", decision.outcome, model, decision.reason)
+        if decision.outcome == "hold" and summary["decision"] == "ship":
+            write_failure_report(output.report_file, decision.reason, problems=summary["problems"])
+            summary |= {"decision": "hold", "problems": [decision.reason, *summary["problems"]]}
+        write_json(output.summary_file, summary | {"model_directory": model.name})
+        self._copy_results(output)
+        if decision.outcome == "publish":
+            state.update_link(state.current_model.name, model)
+        self._record.is_decided = summary["state"] == "finished"  # Otherwise it can be resumed.
+        state.write_record(self._record)
+        return ExitStatus.MISSED if decision.outcome == "hold" else ExitStatus.DONE
+
+    def _write_forecast(self, stem: str, extra_arguments: list[str]) -> int:
+        options, data, state = self._options, self._settings.config.data, self._state
+        output = state.night.path / f"{stem}.{options.output_format}"
+        # The model's code, if it has any, is the job's own.
+        arguments = [state.current_model, "--run-model-code", "--output", output]
+        if data.covariate_paths or data.future_defaults or data.open_column:
+            arguments += options.job_arguments
+        arguments += ["--data", self._dataset, *extra_arguments]
+        run_attempt = partial(commands.run_command, "predict", *arguments)
+        if (status := retry_on_failure(options, "predict", run_attempt)) == ExitStatus.DONE:
+            state.update_link(output.name, output)
+            self._forecast_file = self._forecast_file or output
+        return status
+
+    def _write_forecasts(self) -> int:
+        if not (model := self._state.current_model).exists():
+            logger.warning("night: no forecast is written, because %s does not exist", model)
+            return ExitStatus.FAILED
+        status = self._write_forecast("forecast", [])
+        if not status and (columns := self._options.group_columns):
+            return self._write_forecast("totals", [f"--group-by={name}" for name in columns])
+        return status
+
+    def _delete_old_nights(self) -> int:
+        warm_start = self._record.warm_start or None
+        self._state.delete_old_nights(self._options.kept_night_count, warm_start)
+        return ExitStatus.DONE

@@ -1,0 +1,113 @@
+"""The state directory of the nights, as docs/night.md describes it."""
+
+import fcntl
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import date
+from itertools import count
+from pathlib import Path
+
+import msgspec
+from msgspec import UNSET, Struct, UnsetType
+
+from gradcode.client.export_directory import PROVENANCE_FILE
+from gradcode.common.atomic_files import sync_directory, write_atomically
+from gradcode.errors import InputError
+from gradcode.storage.run_directory import RunDirectory, create_output_directory
+
+START_FILE = "start.json"
+UNFINISHED_FILE = "unfinished"  # The condition of gradcode-nightly-resume.service.
+
+
+class NightRecord(Struct, omit_defaults=True):
+    """What the runs of one night share. The nightly.py of earlier releases wrote a subset."""
+
+    warm_start: str | UnsetType | None = UNSET  # The current model at the first run.
+    started_at: float = 0.0
+    deadline: float | None = None  # The Unix time of deadline_text, when it was first given.
+    deadline_text: str | None = None
+    job_name: str | None = None
+    job_id: str | None = None  # Of the last job that the night has submitted or found.
+    settings_digest: str | None = None  # Of that job.
+    release: str | None = None  # That last submitted or resumed it.
+    is_decided: bool = False  # Until then, the night keeps that job although the dataset grows.
+    retraining_count: int = 0
+    previous_job_id: str | UnsetType | None = UNSET  # Only from release 0.2.0.
+
+
+def replace_symlink(path: Path, target: Path) -> None:
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    temporary_path.unlink(missing_ok=True)
+    temporary_path.symlink_to(target)
+    temporary_path.replace(path)
+    sync_directory(path.parent)
+
+
+class StateDirectory:
+    def __init__(self, path: Path, night: date) -> None:
+        self.path = path.resolve()
+        self.night = RunDirectory(self.path / "nights" / str(night))
+        self.current_model = self.path / "current"
+
+    @contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        create_output_directory(self.path / "incoming")
+        with (self.path / "lock").open("a") as lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise InputError(f"--state-dir {self.path} is in use") from None
+            create_output_directory(self.night.path)
+            yield
+
+    def read_record(self) -> NightRecord:
+        record, path = NightRecord(started_at=time.time()), self.night.path / START_FILE
+        if path.exists():
+            try:
+                record = msgspec.json.decode(path.read_bytes(), type=NightRecord)
+            except msgspec.DecodeError as error:
+                raise InputError(f"{path} is malformed: {error}") from error
+            # Release 0.2.0 wrote the file once, before its submission, and without this key.
+            record.started_at = record.started_at or path.stat().st_mtime
+        if record.warm_start is UNSET:
+            record.warm_start = str(model) if (model := self.find_current_model()) else None
+        return record
+
+    def write_record(self, record: NightRecord) -> None:
+        write_atomically(self.night.path / START_FILE, msgspec.json.encode(record))
+
+    def find_current_model(self) -> Path | None:
+        return self.current_model.resolve() if self.current_model.exists() else None
+
+    def find_current_night(self) -> str | None:
+        directory = self.current_model.resolve().parent
+        return directory.name if directory.parent == self.night.path.resolve().parent else None
+
+    def store_export(self, source: Path) -> Path:
+        """Move source to the first free name, unless the night has an equal export already."""
+        path, provenance = self.night.model, (source / PROVENANCE_FILE).read_bytes()
+        for number in count(2):
+            if not path.exists():
+                source.rename(path)
+                sync_directory(path.parent)
+                break
+            if (file := path / PROVENANCE_FILE).exists() and file.read_bytes() == provenance:
+                source.rename(discarded := source.with_name(f".discarded-{time.time_ns()}"))
+                shutil.rmtree(discarded)
+                break
+            path = path.with_name(f"model-{number}")
+        return path
+
+    def update_link(self, name: str, target: Path) -> None:
+        replace_symlink(self.path / name, target.relative_to(self.path))
+
+    def delete_old_nights(self, kept_count: int, warm_start: str | None) -> None:
+        links = filter(Path.is_symlink, self.path.iterdir())
+        used_directories = {self.night.path.resolve(), *(link.resolve().parent for link in links)}
+        if warm_start:  # A rerun of this night reads it again.
+            used_directories.add(Path(warm_start).parent)
+        for directory in sorted(self.night.path.parent.glob("????-??-??"))[:-kept_count]:
+            if directory.resolve() not in used_directories:
+                shutil.rmtree(directory)
