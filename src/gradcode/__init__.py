@@ -4,10 +4,10 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from gradcode.api import predict, run_night
+    from gradcode.api import predict, run_backtest, run_night
     from gradcode.client import Client
 
-__all__ = ["Client", "predict", "run_night"]
+__all__ = ["Client", "predict", "run_backtest", "run_night"]
 
 
 def __getattr__(name: str) -> object:

@@ -11,12 +11,16 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet
 
+from gradcode.backtest import runner as backtest_runner
+from gradcode.backtest.runner import BacktestOptions
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
 from gradcode.common.parallel import get_core_count, get_thread_count, set_thread_count
+from gradcode.common.paths import parse_local_path
 from gradcode.errors import InputError
-from gradcode.job_file import load_job_settings
+from gradcode.job_file import load_job_config, load_job_settings
 from gradcode.night.options import NightOptions
 from gradcode.night.runner import Night, NightResult
+from gradcode.schema.config import JobConfig
 from gradcode.tasks.forecast_model import is_torch_export
 from gradcode.tasks.forecast_predict import PredictOptions, compute_forecasts, write_forecasts
 from gradcode.tasks.prediction.output_files import OutputFile
@@ -105,6 +109,46 @@ def run_night(
             **options,
         )
         return Night(night_options).run_stages()
+
+
+def _run_backtest(config: JobConfig, options: BacktestOptions, output: Path | None) -> pa.Table:
+    with _use_all_cores():
+        return backtest_runner.run_backtest(config, options, output)
+
+
+def run_backtest(
+    job: str | Path | None,
+    data: TableLike | None = None,
+    output_directory: str | Path | None = None,
+    *,
+    settings: Sequence[str] = (),
+    covariates: Sequence[TableLike] | None = None,
+    cutoffs: Sequence[object] = (),
+    cutoff_count: int = BacktestOptions().cutoff_count,
+    cutoff_step: int | None = None,
+    group_by: str | Sequence[str] = (),
+    cluster: str | Path | None = None,
+    worker_count: int | None = None,
+) -> pa.Table:
+    """Return the metrics of `gradcode backtest`. A cutoff is a date, a time or its text."""
+    if min(cutoff_count, 1 if cutoff_step is None else cutoff_step) < 1:
+        raise InputError("cutoff_count and cutoff_step must be at least 1")
+    options = BacktestOptions(
+        cutoffs=tuple(map(str, [cutoffs] if isinstance(cutoffs, str) else cutoffs)),
+        cutoff_count=cutoff_count,
+        cutoff_step=cutoff_step,
+        group_columns=_list_columns(group_by),
+        cluster=None if cluster is None else Path(cluster),
+        worker_count=worker_count,
+    )
+    with tempfile.TemporaryDirectory(prefix="gradcode-tables-") as directory:
+        overrides = _list_overrides(settings, covariates, directory)
+        if data is not None:
+            overrides.append(f"data.path={_store_table(data, 'data', directory)}")
+        config = load_job_config(job, overrides)
+        output = None if output_directory is None else parse_local_path(output_directory)
+        run = partial(_run_backtest, config, options, output)
+        return call_with_fixed_hash_seed(run) if config.model.factory else run()
 
 
 def predict(

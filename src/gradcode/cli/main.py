@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from gradcode.cli import (
+    backtest_command,
     cluster_commands,
     data_commands,
     job_commands,
@@ -29,6 +30,7 @@ COMMAND_MODULES = (
     read_commands,
     trace_command,
     data_commands,
+    backtest_command,
     plan_commands,
     cluster_commands,
     node_commands,

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.calendars.timestamps import restore_timestamps, restore_utc_offsets
+from gradcode.dataset.blocks import Planes
 from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.reader import BLOCK_LENGTH, IO_THREAD_COUNT, Dataset, Panel
 from gradcode.errors import GradcodeError
@@ -111,9 +112,12 @@ class DatasetSource:
         self.file_names: Sequence[str] = ["the dataset"]
         self.cpu_seconds = dataset.panel_count * FILE_SECONDS
 
+    def _read_planes(self, panel: Panel, start: int, stop: int) -> Planes:
+        return self._dataset.read_planes(panel, slice(None), start, stop)
+
     def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
         dataset, layout = self._dataset, self._dataset.store.layout
-        planes = dataset.read_planes(panel, slice(None), start, stop)
+        planes = self._read_planes(panel, start, stop)
         is_present = ~np.isnan(planes[: layout.channel_count]).all(axis=0)
         if self._calendar:
             times = dataset.manifest.frequency.compute_times(np.arange(start, stop))

@@ -37,7 +37,7 @@ from gradcode.schema.status import (
 
 
 @cache
-def _load_template() -> jinja2.Template:
+def load_template(name: str) -> jinja2.Template:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader("gradcode.monitoring"),
         autoescape=True,
@@ -58,7 +58,7 @@ def _load_template() -> jinja2.Template:
         list_phase_shares=list_phase_shares,
         describe_bottlenecks=describe_bottlenecks,
     )
-    return environment.get_template("page.html")
+    return environment.get_template(name)
 
 
 def _compute_sort_key(node: NodeStatus) -> tuple[object, ...]:
@@ -110,7 +110,7 @@ def render_page(
     slowdowns: dict[tuple[str, str], list[str]] = {}
     for item in list_lasting_slowdowns(profile):
         slowdowns.setdefault((item.kind, item.name), []).append(describe_slowdown(item))
-    return _load_template().render(
+    return load_template("page.html").render(
         job_state=describe_job_state(status) if status else "",
         status_urls=status_urls or {},
         last_status=last_status,

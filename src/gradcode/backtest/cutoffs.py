@@ -1,0 +1,111 @@
+"""Chooses the cutoffs of a backtest, and writes the dataset that was known at each.
+
+An origin is the time index after a cutoff.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
+
+import numpy as np
+from msgspec.structs import replace
+
+from gradcode.calendars.calendar_inference import TimestampError, infer_frequency
+from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.dataset.blocks import Planes
+from gradcode.dataset.reader import Dataset, Panel
+from gradcode.errors import InputError
+from gradcode.ingest.dataset_writer import WritePlan
+from gradcode.ingest.prepare import PrepareOptions, convert_dataset
+from gradcode.ingest.row_sources import DatasetSource
+from gradcode.ingest.table_scan import Part, TableScanner
+from gradcode.schema.config import DataConfig
+from gradcode.tables.chunks import Chunk
+
+
+def _parse_cutoff(text: str, frequency: Frequency) -> int:
+    """Return the origin after the time step that contains text. A date covers its whole day."""
+    try:
+        if frequency.unit == "integer":
+            time = int(text)
+        else:
+            time = int(
+                np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "s").view("i8")
+            )
+            is_intraday = frequency.unit == "second" and frequency.step <= DAY
+            time += (DAY - 1) * (is_intraday and len(text) <= len("YYYY-MM-DD"))
+    except ValueError:
+        expected = "an integer" if frequency.unit == "integer" else "an ISO 8601 date or time"
+        raise InputError(f"--cutoff {text!r} is not {expected}") from None
+    times = np.array([time])
+    return int((frequency.compute_indices(times) + frequency.match_slots(times))[0])
+
+
+def format_cutoff(dataset: Dataset, origin: int) -> str:
+    return dataset.manifest.frequency.format_indices(np.array([origin - 1]))[0]
+
+
+def choose_origins(
+    dataset: Dataset, horizon: int, cutoffs: Sequence[str], count: int, step: int | None
+) -> list[int]:
+    """Without cutoffs, return count origins, of which the last is one horizon before the end."""
+    manifest = dataset.manifest
+    origins = sorted({_parse_cutoff(text, manifest.frequency) for text in cutoffs})
+    origins = (
+        origins or [manifest.end - horizon - i * (step or horizon) for i in range(count)][::-1]
+    )
+    start = manifest.start
+    if manifest.format_version == 1:  # It does not store its first time index.
+        start = min(dataset.map_panels(lambda panel: int(panel.starts.min())))
+    for origin in origins:
+        if not start + 2 * horizon <= origin < manifest.end:
+            first, last = (format_cutoff(dataset, i) for i in (start + 1, manifest.end))
+            raise InputError(
+                f"the cutoff {format_cutoff(dataset, origin)} needs {2 * horizon} time steps up to "
+                f"it (twice data.horizon) and one after it, but the data is from {first} to "
+                f"{last}; change --cutoff, --cutoff-count or --cutoff-step"
+            )
+    return origins
+
+
+class _TruncatedSource(DatasetSource):
+    """The rows before origin, and the future columns of their series for one more horizon."""
+
+    def __init__(self, dataset: Dataset, origin: int, config: DataConfig) -> None:
+        super().__init__(dataset)
+        self._origin, self._horizon = origin, config.horizon
+        self._static_count = len(config.static_columns)
+
+    def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
+        """The static columns after those of the job only group the results."""
+        static_values = [row[: self._static_count] for row in panel.header.static_values]
+        header = replace(panel.header, static_values=static_values)
+        return super()._read_chunk(replace(panel, header=header), start, stop)
+
+    def _read_planes(self, panel: Panel, start: int, stop: int) -> Planes:
+        planes, first_hidden = super()._read_planes(panel, start, stop), self._origin - start
+        planes[0, :, max(first_hidden, 0) :] = np.nan
+        planes[:, :, max(first_hidden + self._horizon, 0) :] = np.nan
+        planes[:, np.array(panel.header.starts) >= self._origin] = np.nan
+        return planes
+
+
+def truncate_dataset(
+    dataset: Dataset, origin: int, job_config: DataConfig, location: str
+) -> Dataset:
+    """Write a dataset whose encodings, lengths and weekdays owe nothing to the later rows."""
+    manifest, source = dataset.manifest, _TruncatedSource(dataset, origin, job_config)
+    config = replace(manifest.config, static_columns=job_config.static_columns)
+    frequency = manifest.frequency
+    summary = TableScanner(source, config, 0).scan_table((), Part())
+    if frequency.weekly_period_count:
+        with suppress(InputError, TimestampError):  # The earlier rows alone may be ambiguous.
+            inferred = infer_frequency(summary.decode_times(), config)
+            if replace(inferred, slots=frequency.slots) == frequency:
+                frequency = inferred
+    first_incomplete = None
+    if indices := [index for index in manifest.incomplete_indices if index < manifest.start]:
+        times = manifest.frequency.compute_times(np.array(indices))
+        first_incomplete = int(frequency.compute_indices(times)[0])
+    plan = WritePlan(location, config, frequency, first_incomplete, None)
+    return convert_dataset(source, plan, PrepareOptions().choose_memory_limit(), summary)
