@@ -60,6 +60,8 @@ def load_job_settings(path: str | Path | None, overrides: Iterable[str] = ()) ->
         key = key.strip()
         _set_value(document, key, _parse_value(key, text.strip()), Path(), "")
     config = msgspec.convert(document, JobConfig)
+    if names := set(config.data.future_columns).intersection(config.data.past_columns or ()):
+        raise InputError(f"{min(names)!r} is in both data.future_columns and data.past_columns")
     check_signer_count(config.coding, document.get("coding", {}))
     if config.training.deadline is not None:
         parse_time(config.training.deadline, "training.deadline")

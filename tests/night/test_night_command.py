@@ -107,7 +107,18 @@ def test_night_waits_for_another_job_and_survives_sigterm_while_it_is_queued(tmp
     assert own.name.startswith("nightly-2030-01-01") and (state / "forecast.csv").exists()
 
 
+def test_backtest_on_a_cluster_gives_the_forecasts_of_one_process(tmp_path):
+    run_command("generate", table := tmp_path / "history.csv", "--series=8", "--days=200")
+    (job_file := tmp_path / "job.toml").write_text(SMALL_JOB)
+    options = {"settings": ["training.steps=3"], "cutoff_count": 1, "worker_count": WORKER_COUNT}
+    with LocalCluster(tmp_path / "cluster", WORKER_COUNT) as cluster:
+        metrics = gradcode.run_backtest(job_file, table, cluster=cluster.run.credentials, **options)
+        assert [job.name for job in cluster.client.list_jobs()] == ["backtest-2024-05-05"]
+    assert metrics.equals(gradcode.run_backtest(job_file, table, **options))
+
+
 def test_night_that_submits_no_job_has_a_report(tmp_path):
+    (tmp_path / "job.toml").touch()
     with LocalCluster(tmp_path / "cluster", WORKER_COUNT) as cluster:
         command = [*create_command("night"), tmp_path / "job.toml", "--night=2030-01-01"]
         command += [f"--cluster={cluster.run.credentials}", f"--dataset={tmp_path / 'dataset'}"]

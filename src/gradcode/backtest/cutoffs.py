@@ -69,12 +69,23 @@ def choose_origins(
 
 
 class _TruncatedSource(DatasetSource):
-    """The rows before origin, and the future columns of their series for one more horizon."""
+    """The rows before origin, and the future columns of their series before stop."""
 
-    def __init__(self, dataset: Dataset, origin: int, config: DataConfig) -> None:
-        super().__init__(dataset)
-        self._origin, self._horizon = origin, config.horizon
-        self._static_count = len(config.static_columns)
+    def __init__(
+        self,
+        dataset: Dataset,
+        config: DataConfig,
+        origin: int,
+        stop: int,
+        calendar: Frequency | None,
+    ) -> None:
+        super().__init__(dataset, calendar=calendar)
+        self._origin, self._stop = origin, stop
+        self._static_count, layout = len(config.static_columns), dataset.store.layout
+        names = enumerate(dataset.manifest.config.future_columns, 1)
+        channels = [channel for channel, name in names if name in (config.past_columns or ())]
+        count_planes = [channel + layout.channel_count - 1 for channel in channels]
+        self._hidden_planes = [0, *channels, *count_planes * layout.has_sums]
 
     def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
         """The static columns after those of the job only group the results."""
@@ -83,9 +94,9 @@ class _TruncatedSource(DatasetSource):
         return super()._read_chunk(replace(panel, header=header), start, stop)
 
     def _read_planes(self, panel: Panel, start: int, stop: int) -> Planes:
-        planes, first_hidden = super()._read_planes(panel, start, stop), self._origin - start
-        planes[0, :, max(first_hidden, 0) :] = np.nan
-        planes[:, :, max(first_hidden + self._horizon, 0) :] = np.nan
+        planes = super()._read_planes(panel, start, stop)
+        planes[self._hidden_planes, :, max(self._origin - start, 0) :] = np.nan
+        planes[:, :, max(self._stop - start, 0) :] = np.nan
         planes[:, np.array(panel.header.starts) >= self._origin] = np.nan
         return planes
 
@@ -94,18 +105,23 @@ def truncate_dataset(
     dataset: Dataset, origin: int, job_config: DataConfig, location: str
 ) -> Dataset:
     """Write a dataset whose encodings, lengths and weekdays owe nothing to the later rows."""
-    manifest, source = dataset.manifest, _TruncatedSource(dataset, origin, job_config)
+    manifest = dataset.manifest
     config = replace(manifest.config, static_columns=job_config.static_columns)
-    frequency = manifest.frequency
-    summary = TableScanner(source, config, 0).scan_table((), Part())
+    frequency, stop, calendar = manifest.frequency, origin + job_config.horizon, None
     if frequency.weekly_period_count:
+        source = _TruncatedSource(dataset, job_config, origin, origin, None)
+        times = TableScanner(source, config, 0).scan_table((), Part()).decode_times()
         with suppress(InputError, TimestampError):  # The earlier rows alone may be ambiguous.
-            inferred = infer_frequency(summary.decode_times(), config)
-            if replace(inferred, slots=frequency.slots) == frequency:
-                frequency = inferred
+            inferred = infer_frequency(times, config)
+            if inferred != frequency and replace(inferred, slots=frequency.slots) == frequency:
+                new_origin = inferred.compute_indices(frequency.compute_times(np.array([origin])))
+                stop_time = inferred.compute_times(new_origin + job_config.horizon)
+                stop, calendar = int(frequency.compute_indices(stop_time)[0]), inferred
+    frequency = calendar or frequency
     first_incomplete = None
     if indices := [index for index in manifest.incomplete_indices if index < manifest.start]:
         times = manifest.frequency.compute_times(np.array(indices))
         first_incomplete = int(frequency.compute_indices(times)[0])
     plan = WritePlan(location, config, frequency, first_incomplete, None)
-    return convert_dataset(source, plan, PrepareOptions().choose_memory_limit(), summary)
+    source = _TruncatedSource(dataset, job_config, origin, stop, calendar)
+    return convert_dataset(source, plan, PrepareOptions().choose_memory_limit())

@@ -53,6 +53,7 @@ def _open_dataset(
 ) -> tuple[Dataset, DataConfig]:
     """Return the whole dataset, which has group_columns, and the keys of each cutoff's job."""
     if not (config.path and find_dataset(config.path)):
+        config = replace(config, static_columns=config.series_columns)
         columns = tuple(dict.fromkeys([*config.static_columns, *group_columns]))
         dataset = resolve_dataset(replace(config, static_columns=columns), directory)[0]
         return dataset, replace(config, missing=dataset.manifest.config.missing)
@@ -144,7 +145,9 @@ class Backtest:
             table = table.append_column("actual", pa.array(actuals[is_open], from_pandas=True))
             return table, score_batch(series, self._read_labels(series), indices, actuals, values)
 
-        with Predictor(model, inputs.dataset).map_forecasts(score_forecasts) as results:
+        # The history has no covariates for a series that ends within the horizon.
+        predictor = Predictor(model, inputs.dataset, requires_covariates=False)
+        with predictor.map_forecasts(score_forecasts) as results:
             for table, scores in results:
                 self.scoreboard.add_scores(cutoff, scores)
                 yield table

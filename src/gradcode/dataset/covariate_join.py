@@ -57,6 +57,7 @@ class CovariateJoin(Struct, frozen=True, omit_defaults=True):
     columns: tuple[JoinedColumn, ...]
     season_length: int
     open_index: int | None = None  # Of data.open_column in columns.
+    past_indices: tuple[int, ...] = ()  # Of data.past_columns in columns.
 
 
 def list_join_blobs(join: CovariateJoin | None) -> list[str]:

@@ -16,7 +16,7 @@ MAX_CATEGORY_COUNT = 32
 ABSENT_MARKERS = ["", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n"]
 
 
-def _parse_number(text: str) -> float | None:
+def parse_number(text: str) -> float | None:
     try:
         number = float(text)
     except ValueError:
@@ -46,7 +46,7 @@ def fit_static_covariate(name: str, counts: Mapping[str, int]) -> Covariate:
     counts is the number of series that have each text.
     """
     texts = [text for text in counts if text.lower() not in ABSENT_MARKERS]
-    numbers = [(number, counts[t]) for t in texts if (number := _parse_number(t)) is not None]
+    numbers = [(number, counts[t]) for t in texts if (number := parse_number(t)) is not None]
     if len(numbers) == len(texts) and (texts or "NA" not in counts):  # Such as North America.
         moments = [math.fsum(count * x**power for x, count in numbers) for power in range(3)]
         return fit_numeric_covariate(name, moments)
@@ -79,7 +79,7 @@ def encode_static_covariate(covariate: Covariate, texts: Sequence[str]) -> Float
         indices = {category: index for index, category in enumerate(covariate.categories)}
         codes = np.array([indices.get(text, -1) for text in texts])
         return np.equal(codes[:, None], np.arange(len(indices))).astype(np.float32)
-    numbers = np.array([[_parse_number(text)] for text in texts], np.float32)
+    numbers = np.array([[parse_number(text)] for text in texts], np.float32)
     return standardize_covariate(covariate, numbers)
 
 

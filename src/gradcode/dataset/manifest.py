@@ -132,6 +132,10 @@ def create_manifest_config(config: DataConfig) -> DataConfig:
         for key in config.__struct_fields__
         if key not in _DEFAULT_KEYS
     }
+    past_columns = tuple(
+        name for name in config.future_columns if name in (config.past_columns or ())
+    )
+    values["past_columns"] = past_columns or msgspec.UNSET
     return DataConfig(**values)
 
 

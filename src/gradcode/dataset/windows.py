@@ -264,6 +264,10 @@ class WindowReader:
         strides = [values.strides[axis] for axis in (1, 2, 0, 2)]
         views = np.ndarray(shape, np.float32, values, strides=strides)
         windows = views[positions, origins - (start + self.context_length)]
+        for index in self._join.past_indices if self._join else ():
+            # Every window passes here, so no reader sees a past column from the origin on.
+            column = windows[:, 1 + index]
+            column[:, self.context_length :] = column[:, self.context_length - 1, None]
         row_list, static_values, ids = rows.tolist(), panel.header.static_values, panel.header.ids
         return Windows(
             rows + panel.first_series,

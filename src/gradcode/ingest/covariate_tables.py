@@ -65,8 +65,8 @@ def _describe_table(name: str, files: list[TableFile], config: DataConfig) -> _T
 
     if not (columns := select_names(config.covariate_columns)):
         raise InputError(
-            f"{name} is in data.covariate_paths, but has no column of data.future_columns or "
-            f"data.open_column: {list(config.covariate_columns)}"
+            f"{name} is in data.covariate_paths, but has no column of data.future_columns, "
+            f"data.past_columns or data.open_column: {list(config.covariate_columns)}"
         )
     id_columns = select_names([config.id_column])
     if len(keys := id_columns or select_names(config.static_columns)) > 1:

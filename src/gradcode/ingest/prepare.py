@@ -188,6 +188,8 @@ class Preparation:
             stored = {key: getattr(self.old_pointer, key) for key in POINTER_KEYS}
             config = replace(config, **{key: getattr(config, key) or stored[key] for key in stored})
             config = _inherit_integer_format(config, self.base.manifest.frequency)
+        else:
+            config = replace(config, static_columns=config.series_columns)
         self.config = config = replace(config, missing=config.missing or "mask")
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
         self.files = list_table_files(table, config, Path(directory), location)
@@ -199,7 +201,7 @@ class Preparation:
             _check_escaped_partitions(self.files)
         time_format = self._list_earlier_columns()[0].convention
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
-        if config.covariate_paths or config.open_column:
+        if config.has_other_covariates:
             columns = select_history_columns(config, self.files, self.base)
             self.config = config = replace(config, future_columns=columns)
         self.source = TableSource(self.files, config)

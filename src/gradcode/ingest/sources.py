@@ -37,9 +37,15 @@ def merge_dataset_config(
     Covariate tables may supply the future columns that dataset lacks.
     """
     schema = {key: getattr(dataset.manifest.config, key) for key in SCHEMA_KEYS}
+    # A dataset remembers its past columns, so that no job takes them for known in advance.
+    past_columns = [*(config.past_columns or ()), *(dataset.manifest.config.past_columns or ())]
+    past_names = tuple(dict.fromkeys(past_columns))
+    config = msgspec.structs.replace(config, past_columns=past_names or msgspec.UNSET)
     for key, stored_value in schema.items():
         value = getattr(config, key)
-        if key == "future_columns" and (config.covariate_paths or config.open_column):
+        if key == "static_columns" and config.series_columns == stored_value:
+            value = stored_value
+        if key == "future_columns" and config.has_other_covariates:
             value = stored_value if set(stored_value) <= set(config.covariate_columns) else value
         if value != stored_value and is_key_set(config, key, explicit_keys):
             raise InputError(

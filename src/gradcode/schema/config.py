@@ -156,13 +156,31 @@ class DataConfig(Section, frozen=True):
     covariate_paths: Annotated[tuple[str, ...], Meta(max_length=64)] | UnsetType = UNSET
     future_defaults: dict[str, float | Literal["previous"]] | UnsetType = UNSET
     open_column: str | UnsetType = UNSET  # "" declares that no column marks closures.
+    # Covariates that are not known in advance. A dataset stores them as future columns.
+    past_columns: Annotated[tuple[str, ...], Meta(max_length=64)] | UnsetType = UNSET
+    # A static column, or target_column for the volume of each window's context.
+    weight_column: str | UnsetType = UNSET
 
     @property
     def covariate_columns(self) -> tuple[str, ...]:
-        """future_columns, and then open_column unless it is one of them."""
-        if not self.open_column or self.open_column in self.future_columns:
-            return self.future_columns
-        return *self.future_columns, self.open_column
+        """future_columns, and then past_columns and open_column unless they are among them."""
+        names = dict.fromkeys(
+            [*(self.past_columns or ()), *([self.open_column] if self.open_column else ())]
+        )
+        return *self.future_columns, *(name for name in names if name not in self.future_columns)
+
+    @property
+    def has_other_covariates(self) -> bool:
+        """Whether the covariates of the history may differ from future_columns."""
+        return bool(self.covariate_paths or self.open_column or self.past_columns)
+
+    @property
+    def series_columns(self) -> tuple[str, ...]:
+        """static_columns, and then weight_column unless it is one of them or the target."""
+        name = self.weight_column
+        if not name or name in (*self.static_columns, self.target_column):
+            return self.static_columns
+        return *self.static_columns, name
 
 
 class StorageConfig(Section, frozen=True):

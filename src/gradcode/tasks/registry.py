@@ -35,6 +35,11 @@ def prepare_inputs(
     """
     if config.model.factory is None:
         return prepare_forecast_inputs(config, work_directory, revision)
+    if config.data.weight_column:
+        raise InputError(
+            "data.weight_column applies only to the built-in forecaster; with model.factory, list "
+            "the column in data.static_columns and use it in the model's loss"
+        )
     from gradcode.tasks.pytorch.inputs import prepare_torch_inputs
 
     with limit_read_time(TRIAL_READ_TIMEOUT_SECONDS):

@@ -76,6 +76,7 @@ def _restore_from_table(
     if copy is not None:  # Then the covariate tables need not exist any more.
         columns, unset = copy.manifest.config.future_columns, msgspec.UNSET
         config = replace(config, future_columns=columns, covariate_paths=unset, open_column=unset)
+        config = replace(config, past_columns=copy.manifest.config.past_columns)
     # The output of `prepare` has other blocks than the dataset that a job makes of a table.
     if config.path and (copy is None or copy.manifest.group_starts is not None):
         prepared = prepare_dataset(config.path, str(work_directory), config)

@@ -2,6 +2,7 @@
 
 import math
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from msgspec import UNSET
@@ -29,12 +30,16 @@ def create_join(
     config: DataConfig, dataset: Dataset, season_length: int, location: str, requires_match: bool
 ) -> CovariateJoin:
     """Write the tables of config to location; see write_covariate_tables."""
-    names, defaults, sources = config.covariate_columns, config.future_defaults or {}, {}
+    names, past_names, sources = config.covariate_columns, config.past_columns or (), {}
+    if config.open_column in past_names:
+        raise InputError(f"data.open_column = {config.open_column!r} is in data.past_columns")
+    defaults: dict[str, Any] = dict.fromkeys(past_names, "previous")
+    defaults |= config.future_defaults or {}
     for name, default in defaults.items():
         if name not in names:
             raise InputError(
                 f"data.future_defaults has {name!r}, which is neither in data.future_columns nor "
-                "data.open_column"
+                "data.past_columns, and is not data.open_column"
             )
         if default != "previous" and not math.fabs(default) < 1e30:
             raise InputError(f"data.future_defaults has {name} = {default}, which is not finite")
@@ -49,7 +54,9 @@ def create_join(
                 f"neither the dataset nor a table of data.covariate_paths has {column.name!r}"
             )
     open_index = names.index(config.open_column) if config.open_column else None
-    return CovariateJoin(tuple(columns), season_length, open_index)
+    return CovariateJoin(
+        tuple(columns), season_length, open_index, tuple(sorted(map(names.index, set(past_names))))
+    )
 
 
 def describe_gap_remedy(name: str) -> str:
@@ -152,7 +159,7 @@ def join_job_covariates(
         if levels := _list_flag_values(values):
             # Standardized, a rare flag is the network's largest input, and distorts other days.
             covariates[index] = replace(covariates[index], deviation=levels[1] - levels[0])
-        if levels and config.open_column is UNSET:
+        if levels and config.open_column is UNSET and index not in join.past_indices:
             closure_value = _find_closure_value(levels, values, targets)
             columns[index] = replace(column, closure_value=closure_value)
     join = replace(join, columns=tuple(columns))

@@ -37,6 +37,11 @@ _SEASON_WEIGHTS = np.array([[1], [2], [4], [8], [16], [32], [64], [128]], np.flo
 _IDENTITY = np.eye(24, dtype=np.float32)
 
 
+class LossWeights(Struct, frozen=True):
+    static_column: int | None  # None: the mean magnitude of a window's context.
+    mean: float
+
+
 class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     frequency: Frequency
     season_length: int
@@ -55,6 +60,12 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     min_outlier_ratio: float | None = None  # Of replace_outliers. None: outliers are kept.
     hides_sparse_covariates: bool = False  # Only in revision 4; see _hide_sparse_covariates.
     covariate_join: CovariateJoin | None = None  # From revision 5, with future columns.
+    loss_weights: LossWeights | None = None
+
+    @property
+    def past_indices(self) -> tuple[int, ...]:
+        """Of the future_covariates whose last context value is repeated over the horizon."""
+        return self.covariate_join.past_indices if self.covariate_join else ()
 
     def replace_outliers(self, values: FloatArray) -> FloatArray:
         if self.min_outlier_ratio is None:
@@ -87,7 +98,7 @@ class ForecastBatch(Struct, frozen=True):
     centers: FloatArray  # [sample, 1], or [sample, horizon] with a seasonal baseline or effects.
     scales: FloatArray  # [sample, 1], or [sample, horizon] with effects that are factors.
     targets: FloatArray  # [sample, horizon], scaled; 0 where has_target is 0.
-    has_target: FloatArray  # [sample, horizon]
+    has_target: FloatArray  # [sample, horizon]: 0 or 1, times a training window's loss weight.
 
 
 def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpec:

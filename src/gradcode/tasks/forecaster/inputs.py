@@ -27,6 +27,7 @@ from gradcode.tasks.forecaster.features import (
     choose_context_length,
     restore_input_filters,
 )
+from gradcode.tasks.forecaster.loss_weights import fit_loss_weights
 from gradcode.tasks.forecaster.network import Architecture, Network, choose_architecture
 from gradcode.tasks.forecaster.outliers import fit_outlier_ratio
 from gradcode.tasks.forecaster.regularization import choose_weight_decay, estimate_table_size
@@ -146,6 +147,7 @@ def _adapt_model(
         min_outlier_ratio=features.min_outlier_ratio,
         hides_sparse_covariates=features.hides_sparse_covariates,
         covariate_join=features.covariate_join,
+        loss_weights=features.loss_weights,
     )
     series_ids = dataset.list_series_ids()
     network = Network(replace(architecture, features=features, series_count=len(series_ids)))
@@ -226,6 +228,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
         features = replace(features, min_outlier_ratio=ratio)
     if rules.hides_sparse_covariates:
         features = replace(features, hides_sparse_covariates=may_lack_covariates(dataset))
+    features = replace(features, loss_weights=fit_loss_weights(config.data, dataset, features))
     adapted = None if model is None else _adapt_model(model, config, features, dataset, revision)
     if adapted is None:
         shape = dataset.manifest.series_count, dataset.manifest.max_series_length

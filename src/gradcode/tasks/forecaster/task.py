@@ -33,6 +33,7 @@ from gradcode.tasks.forecaster.features import (
     forecast_seasonal_naive,
 )
 from gradcode.tasks.forecaster.inputs import PreviousModel, read_manifest
+from gradcode.tasks.forecaster.loss_weights import apply_loss_weights
 from gradcode.tasks.forecaster.network import Network
 from gradcode.tasks.forecaster.reference import add_reference_gradient
 from gradcode.tasks.validation import ForecastValidation
@@ -65,7 +66,8 @@ class ForecastTask:
         return self.network.create_weights(self._spec.config.seed)
 
     def load_batch(self, version: int, shard: int) -> ForecastBatch:
-        return build_batch(self.features, self._reader.sample_batch(self._spec, version, shard))
+        features, windows = self.features, self._reader.sample_batch(self._spec, version, shard)
+        return apply_loss_weights(features.loss_weights, windows, build_batch(features, windows))
 
     def compute_gradient(
         self, weights: FloatArray, batch: ForecastBatch, gradient: FloatArray

@@ -146,6 +146,7 @@ def open_prediction_inputs(
         )
     _check_covariate_paths(architecture.features, config)
     config = _inherit_config(config, trained, ["future_defaults", "open_column"], explicit_keys)
+    config = replace(config, past_columns=trained.past_columns, weight_column=trained.weight_column)
     if dataset := find_dataset(table):
         _check_dataset(dataset, model, group_columns)
         merge_dataset_config(dataset, config, explicit_keys)
@@ -155,7 +156,7 @@ def open_prediction_inputs(
         names = [stored.id_column, "ds" if stored.time_column == "ds=" else stored.time_column]
     else:
         config = _inherit_config(config, trained, keys, explicit_keys)
-        static_columns = tuple(dict.fromkeys([*config.static_columns, *group_columns]))
+        static_columns = tuple(dict.fromkeys([*config.series_columns, *group_columns]))
         config = replace(config, static_columns=static_columns)
         prepared = _prepare_table(table, work_directory, config, model, explicit_keys)
         dataset, names = prepared.dataset, prepared.column_names[:2]

@@ -74,6 +74,7 @@ def _check_future_covariates(
     is_absent = np.isnan(values)
     if isinstance(dataset, JoinedDataset):
         check_forecast_windows(dataset, windows)
+        is_absent[:, list(dataset.join.past_indices)] = False
         if dataset.join.open_index is not None:
             is_absent &= values[:, [dataset.join.open_index]] != 0
     if len(absent := np.argwhere(is_absent & dates.is_open[:, None])):
@@ -155,7 +156,8 @@ def _record_flags(summary: PredictionSummary, ids: list[str], flags: np.ndarray)
 
 
 class Predictor:
-    """Without replaces_flagged, every series keeps the model's forecast."""
+    """Without replaces_flagged, every series keeps the model's forecast. Without
+    requires_covariates, a time step of the horizon may lack a covariate, which then has no effect."""
 
     def __init__(
         self,
@@ -163,9 +165,10 @@ class Predictor:
         dataset: Dataset,
         includes_ended: bool = False,
         replaces_flagged: bool = True,
+        requires_covariates: bool = True,
     ) -> None:
         description = model.description
-        self._model, self._dataset = model, dataset
+        self._model, self._dataset, self._requires_covariates = model, dataset, requires_covariates
         self._levels = description.architecture.quantiles
         self._features = features = description.architecture.features
         self._replaces_flagged = replaces_flagged and description.series_check == "replace"
@@ -203,7 +206,8 @@ class Predictor:
         is_current = windows.origins >= self._limits[1]
         summary.closed_row_count = int((~dates.is_open[is_current]).sum())
         dates.is_open[~is_current] = False
-        _check_future_covariates(features, dataset, windows, dates)
+        if self._requires_covariates:
+            _check_future_covariates(features, dataset, windows, dates)
         windows = self._reader.fill_forecast_windows(windows)
         translated = self._translate_windows(windows)
         quantiles = self._forecast_quantiles(translated)

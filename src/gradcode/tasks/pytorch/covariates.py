@@ -17,9 +17,7 @@ TARGET_NAME = "gradcode_target"  # In a library's batch. It differs from every c
 def list_temporal_indices(features: FeatureSpec, is_past: bool) -> list[int]:
     """Return the indices in features.future_covariates of the past or of the future columns."""
     indices = range(len(features.future_covariates))
-    return [
-        index for index in indices if (index in getattr(features, "past_indices", ())) == is_past
-    ]
+    return [index for index in indices if (index in features.past_indices) == is_past]
 
 
 def list_temporal_names(features: FeatureSpec, is_past: bool) -> list[str]:
