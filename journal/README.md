@@ -106,6 +106,8 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Dataset format 2, and a parallel prepare](design/dataset-format-2.md)
 - [Writes to a dataset's store](design/store-writes.md)
 - [The check of each series](design/series-check.md)
+- [The night as a command](design/night-command.md)
+- [Backtests, past columns and weights](design/backtest.md)
 - [A mean beside the quantiles](design/forecast-mean.md)
 - [Batches that reuse their blocks](design/batch-reads.md)
 
@@ -199,7 +201,6 @@ the manual that it concerns.
 - [H13: suspicions about the gate and the forecasts (open in part)](bugs/forecaster/h13-forecast-suspicions.md)
 - [H15: suspicions about PyTorch jobs (open in part)](bugs/pytorch/h15-pytorch-suspicions.md)
 - [K6: one token's holder got a forged version saved (open in part)](bugs/security/k6-token-holder-forges-version.md)
-- [night-1: a night's retry could undo a stop (open in part)](bugs/operations/night-1-retry-undoes-a-stop.md)
 - [ops3-4: a preempted machine never rejoined after its address was reused (open in part)](bugs/jobs/ops3-4-preempted-machine-keeps-replaced-key.md)
 - [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bugs/protocol/protocol-1-dispute-with-pruned-parent.md)
@@ -450,6 +451,7 @@ the manual that it concerns.
 - [G11: a withdrawn table ended the night](bugs/operations/g11-withdrawn-table-ends-night.md)
 - [G17: a rerun got 24 more hours](bugs/operations/g17-rerun-moves-deadline.md)
 - [H14: suspicions about the night and its units](bugs/operations/h14-night-suspicions.md)
+- [night-1: a night's retry could undo a stop](bugs/operations/night-1-retry-undoes-a-stop.md)
 - [night-2: the cleanup deleted the warm start of its own night](bugs/operations/night-2-cleanup-deletes-warm-start.md)
 - [night-3: a night published after its deadline](bugs/operations/night-3-publishes-after-deadline.md)
 - [night-4: the summary said `ship` for a model that the night held](bugs/operations/night-4-summary-says-ship-for-held-model.md)
@@ -689,8 +691,8 @@ the manual that it concerns.
 - [ci-12: the fault injector restarted a node of a closed cluster](bugs/tests/ci-12-restart-overlaps-the-end-of-a-run.md)
 - [ci-13: a test read a snapshot that the repair had just deleted](bugs/tests/ci-13-test-reads-a-snapshot-that-a-repair-deletes.md)
 - [T: tests that were weaker than they looked](bugs/tests/t-weak-tests.md)
+- [The covered attack took place only if three colluders won a race](bugs/tests/covered-attack-needed-a-race.md)
 - [X2: deleted blobs were reported as lost, or stayed on disk](bugs/tests/x2-retention-test-fails.md)
 - [X4: a negative control failed and was changed without an independent check](bugs/tests/x4-negative-control.md)
 - [X5: five adversary seeds never ended](bugs/tests/x5-endless-adversary-seeds.md)
 - [X7: the test of merged routing's traffic failed on a loaded machine](bugs/tests/x7-merged-traffic-test.md)
-- [The covered attack took place only if three colluders won a race](bugs/tests/covered-attack-needed-a-race.md)

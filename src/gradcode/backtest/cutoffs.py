@@ -110,9 +110,9 @@ def truncate_dataset(
     frequency, stop, calendar = manifest.frequency, origin + job_config.horizon, None
     if frequency.weekly_period_count:
         source = _TruncatedSource(dataset, job_config, origin, origin, None)
-        times = TableScanner(source, config, 0).scan_table((), Part()).decode_times()
+        summary = TableScanner(source, config, 0).scan_table((), Part())
         with suppress(InputError, TimestampError):  # The earlier rows alone may be ambiguous.
-            inferred = infer_frequency(times, config)
+            inferred = infer_frequency(summary.decode_times(), config)
             if inferred != frequency and replace(inferred, slots=frequency.slots) == frequency:
                 new_origin = inferred.compute_indices(frequency.compute_times(np.array([origin])))
                 stop_time = inferred.compute_times(new_origin + job_config.horizon)

@@ -156,8 +156,10 @@ def _record_flags(summary: PredictionSummary, ids: list[str], flags: np.ndarray)
 
 
 class Predictor:
-    """Without replaces_flagged, every series keeps the model's forecast. Without
-    requires_covariates, a time step of the horizon may lack a covariate, which then has no effect."""
+    """Without replaces_flagged, every series keeps the model's forecast.
+
+    Without requires_covariates, a covariate that the horizon lacks has no effect.
+    """
 
     def __init__(
         self,
