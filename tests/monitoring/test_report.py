@@ -109,6 +109,13 @@ def test_one_outlier_does_not_flatten_a_chart(version_count):
     assert (chart.y_ticks[-1][1], chart.note) == ("0.8", "cut off at 0.8; the maximum is 93.5")
 
 
+@pytest.mark.parametrize(("rescaling_count", "is_problem"), [(2, False), (1, True)])
+def test_rescaling_is_not_a_problem(rescaling_count, is_problem):
+    counts = {"refused_count": 2, "event_counts": {"rescalings": rescaling_count}}
+    history = History([replace_metrics(record, **counts) for record in create_records(1)])
+    assert ("Refused and repeated steps" in render_page(create_status(4, 1), history)) == is_problem
+
+
 def test_summary_is_printed_without_python_syntax():
     summary = {"event_counts": {"copies": 1200, "patches": 2}, "excluded_workers": []}
     page = render_page(create_status(16, 3), History(), summary=summary)

@@ -10,6 +10,7 @@ from night.scripted_nights import ScriptedNights
 
 from gradcode.cli.main import main
 from gradcode.errors import InputError
+from gradcode.night.training import LocalTraining
 from gradcode.schema.config import JobConfig
 
 
@@ -269,6 +270,18 @@ def test_job_with_new_settings_stops_the_one_that_it_replaces(nights):
     assert [job.state for job in nights.cluster.jobs] == ["stopped", "finished"]
 
 
+def test_replacement_of_a_failed_job_is_found_without_a_record(nights):
+    failed = nights.start_job("failed")
+    nights.cluster.add_job("replacement", "queued", failed.name, failed.spec.config)
+    assert nights.run_night(1) == 0 and "--job=replacement" in nights.submissions[1]
+
+
+def test_night_without_a_cluster_does_not_resume_a_stopped_job(nights, monkeypatch):
+    monkeypatch.setattr("gradcode.night.runner.ClusterTraining", LocalTraining)
+    nights.cluster.add_job("own", "stopped")
+    assert (nights.run_night(1), nights.actions) == (1, [])
+
+
 def test_no_run_changes_an_export(nights):
     for decision in ("ship", "hold", "ship"):
         nights.run_night(1, decision=decision)
@@ -277,7 +290,7 @@ def test_no_run_changes_an_export(nights):
     assert weights == {"model": "1", "model-2": "2", "model-3": "3"}
 
 
-@pytest.mark.parametrize("option", ["--set=unknown=1", "--deadline=2020-01-01"])
+@pytest.mark.parametrize("option", ["--set=unknown=1", "--deadline=2020-01-01", "--group-by=a"])
 def test_bad_option_changes_nothing(nights, option):
     nights.deliver_table("a.csv", "rows")
     with pytest.raises(InputError):

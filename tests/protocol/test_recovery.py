@@ -82,6 +82,8 @@ def test_a_spike_after_an_idle_segment_is_rescaled():
     simulation = run_schedule(replace(BASE, amplitudes=amplitudes))
     refusals = list_events(simulation, "refusal")
     assert any("version 4: shard" in text and "needs larger scales" in text for text in refusals)
+    metrics = simulation.history.commits[3].record.metrics
+    assert metrics.event_counts["rescalings"] == metrics.refused_count > 0
 
 
 @pytest.mark.parametrize("amplitude", [float("nan"), 1e35])

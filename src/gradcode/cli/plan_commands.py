@@ -12,6 +12,7 @@ from gradcode.cli.options import (
     add_command,
     add_job_options,
     load_settings,
+    parse_positive_integer,
     print_json,
     print_setting_warnings,
 )
@@ -56,6 +57,11 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--colluders", type=int, metavar="N", help="say whether N colluders are stopped"
     )
+    for option, text in [
+        ("--series", "series that the night forecasts (default: 1,000,000)"),
+        ("--predict-cores", "cores that forecast them (default: 32)"),
+    ]:
+        parser.add_argument(option, type=parse_positive_integer, metavar="N", help=text)
     parser.add_argument("--costs", type=Path, metavar="FILE", help="TOML file of measured costs")
     parser.add_argument("--json", action="store_true", help="print JSON")
 
@@ -103,11 +109,13 @@ def _create_spec(config: JobConfig, fleet: Fleet, costs: Costs) -> tuple[JobSpec
 
 
 def run_plan(arguments: argparse.Namespace) -> int:
-    from gradcode.planning.plan import create_plan, format_plan
+    from gradcode.planning.plan import DEFAULT_PREDICTION, Prediction, create_plan, format_plan
 
     config, fleet = load_settings(arguments).config, _create_fleet(arguments)
     spec, costs = _create_spec(config, fleet, _load_costs(arguments.costs))
-    plan = create_plan(spec, fleet, costs)
+    series_count = arguments.series or DEFAULT_PREDICTION.series_count
+    prediction = Prediction(series_count, arguments.predict_cores or DEFAULT_PREDICTION.core_count)
+    plan = create_plan(spec, fleet, costs, prediction)
     print_setting_warnings(spec, fleet.worker_count)
     if (arguments.colluders or 0) > plan.max_colluders:
         print(

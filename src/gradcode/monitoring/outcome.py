@@ -101,7 +101,8 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
         problems.append(f"Leader changes or restarts: {count:,}; the longest step took {longest}")
     if count := history.totals["resumes"]:
         problems.append(f"Resumed after a stop or an outage: {count:,}")
-    if count := history.totals["refused_steps"]:
+    # A step that is repeated with other scales is ordinary, and no node is at fault.
+    if count := history.totals["refused_steps"] - history.event_counts["rescalings"]:
         problems.append(f"Refused and repeated steps: {count:,}")
     for kind, phrase in INCIDENT_PHRASES.items():
         if names := [item.name for item in status.incidents if item.kind == kind]:

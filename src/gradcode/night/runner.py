@@ -3,6 +3,7 @@
 import json
 import shlex
 import subprocess
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,7 @@ from gradcode.client import Client
 from gradcode.common.atomic_files import write_atomically
 from gradcode.common.deadline import parse_future_time
 from gradcode.dataset.reader import find_dataset
-from gradcode.errors import ExitStatus, GradcodeError, InputError
+from gradcode.errors import ExitStatus, GradcodeError, InputError, StoreUnavailable
 from gradcode.job_file import check_early_stopping, load_job_settings
 from gradcode.monitoring.report import write_failure_report
 from gradcode.night import commands
@@ -25,6 +26,7 @@ from gradcode.night.options import NightOptions
 from gradcode.night.state import UNFINISHED_FILE, StateDirectory
 from gradcode.night.training import ClusterTraining, JobStopped, LocalTraining, Training
 from gradcode.storage.run_directory import RunDirectory, write_json
+from gradcode.tasks.prediction.inputs import check_group_columns
 
 # Twice the interval between nights, so that one missed renewal leaves the tokens valid.
 TOKEN_LIFETIME = "48h"
@@ -68,6 +70,11 @@ class Night:
                 f"{self._dataset} does not exist; give the history with --data TABLE, or a "
                 "prepared dataset with --dataset"
             )
+        if options.group_columns:
+            with suppress(StoreUnavailable):  # The stages wait for an outage to end.
+                stored = find_dataset(self._dataset)
+                data = stored.manifest.config if stored else config.data
+                check_group_columns(options.group_columns, data.series_columns)
         self._load_record()
         self._forecast_file: Path | None = None
 
@@ -140,7 +147,7 @@ class Night:
             return status
         if status in (ExitStatus.DONE, ExitStatus.MISSED) and output.summary_file.exists():
             summary = json.loads(output.summary_file.read_text())
-            if summary["saved_version"] and summary["state"] in ("finished", "deadline"):
+            if output.model.exists() and summary["state"] in ("finished", "deadline"):
                 model = self._state.store_export(output.model)
                 publish_model = partial(self._publish_model, training, output, summary, model)
                 return retry_on_failure(options, "publish", publish_model)

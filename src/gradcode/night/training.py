@@ -126,6 +126,12 @@ class LocalTraining(Training):
         has_run = name and (self._state.night.path / "runs" / name).exists()
         if not (name and has_run and self._keeps_recorded_job()):
             self._record_job(name := self._derive_job_name(), None)
+        with suppress(InputError):  # The run has no job yet, or `train` reports the damage.
+            if (
+                Client(self._state.night.path / "runs" / name).get_ledger().get_job().state
+                == "stopped"
+            ):
+                raise JobStopped
         arguments = self._prepare_output(f"runs/{name}", notices)
         return commands.run_command("train", *self._job_arguments, *arguments)
 
@@ -159,15 +165,17 @@ class ClusterTraining(Training):
     def _find_recorded_job(self, jobs: list[JobListing]) -> JobListing | None:
         """list_jobs omits a deleted job. One that a recovery has lost may be submitted again."""
         record = self._record
-        if record.job_id is not None:
-            if job := next((job for job in jobs if job.job_id == record.job_id), None):
-                return job
+        recorded_job = next((job for job in jobs if job.job_id == record.job_id), None)
+        # A run may have been killed before it recorded the job that replaces an ended one.
+        if recorded_job and recorded_job.state not in ("failed", "deadline"):
+            return recorded_job
+        if record.job_id and not recorded_job:
             try:
                 self._client.get_ledger(record.job_id)
             except InputError as error:
                 if "has been deleted" in str(error):
                     raise JobStopped from error
-        job = next((job for job in reversed(jobs) if job.name == record.job_name), None)
+        job = next((job for job in reversed(jobs) if job.name == record.job_name), recorded_job)
         return job or (None if record.previous_job_id is UNSET else self._find_unnamed_job(jobs))
 
     def _find_own_job(self, jobs: list[JobListing]) -> JobListing | None:

@@ -20,6 +20,11 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     optimizer_ns: float = 3.0  # Includes the inverse rotation and the quantized update.
     save_ns: float = 2.5  # Packing and hashing.
 
+    # Of `predict`, for one series: on any core, and in the process that writes the output.
+    predict_ns_per_parameter: float = 0.0135
+    predict_base_ns: float = 40_000
+    predict_serial_ns: float = 4_000
+
     # Seconds of one core per shard that do not depend on the number of parameters.
     shard_base_seconds: float = 0.0065
 

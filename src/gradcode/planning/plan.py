@@ -32,6 +32,20 @@ class Placement(Struct, frozen=True):
     shards_per_worker: float  # Computed per step, before the audit.
 
 
+class Prediction(Struct, frozen=True):
+    """The night's run of `predict`, on one machine."""
+
+    series_count: int = 1_000_000
+    core_count: int = 32
+
+    def estimate_seconds(self, parameter_count: int, costs: Costs) -> float:
+        parallel_ns = costs.predict_base_ns + costs.predict_ns_per_parameter * parameter_count
+        return 1e-9 * self.series_count * (costs.predict_serial_ns + parallel_ns / self.core_count)
+
+
+DEFAULT_PREDICTION = Prediction()
+
+
 class Plan(Struct, frozen=True):
     parameter_count: int
     batch_size: int
@@ -49,7 +63,9 @@ class Plan(Struct, frozen=True):
     resources: Resources
     step_time: StepTime
     steps_per_hour: float
-    total_seconds: float
+    total_seconds: float  # Of the training.
+    prediction: Prediction
+    predict_seconds: float
 
 
 def _estimate_packed_fraction(spec: JobSpec, work: Workload) -> float:
@@ -75,7 +91,9 @@ def _estimate_bits(spec: JobSpec, work: Workload, costs: Costs) -> Bits:
     )
 
 
-def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
+def create_plan(
+    spec: JobSpec, fleet: Fleet, costs: Costs = COSTS, prediction: Prediction = DEFAULT_PREDICTION
+) -> Plan:
     coding, training = spec.config.coding, spec.config.training
     group_sizes = list_group_sizes(spec.count_worker_groups(fleet.worker_count), fleet)
     work = predict_workload(spec, fleet, costs)
@@ -103,6 +121,8 @@ def create_plan(spec: JobSpec, fleet: Fleet, costs: Costs = COSTS) -> Plan:
         step_time=step_time,
         steps_per_hour=3600 / step_time.seconds,
         total_seconds=training.steps * step_time.seconds,
+        prediction=prediction,
+        predict_seconds=prediction.estimate_seconds(spec.inputs.parameter_count, costs),
     )
 
 
@@ -168,6 +188,9 @@ def _list_sections(plan: Plan) -> dict[str, dict[str, str]]:
             "limiting resource": step_time.limiting_resource,
             "steps per hour": format_number(plan.steps_per_hour),
             "whole job": format_duration(plan.total_seconds),
+            "predict": f"{format_duration(plan.predict_seconds)} for "
+            f"{plan.prediction.series_count:,} series on {plan.prediction.core_count} cores",
+            "whole night": format_duration(plan.total_seconds + plan.predict_seconds),
         },
     }
 

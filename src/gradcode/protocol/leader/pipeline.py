@@ -295,12 +295,16 @@ class Pipeline:
                     step.attempt.version, step.attempt.scales, failure.overflow_segments
                 )
                 self._scale_note.set_scales(step.attempt.plan.context.parent_id, scales, False)
-                self._refuse_step(step, f"shard {shard} needs larger scales")
+                self._rescale_step(step, f"shard {shard} needs larger scales")
                 return
             except NonFiniteGradient as error:
                 detail = str(error)
         if step is self.steps[0]:  # Its parent is saved first.
             self.end_job("failed", f"shard {shard} of version {step.version}: {detail}")
+
+    def _rescale_step(self, step: Step, reason: str) -> None:
+        self._histories[step.version].event_counts["rescalings"] += 1
+        self._refuse_step(step, reason)
 
     def _refuse_step(self, step: Step, reason: str) -> None:
         self._histories[step.version].refused_count += 1
@@ -347,7 +351,7 @@ class Pipeline:
         )
         if scales is not None:
             self._scale_note.set_scales(parent_id, scales, is_refinement=True)
-            self._refuse_step(step, "its error bound needs finer scales")
+            self._rescale_step(step, "its error bound needs finer scales")
             return
         step.is_final = True
         self._services.scheduler.end_step(step.attempt.tasks)

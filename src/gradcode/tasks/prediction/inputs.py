@@ -84,8 +84,8 @@ def check_group_columns(group_columns: Sequence[str], static_columns: Sequence[s
     for name in group_columns:
         if name not in static_columns:
             raise InputError(
-                f"--group-by {name} is not a static column of the dataset, which was prepared "
-                f"with data.static_columns = {list(static_columns)}"
+                f"--group-by {name} is not in the dataset's data.static_columns = "
+                f"{list(static_columns)}"
             )
 
 
