@@ -113,7 +113,9 @@ def test_one_outlier_does_not_flatten_a_chart(version_count):
 def test_rescaling_is_not_a_problem(rescaling_count, is_problem):
     counts = {"refused_count": 2, "event_counts": {"rescalings": rescaling_count}}
     history = History([replace_metrics(record, **counts) for record in create_records(1)])
-    assert ("Refused and repeated steps" in render_page(create_status(4, 1), history)) == is_problem
+    assert (
+        "Refused and repeated steps" in render_page(create_status(16, 1), history)
+    ) == is_problem
 
 
 def test_summary_is_printed_without_python_syntax():
