@@ -68,6 +68,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 ### Designs that the data plane replaced
 
 - [Scheduling groups outside the leader](design/dispatchers.md)
+- [Sending parts during the quantization](design/part-streaming.md)
 - [Entropy coding of sums and messages](design/entropy-coding.md)
 - [One codeword per shard](design/shard-codewords.md)
 - [A small step on 480 machines](design/relay-pipeline.md)

@@ -21,6 +21,7 @@ from simulation.schedule import draw_schedule
 from simulation.task import SharedJobResources
 
 from gradcode.protocol.messages import Assign, CancelEncode, Part, Progress
+from gradcode.protocol.worker.part_order import order_parts
 from gradcode.testing.faults import SlowCompute
 from gradcode.training.shard import JobResources
 
@@ -113,6 +114,32 @@ def test_a_worker_that_a_fault_file_slows_does_not_stream(monkeypatch):
     finish_simulation(simulation)
     names = {name for name, _ in count_early_parts(frames)}
     assert names and "worker-0" not in names
+
+
+@pytest.mark.parametrize(
+    ("relay_count", "slice_count", "splits_waves", "expected_wave_size"),
+    [
+        (160, 160, True, 40),
+        (160, 160, False, 160),
+        (64, 128, True, 32),
+        (64, 256, True, 64),
+        (16, 96, True, 16),
+        (63, 63, True, 63),
+    ],
+)
+def test_all_workers_send_the_same_waves_from_different_relays(
+    relay_count, slice_count, splits_waves, expected_wave_size
+):
+    routes = {f"relay-{n}": range(n, slice_count, relay_count) for n in range(relay_count)}
+    first_indexes = set()
+    for seed in range(expected_wave_size):
+        parts = order_parts(routes, seed, splits_waves)
+        assert all(index in routes[name] for name, index in parts)
+        assert sorted(index for _, index in parts) == list(range(slice_count))
+        waves = [index // expected_wave_size for _, index in parts]
+        assert waves == sorted(waves)
+        first_indexes.add(parts[0][1])
+    assert first_indexes == set(range(expected_wave_size))
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, zip_longest
 
 import numpy as np
 from msgspec.structs import replace
@@ -47,6 +46,7 @@ from gradcode.protocol.statements import (
     encode_part_statement,
 )
 from gradcode.protocol.worker.fetcher import WINDOW_SIZE, Fetcher
+from gradcode.protocol.worker.part_order import order_parts
 from gradcode.protocol.worker.weights import WeightStore
 from gradcode.schema.task import FloatArray
 from gradcode.training.backend import WeightsCache
@@ -112,6 +112,7 @@ class WorkerCore:
         )
         self.upload_count = 0  # Of the parts that are ordered and not yet queued.
         self._fetcher = fetcher
+        self._is_model_large = job.layout.parameter_count >= MIN_STREAMED_PARAMETER_COUNT
         self._version_bytes: Counter[int] = Counter()  # Sent in all attempts at each version.
         self._snapshot_quota = ByteQuota(SNAPSHOT_BURST_BYTES, SNAPSHOT_BYTES_PER_SECOND)
         self._directory: Sequence[RelayAddress] = ()
@@ -295,11 +296,7 @@ class WorkerCore:
         if order.addresses:
             step.addresses.update({address.name: address for address in order.addresses})
             self._connect_relays()
-        # Slices leave in waves, one to each relay, so that the first sums are complete early.
-        # Workers start a wave at different relays, so that all relays receive at once.
-        queues = [[(name, index) for index in indexes] for name, indexes in order.routes.items()]
-        offset = derive_seed(self.name) % len(queues)
-        return list(filter(None, chain(*zip_longest(*queues[offset:], *queues[:offset]))))
+        return order_parts(order.routes, derive_seed(self.name), self._is_model_large)
 
     def _create_part(
         self, step: WorkerStep, order: Encode, segments: range, shards: Sequence[QuantizedShard]
@@ -317,7 +314,7 @@ class WorkerCore:
         """
         slices = list_slices(step.plan.slice_bounds)
         order = next((o for o in step.orders if shard in range(*o.bundle)), None)
-        if order is None or self.job.layout.parameter_count < MIN_STREAMED_PARAMETER_COUNT:
+        if order is None or not self._is_model_large:
             return None
         others = [step.results.get(n) for n in range(*order.bundle) if n != shard]
         if not all(others) or sum(map(len, order.routes.values())) < len(slices):
