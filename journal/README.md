@@ -53,6 +53,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The shape of the step protocol](design/step-protocol.md)
 - [Verification as a count of signers](design/signer-count.md)
 - [Shards from the batch, groups from the fleet](design/elastic-groups.md)
+- [The time to the first version](design/start-time.md)
 - [The adaptive schedule and the audit's timing](design/adaptive-schedule.md)
 - [What a lie costs](design/corrections.md)
 - [Building and saving a version by range](design/step-builder.md)

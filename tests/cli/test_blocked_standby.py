@@ -18,7 +18,7 @@ from gradcode.schema.records import ControlState
 async def test_new_leader_loads_the_next_job_once_the_blocked_one_is_stopped(monkeypatch):
     blocked, has_started = replace(create_job("blocked"), state="running"), threading.Event()
 
-    def load_job(spec, _):
+    def load_job(spec, *_):
         if spec.job_id == "blocked":
             has_started.set()
             get_cancellation().wait(30)

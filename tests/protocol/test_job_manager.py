@@ -38,7 +38,7 @@ def create_manager(state, load_job, data_loss_id=None):
 async def run_queue(state, data_loss_id=None, on_block=None):
     """Return the state once the queue is empty. Job "blocked" never loads, and others raise."""
 
-    async def load_job(spec):
+    async def load_job(spec, *_):
         if spec.job_id == "blocked":
             await (on_block(manager) if on_block else asyncio.sleep(0))
             await asyncio.Future()
@@ -155,7 +155,7 @@ def test_deferred_validation_that_the_next_job_interrupts_stores_no_verdict():
     job = replace(create_job("blocked", "finished"), is_verdict_deferred=True)
 
     async def interrupt_validation():
-        async def load_job(spec):
+        async def load_job(spec, *_):
             leader.control.update(queue=(create_job("next", "queued"),))
             await asyncio.Future()
 

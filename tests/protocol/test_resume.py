@@ -17,7 +17,7 @@ def test_a_job_that_halts_while_its_resubmission_loads_is_not_resumed():
     halted = replace(record, state="failed", message="version 3 is wrong", invalid_version=3)
 
     async def resubmit_job():
-        async def load_job(spec):
+        async def load_job(spec, *_):
             leader.control.update(job=halted)
             return Mock(probe_digest="probe")
 

@@ -23,7 +23,7 @@ def test_job_ends_during_its_load_and_does_not_start_afterwards(
     async def end_job():
         is_loading, is_loaded = asyncio.Event(), asyncio.Event()
 
-        async def load_job(spec):
+        async def load_job(spec, *_):
             is_loading.set()
             await is_loaded.wait()
             return Mock()

@@ -19,6 +19,7 @@ from gradcode.common.hashing import (
 from gradcode.errors import GradcodeError, StoreUnavailable
 from gradcode.protocol.messages import Probe
 from gradcode.release import VERSION
+from gradcode.schema.job import JobSpec, has_secret_arguments, redact_dataset_location
 from gradcode.schema.records import JobRecord
 from gradcode.schema.task import FloatArray
 from gradcode.training.numerics import NonFiniteGradient
@@ -42,29 +43,51 @@ class ProbeResult:
     seconds: float  # The time of one shard.
 
 
-def compute_probe(job: JobResources, weights: FloatArray, scales: FloatArray) -> ProbeResult:
-    """Compute shard 0 of version 1 from the initial weights, or raise GradcodeError."""
+def allows_early_load(spec: JobSpec) -> bool:
+    """Return whether workers may load a job that the leader has not accepted yet.
+
+    They then run no code of the user, get no secret, and download no weights, which only the
+    relays of a running job distribute.
+    """
+    model = spec.config.model
+    has_secrets = redact_dataset_location(spec) != spec or has_secret_arguments(spec)
+    return not (model.factory or model.warm_start or has_secrets)
+
+
+def compute_gradient_digest(job: JobResources, weights: FloatArray) -> str:
+    """Return the digest of shard 0's gradient. Quantization hides nearly all last bits."""
+    gradient = np.empty_like(weights)
+    job.task.compute_gradient(weights, job.task.load_batch(1, 0), gradient)
+    return compute_parallel_digest(gradient.data)
+
+
+def compute_probe(
+    job: JobResources, weights: FloatArray, scales: FloatArray, gradient_digest: str | None = None
+) -> ProbeResult:
+    """Compute shard 0 of version 1 from the initial weights, or raise GradcodeError.
+
+    gradient_digest is the result of compute_gradient_digest, if the caller has it.
+    """
+    started_at = time.monotonic()
     result = job.compute_shard(weights, 1, 0, scales)
     if isinstance(result, ShardFailure) and result.kind == "overflow":  # As a step does.
         with suppress(NonFiniteGradient):
             larger_scales = job.numerics.enlarge_scales(1, scales, result.overflow_segments)
-            return compute_probe(job, weights, larger_scales)
+            return compute_probe(job, weights, larger_scales, gradient_digest)
     if isinstance(result, ShardFailure):
         error_type = StoreUnavailable if result.kind == "unavailable" else GradcodeError
         raise error_type(f"shard 0 of version 1: {result.detail}")
-    # Quantization hides nearly every difference in the last bits.
-    gradient = np.empty_like(weights)
-    started_at = time.monotonic()  # The first computation also waited for the inputs' download.
-    job.task.compute_gradient(weights, job.task.load_batch(1, 0), gradient)
+    if gradient_digest is None:
+        started_at = time.monotonic()  # The first computation also waited for the inputs' download.
+        gradient_digest = compute_gradient_digest(job, weights)
     seconds = time.monotonic() - started_at
     checks = {
         RELEASE_CHECK: RELEASE_DIGEST,
         **(job.task.describe_platform() if isinstance(job.task, PlatformDependentTask) else {}),
-        GRADIENT_CHECK: compute_parallel_digest(gradient.data),
+        GRADIENT_CHECK: gradient_digest,
         "loss": float(result.loss).hex(),
         "segment energy digest": compute_digest(result.quantized.energies.tobytes()),
     }
-    del gradient  # The int16 values reuse its memory.
     return ProbeResult(compute_parallel_digest(result.quantized.values.data), checks, seconds)
 
 

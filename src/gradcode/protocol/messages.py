@@ -61,7 +61,7 @@ class JobOffer(Message, frozen=True):
 
     term: int
     spec: JobSpec | None = None
-    probe_scales: bytes = b""
+    probe_scales: bytes = b""  # Empty while the leader loads the job. Another offer follows.
     has_masked_arguments: bool = False  # A preliminary Probe is answered with model.arguments.
 
 

@@ -4,6 +4,7 @@ import asyncio
 import signal
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from typing import Any
 
 from msgspec.structs import replace
@@ -69,7 +70,7 @@ class FaultyWorker(Worker, LoopTimer):
     def create_task(self, spec: JobSpec) -> Task:
         return create_task(spec, self._inputs.read_blob)
 
-    async def _load_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
+    async def _load_job(self, spec: JobSpec, probe_scales: Future[FloatArray]) -> None:
         await super()._load_job(spec, probe_scales)
         draw = VictimDraw(self._faults, "worker", self._worker_names)
         for index, fault in draw.faults.items():

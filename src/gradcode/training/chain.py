@@ -1,6 +1,6 @@
 """The chain of checkpoints, and the reference computation of a step in one process."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -44,12 +44,15 @@ class StepResult(NamedTuple):
     unquantized_gradient: NDArray[np.float64]  # The sum of the task's own shard gradients.
 
 
-def create_checkpoint(numerics: Numerics, task: Task) -> Checkpoint:
-    """Return version 0."""
+def create_checkpoint(
+    numerics: Numerics, task: Task, on_gradient: Callable[[FloatArray], object] = lambda _: None
+) -> Checkpoint:
+    """Return version 0. on_gradient gets the gradient of each shard that this computes."""
     weights = task.create_weights()
     probe_gradient = np.empty_like(weights)
     for shard in range(min(numerics.spec.shard_count, MAX_PROBE_COUNT)):
         task.compute_gradient(weights, task.load_batch(1, shard), probe_gradient)
+        on_gradient(probe_gradient)
         metadata = read_shard_metadata(numerics, task)
         if not metadata or numerics.metadata_format.decode_metadata(metadata).has_targets:
             break

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import Any
 
@@ -23,7 +24,7 @@ from gradcode.nodes.coordinator.revocation_log import RevocationWriter
 from gradcode.nodes.coordinator.revocations import has_all_records
 from gradcode.nodes.coordinator.sessions import Session, Sessions
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
-from gradcode.nodes.probe import check_coordinator, check_probe, check_release
+from gradcode.nodes.probe import allows_early_load, check_coordinator, check_probe, check_release
 from gradcode.nodes.runtime import wait_for_tick
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.leader.control import ControlWriter
@@ -44,7 +45,7 @@ from gradcode.protocol.messages import (
     StatusReply,
     StatusRequest,
 )
-from gradcode.schema.job import JobSpec, raise_signer_count
+from gradcode.schema.job import JobSpec, raise_signer_count, redact_source_paths
 from gradcode.schema.records import (
     ControlState,
     Exclusion,
@@ -103,6 +104,8 @@ class Leader:
         self._validation = FollowerReport(0, 0)
         self._probe_checks: dict[str, str] = {}  # What the workers of the job must report.
         self._probe_blobs: dict[str, Buffer] = {}
+        self._loading_spec: JobSpec | None = None  # Of the submission in progress.
+        self._early_offer: JobOffer | None = None
         self._job_lock = asyncio.Lock()  # Serializes the start and the end of jobs.
 
     async def run(self) -> None:
@@ -138,7 +141,7 @@ class Leader:
 
         The submission fails if is_needed becomes false during the load.
         """
-        async with self._job_lock:
+        async with self._job_lock, self._withdraw_early_offer():
             if self._core and self._core.pipeline.is_ending:
                 await self._await_job_end(self._core)
             state, spec = self.control.latest, record.spec
@@ -158,7 +161,9 @@ class Leader:
             if stored:  # The client's copy may predate the switch.
                 spec = replace(spec, first_float32_version=stored.spec.first_float32_version)
             record = replace(record, spec=(spec := self._switch_to_float32(spec)))
-            job = await await_while(is_needed, self._standby.get_job(spec), "the job's load")
+            self._loading_spec = spec
+            load = self._standby.get_job(spec, partial(self._offer_job_early, spec))
+            job = await await_while(is_needed, load, "the job's load")
             if stored:
                 check = self._check_resume(stored, spec, job)
                 await await_while(is_needed, check, "the check of the resume")
@@ -192,6 +197,24 @@ class Leader:
                 queue=remove_job(self.control.latest.queue, spec.job_id),
             )
             await self._start_job(is_takeover=False)
+
+    def _offer_job_early(self, spec: JobSpec, probe_scales: bytes) -> None:
+        """Let the workers load spec while this coordinator does."""
+        if spec is self._loading_spec and not self._has_running_job() and allows_early_load(spec):
+            self._early_offer = JobOffer(
+                self._leadership.term, redact_source_paths(spec), probe_scales
+            )
+            self._offer_job()
+
+    @asynccontextmanager
+    async def _withdraw_early_offer(self) -> AsyncIterator[None]:
+        """If the submission inside the block fails, the workers drop what they have loaded."""
+        try:
+            yield
+        finally:
+            offer, self._early_offer, self._loading_spec = self._early_offer, None, None
+            if offer and self._core is None:
+                self._offer_job()
 
     def _switch_to_float32(self, spec: JobSpec) -> JobSpec:
         """No core runs a job with int16 products before its record has the switch."""
@@ -339,7 +362,10 @@ class Leader:
         elif self._core:
             self._core.handle_join(peer, session.address)
         elif job is None or job.state != "running":
-            session.connection.send(JobOffer(self._leadership.term))
+            offer = self._early_offer if peer.role == "worker" else None
+            if not (offer and offer.spec and has_vote(offer.spec.config.coding, peer.address_rank)):
+                offer = JobOffer(self._leadership.term)
+            session.connection.send(offer)
 
     def handle_leave(self, session: Session) -> None:
         if self._core:

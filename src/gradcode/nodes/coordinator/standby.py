@@ -16,11 +16,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from gradcode.common.hashing import Buffer
+from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError
 from gradcode.jobs.reader import (
@@ -81,11 +81,29 @@ class LoadedJob:
             self.checkpoint_changed.set()
 
 
-def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
+class LoadProgress(NamedTuple):
+    """What workers need to load a job while a coordinator still does."""
+
+    uploaded_digests: frozenset[str]
+    probe_scales: bytes = b""  # Empty until they are known.
+
+
+def load_job(
+    spec: JobSpec,
+    read_blob: BlobReader,
+    on_progress: Callable[[LoadProgress], object] = lambda _: None,
+) -> LoadedJob:
     started_at = time.monotonic()
     probe_blobs: dict[str, Buffer] = {}
     is_recording = redact_dataset_location(spec) != spec
     uploaded_digests = frozenset[str]().union(*list_blobs(spec.inputs, read_blob))
+    on_progress(LoadProgress(uploaded_digests))
+    gradient_digest = None
+
+    def record_gradient(gradient: FloatArray) -> None:
+        nonlocal gradient_digest
+        if not spec.config.model.factory:  # A user's model must also repeat its bits.
+            gradient_digest = compute_parallel_digest(gradient.data)
 
     def read_and_record(digest: str) -> Buffer:
         data = read_blob(digest)
@@ -95,13 +113,14 @@ def load_job(spec: JobSpec, read_blob: BlobReader) -> LoadedJob:
 
     try:
         resources = OffloadingJobResources(spec, create_task(spec, read_and_record), read_blob)
-        checkpoint = create_checkpoint(resources.numerics, resources.task)
+        checkpoint = create_checkpoint(resources.numerics, resources.task, record_gradient)
     except GradcodeError:
         raise
     except Exception as error:
         raise GradcodeError(f"shard 0 of version 1: {traceback.format_exc()}") from error
     scales = resources.numerics.get_scales(checkpoint.state, None)
-    probe = compute_probe(resources, checkpoint.state.weights, scales)
+    on_progress(LoadProgress(uploaded_digests, scales.tobytes()))
+    probe = compute_probe(resources, checkpoint.state.weights, scales, gradient_digest)
     is_recording = False
     resources.extend_timeout(time.monotonic() - started_at)
     return LoadedJob(
@@ -121,6 +140,7 @@ class Standby:
         self._replica = replica
         self._get_control = get_control
         self._job: LoadedJob | None = None
+        self._loading_digests = frozenset[str]()  # The uploaded inputs of the latest load.
         self._lock = asyncio.Lock()
         self._next_validation_at = -math.inf
         self._validation_executor = ThreadPoolExecutor(1, "validation", yield_to_steps)
@@ -130,12 +150,26 @@ class Standby:
         self.find_verified: Callable[[int], OwnedStep | None] = lambda _: None
         self.validation: tuple[str, int, dict[str, float]] | None = None
 
-    async def get_job(self, spec: JobSpec) -> LoadedJob:
+    async def get_job(
+        self, spec: JobSpec, on_progress: Callable[[bytes], None] = lambda _: None
+    ) -> LoadedJob:
+        """A load calls on_progress once its inputs are served, and again with probe_scales."""
+
+        loop = asyncio.get_running_loop()
+
+        def report_progress(progress: LoadProgress) -> None:
+            loop.call_soon_threadsafe(accept_progress, progress)
+
+        def accept_progress(progress: LoadProgress) -> None:
+            self._loading_digests = progress.uploaded_digests
+            on_progress(progress.probe_scales)
+
         async with self._lock:
             if self._job is None or self._job.resources.spec != spec:
-                self._job, loop = None, asyncio.get_running_loop()
+                self._job = None
                 read_blob = partial(read_input_blob, self._replica, loop, spec.inputs)
-                self._job = await self._run_job_code(spec, partial(load_job, spec, read_blob))
+                load = partial(load_job, spec, read_blob, report_progress)
+                self._job = await self._run_job_code(spec, load)
                 await asyncio.to_thread(release_idle_memory, self._job)
             return self._job
 
@@ -205,7 +239,9 @@ class Standby:
         return None
 
     def is_uploaded_input(self, digest: str) -> bool:
-        return any(job and digest in job.uploaded_digests for job in (self._job, self.led_job))
+        return digest in self._loading_digests or any(
+            job and digest in job.uploaded_digests for job in (self._job, self.led_job)
+        )
 
     def find_followed_job(self) -> LoadedJob | None:
         """Return the running job if this coordinator follows it and is compatible with it."""

@@ -7,6 +7,7 @@ import platform
 import traceback
 import weakref
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 
@@ -22,7 +23,7 @@ from gradcode.errors import GradcodeError
 from gradcode.nodes.coordinator_trust import CoordinatorTrust
 from gradcode.nodes.joining import JoiningMeter
 from gradcode.nodes.links import CoordinatorLinks, RelayLinks
-from gradcode.nodes.probe import compute_probe, create_preliminary_probe
+from gradcode.nodes.probe import compute_gradient_digest, compute_probe, create_preliminary_probe
 from gradcode.nodes.runtime import Network, NodeEnvironment, trim_heap
 from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.pki.credentials import Credentials
@@ -83,6 +84,7 @@ class Worker(Network):
         self._process_task: ProcessTask | None = None
         self._core: WorkerCore | None = None
         self._probe: Probe | None = None
+        self._probe_scales: Future[FloatArray] = Future()
         self._tick: asyncio.TimerHandle | None = None
         self._reload_timer: asyncio.TimerHandle | None = None
         self._reload_seconds = MIN_RELOAD_SECONDS
@@ -219,12 +221,13 @@ class Worker(Network):
             assert offer.spec is not None
             self._inputs.set_locations(offer.spec.inputs)
             return
+        if offer.probe_scales and not self._probe_scales.done():
+            self._probe_scales.set_result(np.frombuffer(offer.probe_scales, np.float32))
         if self._probe:
             self._send_probe(self._probe)
         elif offer.spec and not self._job_task:
             self._inputs.set_locations(offer.spec.inputs)
-            scales = np.frombuffer(offer.probe_scales, np.float32)
-            self._job_task = asyncio.create_task(self._join_job(offer.spec, scales))
+            self._job_task = asyncio.create_task(self._join_job(offer.spec, self._probe_scales))
             self._job_task.add_done_callback(self._report_failure)
 
     def _send_probe(self, probe: Probe) -> None:
@@ -242,6 +245,8 @@ class Worker(Network):
             self._reload_timer = None
         if self._job_task:
             self._job_task.cancel()
+        self._probe_scales.cancel()  # Ends a join test that waits for them.
+        self._probe_scales = Future()
         if self._core:
             self._core.close()
             loop = asyncio.get_running_loop()
@@ -251,12 +256,12 @@ class Worker(Network):
         self._job_task = self._process_task = self._core = self._probe = None
         gc.collect()  # The next job would otherwise load beside the buffers of this one.
 
-    async def _join_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
+    async def _join_job(self, spec: JobSpec, probe_scales: Future[FloatArray]) -> None:
         await self._load_job(spec, probe_scales)
         assert self._probe is not None
         self._send_probe(self._probe)
 
-    async def _load_job(self, spec: JobSpec, probe_scales: FloatArray) -> None:
+    async def _load_job(self, spec: JobSpec, probe_scales: Future[FloatArray]) -> None:
         description = (
             f"{platform.machine()} {get_instruction_set()}, Python {platform.python_version()}, "
             f"numpy {np.__version__}"
@@ -272,7 +277,8 @@ class Worker(Network):
             weights = job.numerics.optimizer.allocate_weights()
             fill_vector(weights, job.task.create_weights())
             trim_heap()
-            result = compute_probe(job, weights, probe_scales)
+            digest = None if probe_scales.done() else compute_gradient_digest(job, weights)
+            result = compute_probe(job, weights, probe_scales.result(), digest)
             trim_heap()
             probe = Probe(
                 spec.job_id,
