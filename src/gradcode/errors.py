@@ -32,6 +32,14 @@ class StoreUnavailable(GradcodeError, OSError):
     """An input of a job cannot be read now. No node is at fault, and a retry may succeed."""
 
 
+class DeviceError(GradcodeError):
+    """A GPU or its driver has failed. This says nothing about a shard, so it is never signed."""
+
+
+class DeviceMemoryError(DeviceError):
+    """A GPU has too little free memory. It still works."""
+
+
 def get_exit_status(error: Exception) -> ExitStatus:
     return ExitStatus.BAD_INPUT if isinstance(error, InputError) else ExitStatus.FAILED
 

@@ -4,7 +4,7 @@ import hashlib
 from pathlib import Path
 
 RELEASE_NUMBER = "0.4.0"
-SOURCE_SUFFIXES = (".py", ".c", ".h")
+SOURCE_SUFFIXES = (".py", ".c", ".cu", ".h")
 
 
 def compute_source_digest(root: Path) -> str:

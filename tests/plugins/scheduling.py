@@ -22,6 +22,7 @@ COMPUTE_PATTERNS = [
     "tests/data/test_covariate_effects.py",
     "tests/data/test_covariate_gaps.py",
     "tests/data/test_forecaster.py",
+    "tests/gpu/*.py",
     "tests/*/test_known_mean.py",
     "tests/numerics/test_*bound*.py",
     "tests/numerics/test_optimizer_settings.py",

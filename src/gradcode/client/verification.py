@@ -35,6 +35,7 @@ def verify_directory(
     last: int | None,
     job_id: str | None,
     on_version: Callable[[int], None],
+    device: str = "cpu",
 ) -> ReplayReport:
     """Check every stored copy of the job's history, then replay versions first to last."""
     run = RunDirectory(directory)
@@ -65,7 +66,9 @@ def verify_directory(
         else:
             report.add_unchecked_exclusion(item, "that version is outside the replayed range")
     list_keys = partial(list_enrolled_keys, run.credentials / AUTHORITY_DIRECTORY)
-    asyncio.run(replay_versions(spec, task, stored.log, exclusions, list_keys, report, on_version))
+    asyncio.run(
+        replay_versions(spec, task, stored.log, exclusions, list_keys, report, on_version, device)
+    )
     return report
 
 

@@ -138,6 +138,17 @@ class Quantizer:
         if (is_below := scales[: self.layout.segment_count].astype(np.float64) < floor).any():
             raise QuantizationOverflow(np.flatnonzero(is_below).tolist())
 
+    def check_peaks(self, peaks: FloatArray, shard: int) -> None:
+        """peaks has each segment's largest magnitude before rounding, or NaN if not finite."""
+        if np.isnan(peaks).any():
+            raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
+        if (overflows := peaks > self.value_limit - 1).any():
+            raise QuantizationOverflow(np.flatnonzero(overflows).tolist())
+
+    def derive_dither_seed(self, version: int, shard: int) -> int:
+        """Two shards share a seed. The odd one negates its dither."""
+        return derive_seed("dither", self.spec.config.seed, int(version), int(shard) // 2)
+
     def apply_factors(
         self, operation: np.ufunc, vector: NDArray, scales: FloatArray, output: NDArray
     ) -> None:
@@ -176,7 +187,7 @@ class Quantizer:
             self.apply_factors(np.divide, scaled, scales, scaled)
             parts = [scaled]
         energies, peaks = (np.empty(layout.segment_count, np.float32) for _ in range(2))
-        dither_seed = derive_seed("dither", self.spec.config.seed, int(version), int(shard) // 2)
+        dither_seed = self.derive_dither_seed(version, shard)
 
         def quantize_range(values: NDArray, start: int, stop: int) -> None:
             rows = slice(start, stop)
@@ -227,10 +238,7 @@ class Quantizer:
             run_chunks([partial(quantize_slices, stream, run) for run in _list_runs(stream.slices)])
         else:
             quantize_all(values)
-        if np.isnan(peaks).any():
-            raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
-        if (overflows := peaks > self.value_limit - 1).any():
-            raise QuantizationOverflow(np.flatnonzero(overflows).tolist())
+        self.check_peaks(peaks, shard)
         if stream or not (wide_indexes := find_wide_segments(0, layout.segment_count)):
             return result
         # Without a stream, a shard never takes more than two bytes a value.

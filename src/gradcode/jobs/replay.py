@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +15,7 @@ from threadpoolctl import threadpool_limits
 
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count, set_thread_count
+from gradcode.gpu.selection import create_replay_backend
 from gradcode.jobs.exclusions import KeyLister, read_proof, repeat_proof, verify_signer_key
 from gradcode.jobs.reader import (
     HistoryError,
@@ -26,6 +28,7 @@ from gradcode.jobs.reader import (
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import Exclusion, VersionRecord
 from gradcode.schema.task import Task
+from gradcode.training.backend import ComputeBackend
 from gradcode.training.chain import (
     Checkpoint,
     advance_checkpoint,
@@ -88,11 +91,16 @@ class ErrorRatios(NamedTuple):
 
 
 def check_step(
-    numerics: Numerics, task: Task, parent: Checkpoint, payload: Payload, record: VersionRecord
+    numerics: Numerics,
+    task: Task,
+    parent: Checkpoint,
+    payload: Payload,
+    record: VersionRecord,
+    backend: ComputeBackend | None = None,
 ) -> ErrorRatios:
     """Recompute the step from parent. Raise HistoryError if payload or record differs."""
     version = record.version
-    result = compute_step(numerics, task, parent)
+    result = compute_step(numerics, task, parent, backend)
     for name in ("scales", "total", "group_ratios", "group_sums", "metadata"):
         if not np.array_equal(getattr(payload, name), getattr(result.payload, name)):
             raise HistoryError(f"the saved {name} of version {version} differs from the recomputed")
@@ -122,14 +130,15 @@ async def replay_versions(
     list_keys: KeyLister,
     report: ReplayReport,
     on_version: Callable[[int], None],
+    device: str = "cpu",
 ) -> None:
     """Check the versions that report names and the proofs of exclusions. Add violations to report.
 
     The replay continues after an exceeded bound or a failed proof; any other violation ends it.
     The saved payloads give each step's parent cheaply, so the steps are recomputed concurrently.
     """
-    job, loop = JobResources(spec, task), asyncio.get_running_loop()
-    numerics = job.numerics
+    job = JobResources(spec, task, partial(create_replay_backend, device))
+    numerics, loop = job.numerics, asyncio.get_running_loop()
     entries = await log.read_entries(spec.job_id, report.first_version, report.last_version)
     step_bytes = STEP_BYTES_PER_PARAMETER * spec.inputs.parameter_count
     memory_limit = max(1, get_available_memory() // (2 * step_bytes))
@@ -159,7 +168,7 @@ async def replay_versions(
     def check_version(
         parent: Checkpoint, child: Checkpoint, payload: Payload, record: VersionRecord
     ) -> ErrorRatios:
-        ratios = check_step(numerics, task, parent, payload, record)
+        ratios = check_step(numerics, task, parent, payload, record, job.backend)
         check_checkpoint(child, record)
         return ratios
 

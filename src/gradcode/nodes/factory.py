@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from gradcode.errors import InputError
+from gradcode.gpu.selection import open_device
 from gradcode.monitoring.logs import configure_logging
 from gradcode.nodes.relay.hosted import start_hosted_relay
 from gradcode.nodes.relay.node import Relay
@@ -47,6 +48,8 @@ def run_role(
         # Without fleet names, only a fault that names this relay selects it.
         create_relay = partial(_create_node, "relay", credentials, relay_options, faults, [])
         start_hosted_relay(credentials, create_relay)
+    if options.get("device") == "cuda":
+        open_device()  # After the relay's fork, which a CUDA context does not survive.
     options = {key: value for key, value in options.items() if key != "relay"}
     run_node(_create_node(role, credentials, options, faults, fleet_names or [identity.name]))
 
@@ -67,5 +70,5 @@ def _create_node(
     from gradcode.testing.faulty_nodes import create_relay, create_worker
 
     if role == "worker":
-        return create_worker(credentials, faults, fleet_names, options["thread_count"])
+        return create_worker(credentials, faults, fleet_names, **options)
     return create_relay(credentials, faults, fleet_names, **options)

@@ -4,7 +4,7 @@ import shutil
 import signal as signals
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -54,7 +54,8 @@ class LocalCluster:
     Saved versions persist in directory; ports and the nodes' keys are new on each entry.
     It is the nodes' working directory. With hosted_relays, each worker also runs a relay.
     faults makes the nodes that it selects slow or dishonest. Its kills and pauses are applied by
-    testing.injector.inject_faults. Methods may be called from several threads.
+    testing.injector.inject_faults. devices has the `--device` of workers and coordinators, by name.
+    Methods may be called from several threads.
     """
 
     def __init__(
@@ -69,13 +70,14 @@ class LocalCluster:
         hosted_relays: bool = False,
         etcd_path: str | None = None,
         preload_modules: Sequence[str] = (),
+        devices: Mapping[str, str] | None = None,
     ) -> None:
         self.run = directory if isinstance(directory, RunDirectory) else RunDirectory(directory)
         self.directory = self.run.path
         self._initial_counts = {"relay": relay_count, "worker": worker_count}
         self._site_count = site_count
         self._has_hosted_relays = hosted_relays
-        self._faults = faults
+        self._faults, self._devices = faults, devices or {}
         self._failure_timeout = failure_timeout
         self._etcd_path = etcd_path
         self._modules = ["gradcode.nodes.factory", *preload_modules]
@@ -239,11 +241,15 @@ class LocalCluster:
         return name
 
     def _get_options(self, name: str, bootstrap: bool) -> dict[str, Any]:
-        host = self._get_host(name)
+        host, device = self._get_host(name), self._devices.get(name, "cpu")
         relay_options = {"listen_host": host, "advertise_host": host}
         if self._roles[name] == "worker":
             hosted_options = relay_options if self._has_hosted_relays else None
-            return {"thread_count": self._worker_thread_count, "relay": hosted_options}
+            return {
+                "thread_count": self._worker_thread_count,
+                "device": device,
+                "relay": hosted_options,
+            }
         if self._roles[name] == "relay":
             return relay_options
         return {
@@ -252,6 +258,7 @@ class LocalCluster:
             "authority_file": self._authority.directory / AUTHORITY_REVOCATION_FILE,
             "listen_host": host,
             "etcd_path": self._etcd_path,
+            "device": device,
             "failure_timeout": self._failure_timeout,
         }
 

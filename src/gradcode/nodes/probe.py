@@ -57,7 +57,7 @@ def allows_early_load(spec: JobSpec) -> bool:
 def compute_gradient_digest(job: JobResources, weights: FloatArray) -> str:
     """Return the digest of shard 0's gradient. Quantization hides nearly all last bits."""
     gradient = np.empty_like(weights)
-    job.task.compute_gradient(weights, job.task.load_batch(1, 0), gradient)
+    job.backend.write_gradient(weights, job.task.load_batch(1, 0), gradient)
     return compute_parallel_digest(gradient.data)
 
 

@@ -44,9 +44,9 @@ class FaultyWorker(Worker, LoopTimer):
         credentials: Credentials,
         faults: FaultFile,
         worker_names: Sequence[str],
-        thread_count: int | None,
+        **worker_options: Any,
     ) -> None:
-        super().__init__(credentials, thread_count=thread_count)
+        super().__init__(credentials, **worker_options)
         self._faults, self._worker_names = faults, worker_names
         self.channel: Channel = DirectoryChannel(credentials.directory)
 
@@ -110,9 +110,9 @@ def create_worker(
     credentials: Credentials,
     faults: FaultFile,
     worker_names: Sequence[str],
-    thread_count: int | None,
+    **worker_options: Any,
 ) -> Worker:
-    return FaultyWorker(credentials, faults, worker_names, thread_count)
+    return FaultyWorker(credentials, faults, worker_names, **worker_options)
 
 
 def create_relay(

@@ -50,8 +50,17 @@ class ComputeBackend:
         """Return the gradient, in a buffer that this thread's next call reuses, and the loss."""
         if not hasattr(self._buffers, "gradient"):
             self._buffers.gradient = allocate_array(len(weights), np.float32)
-        loss = self.task.compute_gradient(weights, batch, self._buffers.gradient)
-        return self._buffers.gradient, float(loss)
+        return self._buffers.gradient, self.write_gradient(weights, batch, self._buffers.gradient)
+
+    def write_gradient(
+        self,
+        weights: FloatArray,
+        batch: Any,
+        gradient: FloatArray,
+        weights_cache: WeightsCache | None = None,
+    ) -> float:
+        """Overwrite gradient, and return the loss."""
+        return float(self.task.compute_gradient(weights, batch, gradient))
 
     def compute_shard(self, request: ShardRequest) -> ShardResult:
         """Raise QuantizationOverflow, NonFiniteGradient or ComputationCancelled, if due."""

@@ -11,7 +11,7 @@ from gradcode._native.arrays import allocate_array
 from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.compression.quantizer import measure_energies
 from gradcode.schema.task import CancellationTask, FloatArray, ReferenceTask, Task
-from gradcode.training.backend import read_shard_metadata
+from gradcode.training.backend import ComputeBackend, read_shard_metadata
 from gradcode.training.numerics import (
     Numerics,
     PackedPayload,
@@ -94,10 +94,9 @@ def decode_checkpoint(numerics: Numerics, data: Buffer) -> Checkpoint:
     return Checkpoint(numerics.decode_state(state), str(weights_id, "ascii"), *ratios)
 
 
-def _sum_shards(
-    numerics: Numerics, task: Task, state: TrainingState, scales: FloatArray
-) -> StepResult:
+def _sum_shards(backend: ComputeBackend, state: TrainingState, scales: FloatArray) -> StepResult:
     """Compute a step at the given scales, or raise the overflows of all of its shards."""
+    numerics, task = backend.numerics, backend.task
     spec, layout, version = numerics.spec, numerics.layout, state.version + 1
     gradient = allocate_array(layout.parameter_count, np.float32)
     unquantized_gradient = np.zeros(layout.parameter_count)
@@ -106,7 +105,7 @@ def _sum_shards(
     overflows: set[int] = set()
     loss, shard_metadata = 0.0, []
     for shard in range(spec.shard_count):
-        loss += task.compute_gradient(state.weights, task.load_batch(version, shard), gradient)
+        loss += backend.write_gradient(state.weights, task.load_batch(version, shard), gradient)
         shard_metadata.append(read_shard_metadata(numerics, task))
         try:
             if isinstance(task, CancellationTask):
@@ -128,13 +127,19 @@ def _sum_shards(
     return StepResult(payload, loss, unquantized_gradient)
 
 
-def compute_step(numerics: Numerics, task: Task, checkpoint: Checkpoint) -> StepResult:
-    """Compute the step after checkpoint, with the same integers as a cluster."""
+def compute_step(
+    numerics: Numerics, task: Task, checkpoint: Checkpoint, backend: ComputeBackend | None = None
+) -> StepResult:
+    """Compute the step after checkpoint, with the same integers as a cluster.
+
+    backend computes the unquantized gradients, by default on the CPU.
+    """
+    backend = backend or ComputeBackend(numerics, task)
     scales = numerics.get_scales(checkpoint.state, checkpoint.previous_ratios)
     version, refinement_count = checkpoint.state.version + 1, 0
     while True:
         try:
-            result = _sum_shards(numerics, task, checkpoint.state, scales)
+            result = _sum_shards(backend, checkpoint.state, scales)
         except QuantizationOverflow as overflow:
             scales = numerics.enlarge_scales(version, scales, overflow.segments)
             continue

@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from gradcode.common.spans import measure_span
 from gradcode.compression.quantized_shard import SliceStream
-from gradcode.errors import find_store_error
+from gradcode.errors import DeviceError, find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import (
@@ -108,6 +108,8 @@ class JobResources:
             return ShardFailure("overflow", "a quantized value exceeds 16 bits", segments)
         except NonFiniteGradient:
             return ShardFailure("non_finite", "the gradient is not finite")
+        except DeviceError:
+            raise
         except Exception as error:
             if store_error := find_store_error(error):
                 return ShardFailure("unavailable", str(store_error))

@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import psutil
@@ -25,6 +26,8 @@ from gradcode.common.model_process import map_memory
 from gradcode.common.parallel import ComputationCancelled, cancel_on, get_cancellation
 from gradcode.common.spans import measure_span
 from gradcode.errors import GradcodeError
+from gradcode.gpu.fallback import FallbackBackend
+from gradcode.gpu.selection import create_coordinator_backend
 from gradcode.nodes.audit_process import AuditProcess, JoinRequest
 from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.schema.job import JobSpec
@@ -171,8 +174,10 @@ class AuditPool:
 
 
 class OffloadingJobResources(JobResources):
-    def __init__(self, spec: JobSpec, task: Task, read_blob: BlobReader) -> None:
-        super().__init__(spec, task)
+    def __init__(
+        self, spec: JobSpec, task: Task, read_blob: BlobReader, device: str = "cpu"
+    ) -> None:
+        super().__init__(spec, task, partial(create_coordinator_backend, device))
         self._read_blob = read_blob
         self.pool: AuditPool | None = None
         self._cancellation = threading.Event()
@@ -189,6 +194,8 @@ class OffloadingJobResources(JobResources):
     ) -> None:
         """scales, digest and checks are those of this process's probe."""
         self.stop_pool()
+        if isinstance(self.backend, FallbackBackend):  # Children would compute on the CPU.
+            return
         self.pool = AuditPool(self, self._read_blob, process_count)
         # Each child would download a remote dataset into a cache of its own.
         is_remote = has_remote_dataset(self.spec.inputs)

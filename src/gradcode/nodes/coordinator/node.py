@@ -95,6 +95,7 @@ class Coordinator:
         status_host: str = "127.0.0.1",
         etcd_path: str | None = None,
         thread_count: int | None = None,
+        device: str = "cpu",
         failure_timeout: float | None = 10.0,
         accept_data_loss: bool = False,
         authority_file: Path | None = None,
@@ -120,7 +121,7 @@ class Coordinator:
         self._sessions = Sessions(
             credentials, self.replica, lambda: self.control, failure_timeout, self.revocations
         )
-        self.standby = Standby(self.replica, lambda: self.control)
+        self.standby = Standby(self.replica, lambda: self.control, device)
         self._sessions.is_uploaded_input = self.standby.is_uploaded_input
         self.retention = Retention(self.replica, data_directory)
         self.job_index = JobIndex(self.replica)  # Of saved entries only.

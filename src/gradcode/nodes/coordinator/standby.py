@@ -92,6 +92,7 @@ def load_job(
     spec: JobSpec,
     read_blob: BlobReader,
     on_progress: Callable[[LoadProgress], object] = lambda _: None,
+    device: str = "cpu",
 ) -> LoadedJob:
     started_at = time.monotonic()
     probe_blobs: dict[str, Buffer] = {}
@@ -112,7 +113,8 @@ def load_job(
         return data
 
     try:
-        resources = OffloadingJobResources(spec, create_task(spec, read_and_record), read_blob)
+        task = create_task(spec, read_and_record)
+        resources = OffloadingJobResources(spec, task, read_blob, device)
         checkpoint = create_checkpoint(resources.numerics, resources.task, record_gradient)
     except GradcodeError:
         raise
@@ -136,8 +138,10 @@ def release_idle_memory(job: LoadedJob) -> None:
 
 
 class Standby:
-    def __init__(self, replica: Replica, get_control: Callable[[], ControlState | None]) -> None:
-        self._replica = replica
+    def __init__(
+        self, replica: Replica, get_control: Callable[[], ControlState | None], device: str = "cpu"
+    ) -> None:
+        self._replica, self._device = replica, device
         self._get_control = get_control
         self._job: LoadedJob | None = None
         self._loading_digests = frozenset[str]()  # The uploaded inputs of the latest load.
@@ -168,7 +172,7 @@ class Standby:
             if self._job is None or self._job.resources.spec != spec:
                 self._job = None
                 read_blob = partial(read_input_blob, self._replica, loop, spec.inputs)
-                load = partial(load_job, spec, read_blob, report_progress)
+                load = partial(load_job, spec, read_blob, report_progress, self._device)
                 self._job = await self._run_job_code(spec, load)
                 await asyncio.to_thread(release_idle_memory, self._job)
             return self._job

@@ -19,7 +19,8 @@ from gradcode._native.arrays import fill_vector
 from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count, set_thread_count
-from gradcode.errors import GradcodeError
+from gradcode.errors import DeviceError, GradcodeError
+from gradcode.gpu.selection import create_worker_backend, describe_device
 from gradcode.nodes.coordinator_trust import CoordinatorTrust
 from gradcode.nodes.joining import JoiningMeter
 from gradcode.nodes.links import CoordinatorLinks, RelayLinks
@@ -74,8 +75,10 @@ def _free_job_memory(job: weakref.ref[JobResources], retry_seconds: float) -> No
 
 
 class Worker(Network):
-    def __init__(self, credentials: Credentials, *, thread_count: int | None = None) -> None:
-        self.credentials = credentials
+    def __init__(
+        self, credentials: Credentials, *, thread_count: int | None = None, device: str = "cpu"
+    ) -> None:
+        self.credentials, self._device = credentials, device
         self._thread_count = thread_count or get_core_count()
         self._next_delay_report_at = 0.0
         self._directory: Sequence[RelayAddress] = ()
@@ -264,7 +267,7 @@ class Worker(Network):
     async def _load_job(self, spec: JobSpec, probe_scales: Future[FloatArray]) -> None:
         description = (
             f"{platform.machine()} {get_instruction_set()}, Python {platform.python_version()}, "
-            f"numpy {np.__version__}"
+            f"numpy {np.__version__}, on {describe_device(self._device)}"
         )
         read_blob = self._inputs.read_blob
         task = self._process_task = (
@@ -272,7 +275,8 @@ class Worker(Network):
         )
 
         def run_join_test() -> tuple[JobResources, str, FloatArray, Probe]:
-            job = JobResources(spec, task or create_task(spec, read_blob))
+            create_backend = partial(create_worker_backend, self._device)
+            job = JobResources(spec, task or create_task(spec, read_blob), create_backend)
             job.numerics.optimizer.limit_weight_buffers(VECTOR_COUNT)
             weights = job.numerics.optimizer.allocate_weights()
             fill_vector(weights, job.task.create_weights())
@@ -299,7 +303,9 @@ class Worker(Network):
             job, weights_id, weights, self._probe = await retry_during_outage(
                 lambda: loop.run_in_executor(executor, run_join_test), report_outage
             )
-        except Exception:
+        except Exception as exception:
+            if type(exception) is DeviceError:  # Only a new process can use the GPU again.
+                raise
             error = redact_text(traceback.format_exc())
             self._probe = Probe(spec.job_id, "", 0.0, description, error)
             return
