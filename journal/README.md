@@ -91,6 +91,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Native kernels](design/kernels.md)
 - [The int16 matrix product](design/integer-matrix-product.md)
 - [A shard at the roofline: sparse products and no stored gradient](design/sparse-products.md)
+- [Screening the `up` products with int8](design/screened-products.md)
 - [The forecaster on a GPU](design/gpu-backend.md)
 
 ### The forecaster and its data

@@ -167,5 +167,5 @@ before the last two changes and with every sparse kernel forced on:
 | Ties: search and float64 pass | 0.05 | 0.17 |
 | Total | 0.81 | 1.35 |
 
-The tie rule reads every output of `up`, so that product stays dense until a job revision changes the
-rule. The masked product leaves lanes unused to keep the order of its sums.
+The tie rule reads every output of `up`, so that product stayed dense. The masked product left lanes unused
+to keep the order of its sums. [screened-products.md](screened-products.md) changes both.

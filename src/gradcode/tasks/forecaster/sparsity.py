@@ -38,10 +38,10 @@ def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
     # The limits hold for uniformly random zeros on Zen 5. Other CPUs may have slower permutations.
     has_avx512 = get_instruction_set().startswith("avx512")
     limit, mask_limit = (0.4, 0.28) if has_avx512 else (0.55, 0.14)
+    if hidden_width >= WIDE_HIDDEN_WIDTH:
+        limit, mask_limit = max(limit, 0.48), 1.4 * mask_limit
     if sample_count < 2 * MIN_SAMPLE_COUNT:
         limit *= 0.75
-    if hidden_width >= WIDE_HIDDEN_WIDTH:
-        mask_limit *= 1.4
     return DensityLimits(limit, limit, mask_limit)
 
 
