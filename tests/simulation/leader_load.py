@@ -6,6 +6,7 @@ between a coordinator's sessions and a child process that has a worker and a rel
 
 import argparse
 import asyncio
+import gc
 import multiprocessing
 import time
 from collections import Counter
@@ -148,6 +149,7 @@ def main():
     parser.add_argument("--shard-seconds", type=float, default=0.3)
     parser.add_argument("--upload-seconds", type=float, default=0.4)
     parser.add_argument("--port", type=int, required=True)
+    gc.set_threshold(20_000, 5, 10**6)  # A full collection would visit every simulated node.
     options = vars(parser.parse_args())
     port, site_seconds = options.pop("port"), 1.4 * options["upload_seconds"]
     model = FleetModel(**options, site_upload_seconds=site_seconds, speed_ratio=1.5, paused_share=0)
