@@ -155,7 +155,7 @@ def main():
     model = FleetModel(**options, site_upload_seconds=site_seconds, speed_ratio=1.5, paused_share=0)
     simulation, seconds, core_seconds = simulate_steps(model)
     counts = Counter(type(frame[3]).__name__ for frame in simulation.frames)
-    with TemporaryDirectory() as path:
+    with TemporaryDirectory() as path, patch("os.fsync"):
         directory, names = Path(path) / "cluster", list(simulation.schedule.worker_names)
         names += [f"relay-{index}" for index in range(len(names))]
         address = CoordinatorAddress("coordinator", "site", "localhost", *range(port, port + 6))

@@ -2,7 +2,7 @@
 
 import heapq
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
 from typing import NamedTuple
@@ -53,33 +53,33 @@ class Queue:
 
     def estimate_finish(self, task_count: int, now: float) -> float:
         """Return the seconds until the worker will have finished its first task_count tasks."""
-        elapsed = min(now - self.busy_since, self.task_seconds) if self.is_busy else 0.0
+        is_busy = len(self.entries) > self.hidden_count
+        elapsed = min(now - self.busy_since, self.task_seconds) if is_busy else 0.0
         return task_count * self.task_seconds - elapsed
 
-    def estimate_audit_finish(self, step: StepTasks, is_newest: bool, now: float) -> float:
-        """Likewise for a further audit. One of the newest step may yield to the next bundle."""
-        count = bisect_right(self.entries, step.version + AUDIT_PRIORITY_OFFSET, key=get_priority)
-        return self.estimate_finish(count + 1 + is_newest * step.bundle_length, now)
 
+def iterate_auditors(
+    step: StepTasks, queues: Sequence[Queue], unfit: Container[Queue], is_newest: bool, now: float
+) -> Iterator[Queue]:
+    """Yield a queue for each further audit of step, in the order in which those would finish.
 
-def select_auditors(
-    step: StepTasks, queues: Sequence[Queue], audit_count: int, is_newest: bool, now: float
-) -> list[Queue]:
-    """Return a queue for each of audit_count audits, so that the last ends as early as possible."""
+    The caller may add to unfit meanwhile. An audit of the newest step may yield to the next bundle.
+    """
+    priority, extra_count = step.version + AUDIT_PRIORITY_OFFSET, 1 + is_newest * step.bundle_length
     heap = []
     for index, queue in enumerate(queues):
-        seconds = queue.estimate_audit_finish(step, is_newest, now)
-        heap.append(
-            (seconds - AFFINITY_FRACTION * queue.task_seconds * (queue.audit_count > 0), index, 1)
-        )
+        count = extra_count - (AFFINITY_FRACTION if queue.audit_count else 0)
+        seconds = count * queue.task_seconds
+        if entries := queue.entries:
+            seconds += queue.estimate_finish(bisect_right(entries, priority, key=get_priority), now)
+        heap.append((seconds, index, 1, queue.max_held_count - step.held_counts[queue.name]))
     heapq.heapify(heap)
-    selected: list[Queue] = []
-    while heap and len(selected) < audit_count:
-        seconds, index, count = heap[0]
-        selected.append(queue := queues[index])
-        if step.held_counts[queue.name] + count < queue.max_held_count:
-            seconds += queue.task_seconds * (1 + AFFINITY_FRACTION * (count == queue.audit_count))
-            heapq.heapreplace(heap, (seconds, index, count + 1))
-        else:
+    while heap:
+        seconds, index, count, max_count = heap[0]
+        queue = queues[index]
+        if queue in unfit or count > max_count:
             heapq.heappop(heap)
-    return selected
+            continue
+        seconds += queue.task_seconds * (1 + AFFINITY_FRACTION * (count == queue.audit_count))
+        heapq.heapreplace(heap, (seconds, index, count + 1, max_count))
+        yield queue

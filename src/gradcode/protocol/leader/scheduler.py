@@ -7,6 +7,7 @@ Nothing here affects safety: verification.rule counts whoever signs.
 from bisect import insort
 from collections import Counter
 from collections.abc import Collection, Iterable
+from itertools import chain, islice
 from math import ceil, inf
 
 from gradcode.protocol.environment import LeaderEnvironment
@@ -19,7 +20,7 @@ from gradcode.protocol.leader.queues import (
     Entry,
     Queue,
     get_priority,
-    select_auditors,
+    iterate_auditors,
 )
 from gradcode.protocol.leader.tasks import StepTasks
 from gradcode.protocol.messages import Assign, Progress, Task
@@ -305,33 +306,40 @@ class Scheduler:
         """Give the open audits to those who will finish first, and each its recent shards."""
         if not (step.short and (count := step.count_open_audits())):
             return
-        queues = [queue for queue in self._queues.values() if self._may_take_task(queue, step)]
-        while count and queues:
-            auditors = select_auditors(step, queues, count, step is self.steps[-1], now)
-            others = [
-                q for q in auditors if not self._add_audit(q, step, reversed(q.recent_shards), now)
-            ]
-            step.count_open_audits()
-            unfit = set()
-            for queue in others:
-                if queue not in unfit and not self._add_audit(queue, step, step.short, now):
-                    unfit.add(queue)
-            if count := step.count_open_audits():
-                queues = [q for q in queues if q not in unfit and self._may_take_task(q, step)]
+        queues = [
+            q for q in map(self._queues.__getitem__, step.list_auditors()) if not q.is_overdue
+        ]
+        unfit: set[Queue] = set()
+        auditors = iterate_auditors(step, queues, unfit, step is self.steps[-1], now)
+        others = [
+            queue
+            for queue in list(islice(auditors, count))
+            if not self._add_audit(queue, step, reversed(queue.recent_shards), now)
+        ]
+        for queue in chain(others, auditors):
+            if not step.short:
+                break
+            if queue in unfit or not self._add_audit(queue, step, step.short, now):
+                unfit.add(queue)
 
     def _add_audit(self, queue: Queue, step: StepTasks, shards: Iterable[int], now: float) -> bool:
         """Add the first of shards that needs this worker. Return whether there is one."""
         for shard in shards:
             if shard in step.short and step.may_audit(queue.name, shard):
-                step.short[shard] = step.short.pop(shard)  # The next worker starts with another.
+                del step.short[shard]
                 self._add_task(queue, step, shard, True, now)
+                if step.count_missing(shard) != (0, 0):
+                    step.short[shard] = None  # The next worker starts with another.
                 return True
         return False
 
     def _steal_audits(self, idle: list[Queue], victims: list[Queue], now: float) -> None:
-        """Move queued audits to the idle workers that would finish them earlier."""
+        """Move queued audits to the idle workers that would finish them earlier.
+
+        Until a step's sum is fixed, nothing waits for its audits.
+        """
         margin = self._fleet.timings.slack_seconds
-        for step in self.steps if idle else ():
+        for step in [step for step in self.steps if step.is_sum_fixed and idle]:
             candidates = []
             for victim in victims:
                 for index in range(len(victim.entries) - 1, 0, -1):

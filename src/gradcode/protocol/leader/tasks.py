@@ -76,6 +76,13 @@ class StepTasks:
         self.short = {shard: None for shard, count in counts.items() if count}
         return sum(counts.values())
 
+    def list_auditors(self) -> list[str]:
+        """Return the active workers, or only those of the groups whose own signers are missing."""
+        names: Iterable[str] = self.groups
+        if not any(self.count_missing(shard)[0] for shard in self.short):
+            names = sorted(set().union(*(self._local_names[shard] for shard in self.short)))
+        return list(filter(self.active.__contains__, names))
+
     def may_audit(self, name: str, shard: int) -> bool:
         if name in self.assigned[shard]:
             return False
