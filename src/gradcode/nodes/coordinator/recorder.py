@@ -25,6 +25,9 @@ from gradcode.storage.replica import Leadership, Replica, Unavailable
 logger = logging.getLogger(__name__)
 MIN_DOWNTIME_SECONDS = 10.0  # A shorter restart counts as a failover.
 FLUSH_SECONDS = 0.5  # A leader that crashes loses the events of at most this time.
+OBSERVATION_SECONDS_PER_NODE = (
+    0.001  # Between two comparisons of the nodes' states without an event.
+)
 # With messages of up to 2,000 characters, an entry stays below storage.entry.MAX_BODY_SIZE.
 MAX_ITEMS_PER_ENTRY = 50
 
@@ -44,6 +47,7 @@ class TimelineRecorder(EventLog):
         self._job_id: str | None = None
         self._observer: JobObserver | None = None
         self._pending_events: list[Event] = []
+        self._node_count = 0
         self._lock = asyncio.Lock()
 
     def add_event(self, kind: str, version: int, message: str) -> None:
@@ -59,7 +63,10 @@ class TimelineRecorder(EventLog):
         try:
             while True:
                 await self.flush_changes()
+                due_at = time.monotonic() + OBSERVATION_SECONDS_PER_NODE * self._node_count
                 await asyncio.sleep(FLUSH_SECONDS)
+                while time.monotonic() < due_at and not self._pending_events:
+                    await asyncio.sleep(FLUSH_SECONDS)
         finally:
             sampler.cancel()
 
@@ -83,7 +90,9 @@ class TimelineRecorder(EventLog):
     async def flush_changes(self) -> None:
         """Store the pending events and the changes of the nodes' states."""
         async with self._lock:
-            if (job := self._get_status().job) is None:
+            status = self._get_status()
+            self._node_count = len(status.nodes)
+            if (job := status.job) is None:
                 return
             job_id = job.spec.job_id
             if self._observer is None or job_id != self._job_id:
@@ -92,7 +101,7 @@ class TimelineRecorder(EventLog):
                 except Unavailable:
                     return  # The job does not depend on its timeline, so the term goes on.
                 self._job_id, self._observer = job_id, JobObserver(timeline, time.time())
-            status = self._get_status()
+                status = self._get_status()
             if status.job is None or status.job.spec.job_id != job_id:
                 return
             events, self._pending_events = self._pending_events, []

@@ -129,6 +129,8 @@ class Sessions(Network):
         self._waiting_names: set[str] = set()  # They get a session once the authority has merged.
         self._relay_checks: dict[Connection, asyncio.Task[None]] = {}
         self._unreachable_names: set[str] = set()  # Each is logged once.
+        self._enforced_inputs: tuple[object, ...] = ()
+        self._recorded_order: Message | None = None
         self.by_name: dict[str, Session] = {}
         self._silent_names: frozenset[str] = frozenset()  # At the last check.
         self._lost_names: frozenset[str] = frozenset()  # Their heartbeats have stopped.
@@ -151,8 +153,11 @@ class Sessions(Network):
         return RevocationList((self._credentials.directory / CA_FILE).read_bytes())
 
     def send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
-        if isinstance(message, Plan | SumOrder):
+        if isinstance(message, SumOrder):
             self.record_order(message, name)
+        elif isinstance(message, Plan) and message is not self._recorded_order:
+            self._recorded_order = message  # Every worker gets the same one.
+            self.record_order(message)
         if session := self.by_name.get(name):
             session.connection.send(message, payload, message)
 
@@ -200,7 +205,7 @@ class Sessions(Network):
             self._serve_blobs(session, message.digests[:MAX_REQUEST_DIGESTS])
         elif isinstance(message, SpanReply):
             self.spans.handle_reply(connection, message, payload)
-        elif self.handler and not isinstance(message, Heartbeat | Hello):
+        elif self.handler and not isinstance(message, (Heartbeat, Hello)):
             self.handler.handle_message(session, message, payload)
 
     async def run(self) -> None:
@@ -209,7 +214,7 @@ class Sessions(Network):
                 await asyncio.sleep(HEARTBEAT_SECONDS / CHECKS_PER_HEARTBEAT)
                 self._check_silence()
                 if index % CHECKS_PER_HEARTBEAT == 0:
-                    self.enforce_denials()
+                    self._check_denials()
                     self._allowances.remove_idle_names(time.monotonic())
                     idle_since = asyncio.get_running_loop().time() - IDLE_SECONDS
                     phase = index // CHECKS_PER_HEARTBEAT % HEARTBEATS_PER_REPLY
@@ -222,9 +227,6 @@ class Sessions(Network):
 
     def enforce_denials(self) -> None:
         """End the sessions of excluded and revoked nodes, here and at the relays."""
-        control = self._get_control()
-        denied_names = (*control.exclusions, *control.revoked) if control else ()
-        names = tuple(alias for name in denied_names for alias in list_aliases(name))
         self.access.enforce_denials()
         for session in list(self.by_name.values()):
             if denial := self._find_denial(session.connection.peer):
@@ -232,7 +234,25 @@ class Sessions(Network):
                 if denial is UNMERGED:
                     self._waiting_names.add(session.name)
         self.admit_waiting_nodes()
-        denylist = Denylist(names)
+        self._inform_relays()
+
+    def _check_denials(self) -> None:
+        """Each session was checked when it started, so only a change of these inputs can end it."""
+        if not (self._connections or self._new_connections):
+            return
+        replica, records = self._replica, self.revocations.records
+        inputs = (self._get_control(), records, replica.founding_id, replica.data_loss_id)
+        if inputs == self._enforced_inputs:
+            self.admit_waiting_nodes()
+            self._inform_relays()
+        else:
+            self._enforced_inputs = inputs
+            self.enforce_denials()
+
+    def _inform_relays(self) -> None:
+        control = self._get_control()
+        denied_names = (*control.exclusions, *control.revoked) if control else ()
+        denylist = Denylist(tuple(alias for name in denied_names for alias in list_aliases(name)))
         for session in self.by_name.values():
             if session.address and session.denylist != denylist:
                 session.denylist = denylist

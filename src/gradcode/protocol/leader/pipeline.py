@@ -98,7 +98,10 @@ class Pipeline:
         return step_ids if plan is None or plan.step_id in step_ids else (*step_ids, plan.step_id)
 
     def find_step(self, step_id: bytes) -> Step | None:
-        return next((step for step in self.steps if step.step_id == step_id), None)
+        for step in self.steps:
+            if step.step_id == step_id:
+                return step
+        return None
 
     def count_events(self, kind: str, count: int) -> None:
         """Add to the event counts of the next record."""
