@@ -51,8 +51,29 @@ probation points gets at most a typical share, since one that takes many audits 
 Teams are not dealt by speed, because each change of rank would move workers away from their cached data. Two workers
 are exchanged only if that makes the slowest team 10% faster.
 
+## The leader's CPU time
+
+`python -m simulation.leader_load` times the state machine in the simulation, and then replays its frames over TLS.
+The simulated nodes evict the leader's data from the caches between its events, and the machine was overloaded.
+
+| Workers | Step | State machine | Sessions and TLS | Signature thread |
+| --- | --- | --- | --- | --- |
+| 2,000, each with a relay | 1.29 s | 698 ms | 590 ms | 196 ms |
+
+So the event loop misses its goal of half of 1.5 s. Each worker still causes 3.8 reads and 1.7 writes a step, and its
+relay a heartbeat each second. The next steps are to let an audit's attestation replace its `Progress`, which is 1.75 of
+those reads, and to read and write the control sockets on a native thread.
+
+A first version of the audit repair built a new heap for each try, and only one worker in 30 fits a shard that lacks
+signers of its own group. That cost 40 ms a step at 480 workers. It now continues on one heap, of those groups only.
+
+Denials were checked for every session each second, and node states twice in each half second. The first now needs a
+change of the denials, and the second waits a millisecond for each node unless there is an event.
+
 ## Not done
 
+- **An earlier hedge of late relays.** On real machines the last sum came 0.12 s (480 workers) to 0.25 s (48) after the
+  90th percentile. A hedge 0.1 s after that percentile would have little left to gain, and needs a resend.
 - **Cancelling a running audit for the next bundle.** Where most workers still audit when a plan comes, computation
   limits the step, and the discarded work would lengthen it. Elsewhere the other members of the team hide the wait.
 - **Holding back attestations until a worker's last task.** If the network limits a step, each worker sends one
