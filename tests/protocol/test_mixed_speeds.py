@@ -86,7 +86,7 @@ def test_the_faster_workers_of_a_group_are_spread_over_its_teams():
 
 def test_a_step_takes_one_assignment_and_one_attestation_of_each_worker():
     """The network limits this job, so every audit precedes the key."""
-    simulation = start_fleet((1,), replace(SCHEDULE, shard_seconds=0.1, transfer_seconds=0.1))
+    simulation = start_fleet((1,), replace(SCHEDULE, shard_seconds=0.05, latency_seconds=0.1))
     first = run_until_planned(simulation, WARMUP_COUNT + 3)
     frames = record_frames(simulation)
     last = run_until_planned(simulation, WARMUP_COUNT + 5)
