@@ -154,7 +154,8 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
     long weight_count = MAX(MIN(BLOCK_LENGTH, count - i), 0);
     const uint32_t *moments = optimizer->moments + moment_offset;
     const float *weights = pad_block(optimizer->weights + line_offset, weight_count, buffers[0]);
-    prefetch_ahead(moments, moment_count * BLOCK_LENGTH * sizeof(float));
+    /* Each phase requests a third of a later block, since one burst would wait for the memory. */
+    prefetch_ahead(moments + (moment_count - 1) * BLOCK_LENGTH, BLOCK_LENGTH * sizeof(float));
     const float *factors = ones;
     if (optimizer->has_gate) {
       if (optimizer->factors)
@@ -165,9 +166,11 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
           optimizer->signal[line_offset + j] =
               get_float(get_bits(gradient[i + j] * factors[j]) & -(gates[j] > GATE_CLOSED));
       if (!optimizer->new_weights && !optimizer->new_moments) continue;
+      prefetch_ahead(moments, BLOCK_LENGTH * sizeof(float));
       compute_changes(step, deviation, gradient + i, factors, gates, weights, moments, words,
                       changes);
     } else {
+      prefetch_ahead(moments, BLOCK_LENGTH * sizeof(float));
       compute_ungated_changes(step, gradient + i, moments, words, changes);
     }
     if (step.decay_fraction != 0)
@@ -191,6 +194,7 @@ static double optimize_segment(const Segment *segment, const uint32_t *signs, fl
       update_block(block, format, weight_count, weights, optimizer->new_weights + line_offset);
       continue;
     }
+    prefetch_ahead(weights, BLOCK_LENGTH * sizeof(float));
     uint8_t block[sizeof(float) + BLOCK_LENGTH * PRECISE_UPDATE_BITS / 8];
     encode_update_block(changes, format.bits, words, block);
     memcpy(optimizer->new_moments + moment_offset, words, moment_size);
