@@ -1,6 +1,7 @@
 """A leader's own save may overtake the standby's catch-up."""
 
 import asyncio
+import weakref
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -65,3 +66,23 @@ def test_an_export_gets_the_newest_weights_from_memory_if_they_match_their_recor
     assert (find_weights(1), find_weights(2, "other")) == (None, None)
     job.checkpoint.state.weights[0] += 1
     assert find_weights(2) is None
+
+
+def test_the_initial_moments_are_released_before_a_snapshot_is_read(stored_run, monkeypatch):
+    monkeypatch.setattr("gradcode.nodes.coordinator.standby.MAX_INCREMENTAL_VERSIONS", 0)
+    stored = StoredCluster(RunDirectory(stored_run))
+    spec = stored.read_ledger(None).job.spec
+    job = load_job(spec, stored.open_input_reader(spec))
+    numerics, moments = job.resources.numerics, weakref.ref(job.checkpoint.state.moments)
+    initial_bytes = b"".join(numerics.encode_state(job.checkpoint.state))
+
+    async def read_snapshot(*_):
+        assert moments() is None
+        assert b"".join(numerics.encode_state(job.checkpoint.state)) == initial_bytes
+
+    replica = Mock(wraps=stored.log, get_pruned_before=lambda _: 0)
+    replica.find_snapshot_index = AsyncMock(return_value=3)
+    replica.read_snapshot = AsyncMock(side_effect=read_snapshot)
+    asyncio.run(Standby(replica, lambda: None).advance_job(job, 4))
+    (record,) = stored.read_records(spec.job_id, 4, 4, wait=False)
+    assert (replica.read_snapshot.await_count, job.checkpoint.weights_id) == (1, record.weights_id)

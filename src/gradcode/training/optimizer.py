@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from gradcode._native import kernels
 from gradcode._native.arrays import Workspace, require_vector
-from gradcode._native.pool import ArrayPool
+from gradcode._native.pool import ArrayPool, map_array
 from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import run_in_ranges
 from gradcode.compression.packing import locate_segments
@@ -142,6 +142,14 @@ class Optimizer:
         weight_count, moment_count = count_resident_vectors(4 * self.moment_length)
         self._weight_pool.reserve_arrays(weight_count)
         self._moment_pool.reserve_arrays(moment_count)
+
+    def release_idle_states(self) -> None:
+        self._weight_pool.reserve_arrays(0)
+        self._moment_pool.reserve_arrays(0)
+
+    def map_initial_moments(self, weights: FloatArray) -> Moments:
+        """Return the moments of version 0, which take no memory until they are written."""
+        return Moments.from_words(self._layout, weights, map_array(self.moment_length, np.uint32))
 
     def get_packing_buffer(self, segments: range) -> memoryview:
         """Return room for any packed total of segments. This thread's next call reuses it."""

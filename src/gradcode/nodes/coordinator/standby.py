@@ -14,7 +14,7 @@ import traceback
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -137,6 +137,15 @@ def release_idle_memory(job: LoadedJob) -> None:
     job.resources.numerics.optimizer.reserve_states()
 
 
+def release_memory_for_restore(job: LoadedJob) -> None:
+    """A restore holds the snapshot's file and its state: 24 GB at 1B parameters."""
+    optimizer, state = job.resources.numerics.optimizer, job.checkpoint.state
+    if state.version == 0:
+        state = replace(state, moments=optimizer.map_initial_moments(state.weights))
+        job.checkpoint = replace(job.checkpoint, state=state)
+    optimizer.release_idle_states()
+
+
 class Standby:
     def __init__(
         self, replica: Replica, get_control: Callable[[], ControlState | None], device: str = "cpu"
@@ -213,6 +222,8 @@ class Standby:
             if gap > MAX_INCREMENTAL_VERSIONS or (gap > 0 and is_pruned):
                 index = await self._replica.find_snapshot_index(job_id)
                 if index > checkpoint.state.version:
+                    release_memory_for_restore(job)
+                    checkpoint = job.checkpoint
                     checkpoint = await restore_checkpoint(
                         numerics, resources.task, self._replica, job_id, index, checkpoint
                     )
