@@ -57,6 +57,8 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The adaptive schedule and the audit's timing](design/adaptive-schedule.md)
 - [What a lie costs](design/corrections.md)
 - [Building and saving a version by range](design/step-builder.md)
+- [Versions share one vector of moments](design/shared-moments.md)
+- [Copies of the totals wait for the update](design/deferred-copies.md)
 - [A worker's CPU and memory in one step](design/worker-step.md)
 - [Two vectors of weights, and undo logs](design/worker-memory.md)
 - [The scale rule](design/scale-rule.md)

@@ -32,6 +32,13 @@ takes.
 The owner also kept a second, joined copy of every total, and the first lay in pages that were a quarter
 empty. Each tile of a total is now one allocation of its exact size.
 
+## Exports and restarts
+
+An export restored its version beside the coordinator's own state, from a snapshot that it read whole: 24 GB more at
+1B parameters. It now takes the newest version from memory, once that matches the record's digest. A coordinator that
+restarts releases its idle vectors and the zero moments of version 0 before it reads a snapshot, which leaves 28 GB.
+These sizes are calculated; no model above 200M parameters has run.
+
 ## Measurements
 
 On a loaded 32-core virtual machine with AVX-512.
@@ -41,6 +48,21 @@ On a loaded 32-core virtual machine with AVX-512.
 | One thread's optimizer pass with a saved parent, ns a parameter | 2.4 | 4.8 |
 | Peak of the three coordinators at 70M parameters, 16 steps with two snapshots | 3.4 GB for the states alone, by calculation | 2.38, 2.25 and 2.24 GB |
 
-An unsaved parent costs a third pass. At 200M that makes 1.0 to 1.4 core-seconds a step in place of 0.5,
-on eight cores, and delays an owner's slice by 3 to 6 ms. Models below 67M parameters keep their own
+Those figures precede the Rice code. One owner at 200M parameters, fed 160 Rice-coded terms and totals a step, with
+the parent always unsaved, and without a network or a disk:
+
+| Work of a step | Core-seconds |
+| --- | --- |
+| The candidate: one replay and one pass | 1.75 |
+| Advancing the vector after a save | 0.55 |
+| Fingerprints, the model digest and the payload's digest | 0.36 |
+
+That is 2.7 of the 9.6 core-seconds that eight cores have in 1.2 s. The limit is the link instead: 215 MB in and 22 MB
+out take 1.2 s at 200 MB/s. The process peaked at 6.3 GB. While a snapshot took three steps, a candidate cost 3.4 to 5.1
+core-seconds and the peak was 6.8 GB.
+
+A pass is bound by arithmetic: 2.8 ns a parameter from memory and 2.3 from the cache. Spreading its prefetches over the
+phases of a block gained 3%, and 7% in a replay.
+
+Sharing delays an owner's slice by about 3 ms. Models below 67M parameters keep their own
 vectors, since on one machine that CPU time would be the workers'.

@@ -18,9 +18,12 @@ from gradcode.protocol.evidence.recomputer import MAX_CACHED_BYTES
 from gradcode.protocol.leader.scheduler import MAX_HELD_SHARES
 from gradcode.protocol.manifests import count_retained_updates
 from gradcode.protocol.messages import MAX_UNSAVED_STEPS
+from gradcode.protocol.worker.packed_shards import MAX_UNPACKED_BYTES
 from gradcode.protocol.worker.versions import VECTOR_COUNT
 from gradcode.schema.job import JobSpec
 from gradcode.training.optimizer import count_resident_vectors
+
+PACKED_SHARD_BYTES = 0.35  # Per parameter.
 
 
 class Resources(Struct, frozen=True):
@@ -40,10 +43,15 @@ def _estimate_worker_bytes(spec: JobSpec, work: Workload) -> float:
     critical_count = ceil(work.critical_per_worker)
     # A full quota of the audited step, the next step's bundle, and one that replaces a late copy.
     shard_count = max(retained_count, critical_count) + critical_count + 1
-    vector_count = VECTOR_COUNT + (4 if spec.config.model.factory else 1)
+    vector_count = VECTOR_COUNT + (4 if spec.config.model.factory else 0)
     # Two messages, and three updates: two as undo logs, and one that is arriving.
     stream_bytes = 2 * work.message_bytes + MAX_UNSAVED_STEPS * work.update_bytes
-    return vector_count * 4 * parameter_count + shard_count * shard_bytes + stream_bytes
+    # One gradient is being packed while the next is computed.
+    unpacked_count = min(shard_count, MAX_UNPACKED_BYTES // shard_bytes + 2)
+    packed_bytes = (shard_count - unpacked_count) * PACKED_SHARD_BYTES * parameter_count
+    gradient_bytes = unpacked_count * shard_bytes + packed_bytes
+    join_test_bytes = 3 * 4 * parameter_count  # Two copies of the weights, and a float gradient.
+    return max(vector_count * 4 * parameter_count + gradient_bytes + stream_bytes, join_test_bytes)
 
 
 def estimate_resources(

@@ -46,6 +46,7 @@ from gradcode.protocol.statements import (
     encode_part_statement,
 )
 from gradcode.protocol.worker.fetcher import WINDOW_SIZE, Fetcher
+from gradcode.protocol.worker.packed_shards import ShardPacker
 from gradcode.protocol.worker.part_order import order_parts
 from gradcode.protocol.worker.weights import WeightStore
 from gradcode.schema.task import FloatArray
@@ -112,6 +113,7 @@ class WorkerCore:
         )
         self.upload_count = 0  # Of the parts that are ordered and not yet queued.
         self._fetcher = fetcher
+        self._packer = ShardPacker(environment, job.layout)
         self._is_model_large = job.layout.parameter_count >= MIN_STREAMED_PARAMETER_COUNT
         self._version_bytes: Counter[int] = Counter()  # Sent in all attempts at each version.
         self._snapshot_quota = ByteQuota(SNAPSHOT_BURST_BYTES, SNAPSHOT_BYTES_PER_SECOND)
@@ -431,6 +433,7 @@ class WorkerCore:
             if isinstance(result, ShardResult):
                 step.results[task.shard] = result
                 step.computed[task.shard] = now - started_at
+                self._packer.limit_memory(other.results for other in self.steps.values())
             elif result is not None and self.steps.get(task.step_id) is step:
                 self._report_failure(step, task.shard, result)
             self._advance()
