@@ -103,6 +103,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Future covariates on small tables](design/covariate-effects.md)
 - [Changes of level](design/level-changes.md)
 - [The default schedule and batch of a long job and a large fleet](design/schedule-and-batch.md)
+- [A dataset of 3 TB](design/large-datasets.md)
 - [Small tables](design/small-tables.md)
 - [An honest gate for a model that trains on the newest rows](design/quality-gate.md)
 - [Calendars and ambiguous values](design/calendars.md)

@@ -17,6 +17,8 @@ FORMAT_VERSION = 1  # Of job manifests and exports.
 DATASET_FORMAT_VERSION = 2
 POINTER_FILE = "dataset.json"
 PANEL_SIZE = 64
+# A new forecaster of more series holds nothing per series (journal/design/large-datasets.md).
+MAX_INDEXED_SERIES_COUNT = 1 << 23
 SCHEMA_KEYS = (
     "id_column",
     "time_column",

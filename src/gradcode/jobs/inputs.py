@@ -6,7 +6,7 @@ from pathlib import Path
 
 from gradcode.common.hashing import Buffer
 from gradcode.schema.job import JobSpec
-from gradcode.schema.task import BlobReader, Task
+from gradcode.schema.task import BlobReader, Task, TrialExportTask
 from gradcode.storage.entry import DIGEST_PATTERN
 from gradcode.stores.blobs import has_remote_dataset
 from gradcode.tasks.registry import create_task, list_blobs
@@ -45,4 +45,7 @@ def list_export_inputs(spec: JobSpec, read_blob: BlobReader, work_directory: Pat
 
 def run_trial_export(task: Task, work_directory: Path) -> None:
     with tempfile.TemporaryDirectory(dir=work_directory) as directory:
-        task.export(task.create_weights(), Path(directory))
+        if isinstance(task, TrialExportTask):
+            task.run_trial_export(Path(directory))
+        else:
+            task.export(task.create_weights(), Path(directory))

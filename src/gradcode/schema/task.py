@@ -97,6 +97,12 @@ class WarmStartTask(Protocol):
 
 
 @runtime_checkable
+class TrialExportTask(Protocol):
+    def run_trial_export(self, output_directory: Path) -> None:
+        """Read every input that export reads, at a cost that does not follow the model's size."""
+
+
+@runtime_checkable
 class MachineDependentTask(Protocol):
     """A task with a user's code, whose bits may differ between machines after the join test."""
 

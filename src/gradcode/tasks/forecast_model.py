@@ -36,7 +36,7 @@ class ModelDescription(Struct, frozen=True, omit_defaults=True):
     data: DataConfig
     has_negative_target: bool
     weights_digest: str
-    series_ids: list[str]  # One per embedding row.
+    series_ids: list[str]  # One per embedding row, if architecture.has_series_ids.
     seasonal_naive_weight: float | None = None  # See forecast_windows. None: 0.
     # What predict does with a series that fails its check. None: the output has no trace of it.
     series_check: Literal["flag", "replace"] | None = None

@@ -149,8 +149,9 @@ def _adapt_model(
         covariate_join=features.covariate_join,
         loss_weights=features.loss_weights,
     )
-    series_ids = dataset.list_series_ids()
-    network = Network(replace(architecture, features=features, series_count=len(series_ids)))
+    series_ids = dataset.list_series_ids() if architecture.embedding_width else []
+    series_count = dataset.manifest.series_count
+    network = Network(replace(architecture, features=features, series_count=series_count))
     weights = network.create_weights(config.seed)
     dense_size = network.regions[0].size
     weights[:dense_size] = model.weights[:dense_size]
@@ -169,7 +170,8 @@ def _describe_previous_model(
 ) -> PreviousModel:
     """Restore the fields of features, from _adapt_model, that the job has fitted anew."""
     description, trained = model.description, model.description.architecture.features
-    rows = {series_id: row for row, series_id in enumerate(dataset.list_series_ids())}
+    series_ids = dataset.list_series_ids() if description.series_ids else []
+    rows = {series_id: row for row, series_id in enumerate(series_ids)}
 
     def translate_term(term: EffectTerm) -> EffectTerm:
         by_id = {description.series_ids[row]: values for row, values in term.series_values.items()}

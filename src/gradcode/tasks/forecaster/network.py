@@ -20,6 +20,7 @@ from gradcode._native.screening import create_screen_pool
 from gradcode._native.sparse import expand_factors, multiply_sparse, try_multiply_sparse
 from gradcode.common.hashing import derive_seed
 from gradcode.common.parallel import run_in_chunks
+from gradcode.dataset.manifest import MAX_INDEXED_SERIES_COUNT
 from gradcode.schema.config import QUANTILES, Precision
 from gradcode.schema.job import Region
 from gradcode.schema.task import FactoredMatrix, FloatArray, GradientPart, WeightsCache
@@ -51,6 +52,14 @@ class Architecture(Struct, frozen=True):
     block_count: int
     quantiles: tuple[float, ...] = QUANTILES
 
+    @property
+    def has_series_ids(self) -> bool:
+        """Whether an export lists the ids, which takes a read of every group of the dataset."""
+        effects = self.features.covariate_effects
+        terms = effects.terms + effects.idle_terms if effects else ()
+        has_series_values = self.embedding_width > 0 or any(term.series_values for term in terms)
+        return has_series_values or self.series_count <= MAX_INDEXED_SERIES_COUNT
+
 
 def choose_architecture(
     features: FeatureSpec,
@@ -61,7 +70,8 @@ def choose_architecture(
 ) -> Architecture:
     """Return the architecture nearest to a parameter count; embeddings take at most a quarter."""
     embedding_width = min(parameters // (4 * series_count), MAX_EMBEDDING_WIDTH)
-    if max_series_length < MIN_EMBEDDING_HORIZONS * features.horizon:
+    is_short = max_series_length < MIN_EMBEDDING_HORIZONS * features.horizon
+    if is_short or series_count > MAX_INDEXED_SERIES_COUNT:
         embedding_width = 0
     embedding_width = 1 << embedding_width.bit_length() >> 1
     budget = parameters - series_count * embedding_width

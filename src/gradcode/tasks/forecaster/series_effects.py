@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gradcode.dataset.holdout import compute_holdout
+from gradcode.dataset.manifest import MAX_INDEXED_SERIES_COUNT
 from gradcode.dataset.reader import Dataset, Panel
 from gradcode.dataset.windows import WindowReader, Windows
 from gradcode.tasks.forecaster.effects import CovariateEffects, Float64Array, Form, remove_effects
@@ -83,6 +84,8 @@ def add_series_effects(
     effects: CovariateEffects, dataset: Dataset, features: FeatureSpec, revision: int
 ) -> CovariateEffects:
     """Return effects with series_values. All panels are read only if a sample of them needs any."""
+    if dataset.manifest.series_count > MAX_INDEXED_SERIES_COUNT:
+        return effects
     reader = WindowReader(dataset, CONTEXT_COUNT * features.context_length, features.horizon)
 
     def fit_panel(panel: Panel) -> list[_SeriesEffect]:

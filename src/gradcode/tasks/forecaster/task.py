@@ -34,7 +34,7 @@ from gradcode.tasks.forecaster.features import (
 )
 from gradcode.tasks.forecaster.inputs import PreviousModel, read_manifest
 from gradcode.tasks.forecaster.loss_weights import apply_loss_weights
-from gradcode.tasks.forecaster.network import Network
+from gradcode.tasks.forecaster.network import WIDTH_MULTIPLE, Network
 from gradcode.tasks.forecaster.reference import add_reference_gradient
 from gradcode.tasks.validation import ForecastValidation
 
@@ -152,6 +152,13 @@ class ForecastTask:
             errors += np.nansum(np.abs(blends - windows.targets), axis=(1, 2))
         return float(SEASONAL_NAIVE_WEIGHTS[errors.argmin()])
 
+    def run_trial_export(self, output_directory: Path) -> None:
+        architecture, trial = self.network.architecture, copy(self)
+        widths = {"width": WIDTH_MULTIPLE, "hidden_width": WIDTH_MULTIPLE, "block_count": 1}
+        embedding_width = min(architecture.embedding_width, 1)
+        trial.network = Network(replace(architecture, embedding_width=embedding_width, **widths))
+        trial.export(trial.network.create_weights(0), output_directory)
+
     def export(self, weights: FloatArray, output_directory: Path) -> None:
         config, seasonal_naive_weight = self._spec.config, self._fit_seasonal_naive_weight(weights)
         description = ModelDescription(
@@ -161,7 +168,7 @@ class ForecastTask:
             create_export_config(self.dataset, config.data),
             self.dataset.manifest.has_negative_target,
             compute_digest(weights.data),
-            self.dataset.list_series_ids(),
+            self.dataset.list_series_ids() if self.network.architecture.has_series_ids else [],
             seasonal_naive_weight or None,
         )
         if self._spec.rules.checks_series:

@@ -223,7 +223,8 @@ class Predictor:
         flags = np.select([is_replaced, check.is_too_low, check.is_too_high], [3, 2, 1])
         _record_flags(summary, windows.ids, flags)
         summary.series_count = int(is_current.sum())
-        summary.unknown_series_count = int((translated.series[is_current] < 0).sum())
+        if self._model.description.architecture.has_series_ids:
+            summary.unknown_series_count = int((translated.series[is_current] < 0).sum())
         means = estimate_means(features, translated, quantiles, self._levels)
         return Forecasts(windows, dates, quantiles, means, flags, summary)
 
