@@ -14,10 +14,10 @@ import time
 
 import numpy as np
 
-from gradcode import coding
 from gradcode._native import get_instruction_set, multiply_matrices
 from gradcode._native.arrays import allocate_array
-from gradcode.compression.packing import pack_integers, unpack_integers
+from gradcode.coding.byte_code import decode_bytes, derive_message, encode_bytes
+from gradcode.compression.packing import pack_integers, strip_padding, unpack_integers
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.training.numerics import Numerics
@@ -64,19 +64,18 @@ def list_step_kernels(rng, parameter_count):
 
     candidate = build_step(get_total())
     state, update = candidate.state, candidate.chunks
-    packed, factors = pack_integers(get_total()), coding.get_point_coefficients(0, 2, 251)
-    message = coding.encode_message([values], factors, 251)
-    messages = {point: bytes(message) for point in range(3)}
-    two_messages = {point: messages[point] for point in range(2)}
-    residues = (values % 251).astype(np.uint16)
+    packed, lane_sum = pack_integers(get_total()), np.zeros(length, np.int32)
+    messages = {point: encode_bytes(packed, 2, point) for point in range(2)}
+
+    def add_messages():
+        unpack_integers(strip_padding(decode_bytes(messages), length, 1), length, lane_sum)
 
     cases = {
         "numpy copy": (8, lambda: get_gradient().copy()),
         "quantize": (6, lambda: numerics.quantize(get_gradient(), 1, 0, scales)),
-        "encode": (2.5, lambda: coding.encode_message([get_values()], factors, 251)),
-        "decode": (3, lambda: coding.decode_codeword(two_messages, 2, 251, length)),
-        "check parity": (3.5, lambda: coding.is_codeword(messages, 2, 251, length)),
-        "lift": (6, lambda: coding.lift_residues(residues, 251)),
+        "encode": (2.4, lambda: encode_bytes(pack_integers(get_values()), 2, 0)),
+        "decode and add": (8.7, add_messages),
+        "check parity": (1, lambda: derive_message(messages, 2)),
         "fingerprint int16": (2, lambda: compute_fingerprints(bytes(32), get_values(), layout)),
         "fingerprint int32": (4, lambda: compute_fingerprints(bytes(32), get_total(), layout)),
         "build step": (26.5, lambda: build_step(packed)),
