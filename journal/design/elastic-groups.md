@@ -26,7 +26,7 @@ number of groups is a multiple of three, so that three equal sites serve equal r
 | A group of workers serves whole groups of shards | The default batch has two, so 48 workers in three sites would mix their sites. |
 | Scales for the sum of all shards, so that no bundle exceeds the prime | 5 to 30 times the noise at 120 shards. |
 | A value limit for the sum of all shards | 252 at 120 shards, and 15 with `p = 61`. Spikes would recompute steps. |
-| The number of groups follows every change of the fleet | Each change draws all groups again. It now rises when 16 more workers hold the weights, and falls when the groups are half empty. |
+| The number of groups follows every change of the fleet | Each change draws all groups again. It now rises when 16 more workers hold the weights, and falls when the groups are half empty or cannot lose `s` workers. |
 
 A bundle on a small fleet can hold many groups of shards, and its sum is then wider than the scales were set for.
 That costs bits, never exactness. A job of revision 4 or earlier, and one with a DIANA reference, keeps one group

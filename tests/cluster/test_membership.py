@@ -34,6 +34,22 @@ def test_revoked_and_incompatible_workers_are_dismissed_but_not_called_liars(sta
 
 
 @long
+def test_groups_follow_a_fleet_that_grows_and_shrinks(start_job):
+    def wait_for_groups(expected):
+        job.wait_until(lambda s: {n.group for n in s.nodes if n.state != "gone"} == expected)
+        job.wait_for_more_versions()
+
+    job = start_job(workers=4, settings=SMALL_CODE | {"coding.group_size": 4, "coding.shards": 6})
+    wait_for_groups({0})
+    names = [job.cluster.add_worker() for _ in range(4)]
+    wait_for_groups({0, 1})
+    for name in names:
+        job.cluster.kill(name)
+    wait_for_groups({0})
+    job.finish()
+
+
+@long
 def test_100_workers_join_at_once(start_job):
     job = start_job(workers=16)
     leader = psutil.Process(job.cluster.get_pid(job.wait_for_version(10).leader))

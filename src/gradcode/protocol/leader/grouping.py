@@ -38,13 +38,14 @@ def choose_group_count(
 ) -> int:
     """Return the number of groups for the present workers, given the current groups.
 
-    It rises once enough workers hold the weights, and falls only if the groups are half empty, so
-    a fleet that fluctuates keeps its groups.
+    It rises once enough workers hold the weights, and falls only if the groups are half empty or
+    have no room for max_stragglers, so a fleet that fluctuates keeps its groups.
     """
     if not spec.has_elastic_groups:
         return spec.group_count
     count = max(groups.values()) + 1 if groups else spec.count_worker_groups(expected_count)
-    least_size = max(spec.worker_group_size / 2, spec.min_group_size)
+    tolerant_size = spec.min_group_size + spec.config.coding.max_stragglers
+    least_size = max(spec.worker_group_size / 2, tolerant_size)
     if spec.min_group_size <= len(present) < count * least_size:
         return spec.count_worker_groups(len(present))
     return max(count, spec.count_worker_groups(sum(member.has_synced for member in present)))
