@@ -27,6 +27,23 @@ running job, or 480 workers would download 800 MB each from the leader.
 
 | Option | Why not |
 | --- | --- |
-| Start with 98% of the expected workers | The first draw of the groups would be of unequal sites, and would last. |
 | Touch the states' pages during the gradient | It raises a coordinator's peak by the gradient and a copy of the weights. |
 | Quantize the stored gradient in place of a second computation | The test would no longer cover the kernels that a step uses. |
+
+## On 48 machines
+
+One run of a first job on fresh virtual machines, whose coordinators had 11% to 57% of their time stolen:
+
+| Seconds from the start of `submit` | Event |
+| --- | --- |
+| About 19 | The leader accepts the job. |
+| 19 to 21 | 47 workers have passed the join test. |
+| 28 | The last one has, and step 1 starts. |
+| 38 | Version 1 is saved. Its step took 3.8 s, and its verification 6.9 s. |
+
+The early offer hides the workers' load, but one machine delayed the start by 6.7 s. A model of 16M parameters or
+more now starts once all expected workers are connected and 95% have passed. The first draw of the groups includes
+the others, so that each site keeps its share. That change has run only in the simulation.
+
+What remains is the leader's load, which is mostly first touches of memory when measured on one machine, and the
+audits of step 1, which are dense and yield to the bundles of steps 2 and 3. The goal of 8 s is not met.

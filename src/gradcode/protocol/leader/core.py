@@ -78,6 +78,8 @@ from gradcode.training.shard import JobResources
 
 # How long the first step waits for the fleet to grow while fewer than expected have joined.
 NEW_JOB_QUIET_SECONDS, TAKEOVER_QUIET_SECONDS = 10.0, 0.3
+# A few machines take seconds longer than the rest to load a large model. They join a later step.
+MIN_SLOW_LOAD_PARAMETER_COUNT, MIN_LOADED_FRACTION = 16_000_000, 0.95
 DIRECTORY_INTERVAL_SECONDS = 1.0
 MIN_VERSIONS_FOR_PROJECTION = 5
 MAX_DETAIL_LENGTH = 2000
@@ -383,7 +385,14 @@ class LeaderCore:
             self._fleet_size, self._grown_at = known_count + len(fleet.workers), now
         quiet_seconds = TAKEOVER_QUIET_SECONDS if self._is_takeover else NEW_JOB_QUIET_SECONDS
         quiet_seconds *= 3 if known_count < len(fleet.workers) else 1
-        is_complete = known_count >= pipeline.record.expected_worker_count
+        expected_count = pipeline.record.expected_worker_count
+        is_large = self._job.spec.inputs.parameter_count >= MIN_SLOW_LOAD_PARAMETER_COUNT
+        is_complete = known_count >= expected_count or (
+            is_large
+            and not self._is_takeover
+            and len(fleet.workers) >= expected_count
+            and known_count >= MIN_LOADED_FRACTION * len(fleet.workers)
+        )
         pipeline.is_started = is_complete or now - self._grown_at > quiet_seconds
         if now >= self._next_directory_at and not self._is_takeover:
             self._next_directory_at = now + DIRECTORY_INTERVAL_SECONDS

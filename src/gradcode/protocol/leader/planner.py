@@ -71,6 +71,8 @@ class Planner:
             usable = responsive
         arguments = (count, spec.code.holder_count, spec.config.seed)
         if workers:
+            if not self._control.latest.groups:  # Those that still load keep the sites' shares.
+                workers = list(fleet.workers.values())
             groups = assign_groups(groups, workers, usable, *arguments)
             if groups != self._control.latest.groups:
                 self._control.update(groups=groups)
