@@ -31,6 +31,12 @@ The encoding moves into the shard, which the noise of that machine hid. The firs
 the shard's end. Each break in the order of the slices expands about five segments again, so a model below 16M
 parameters does not stream.
 
+The quantization alone takes 0.27 core-seconds without a stream, in the median of nine alternating runs. A stream in
+chunks of at most 48 segments took 0.31 to 0.32, and one in chunks of 128 takes 0.27 to 0.28.
+
+On 48 machines whose processors limited the step, a streamed bundle took 0.95 s and an audit 0.73 s, with chunks of 48.
+A bundle also packs its parts, and shares the cores with the upload and the relay. No run without streams was made there.
+
 ## Decisions
 
 - A worker may overwrite the parent of an ended step while a cancelled computation still reads it. A part of that

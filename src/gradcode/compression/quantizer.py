@@ -35,7 +35,7 @@ MIXED_VALUE_LIMIT = 511
 # Neighboring chunks both expand the rows at their boundary; a long chunk delays cancellation.
 MIN_CHUNK_SEGMENTS = 8
 MAX_CHUNK_SEGMENTS = 256
-STREAMED_CHUNK_SEGMENTS = 48
+STREAMED_CHUNK_SEGMENTS = 128
 # Dither and rounding add at most 1 to a segment's peak.
 MAX_INT8_PEAK = 126
 MAX_IDLE_VECTOR_COUNT = 4  # A worker releases the shards of a step together.
