@@ -78,7 +78,6 @@ there, which hides each of these gains.
 | Change | Before | After | Times in a shard |
 | --- | --- | --- | --- |
 | Masked product with two permutations, 11% active | 43 | 24 to 33 | 3 |
-| The same, 37% active, in place of the dense one | 77 to 90 | 60 to 76 | 1 |
 | Screened `up` product, 11% active; 9 more once a version | 77 to 90 | 18 + 30 to 40 | 3 |
 | Fused input layer; 45 more once a version | 77 to 90 | 3 | 1 |
 | Sparse product: blocks of depth 192, one panel at a time, 11% active | 21 to 30 | 20 to 23 | 6 |
@@ -90,6 +89,13 @@ there, which hides each of these gains.
 
 [Performance](../../docs/performance.md#one-shard) has the whole shard. It misses the goal at step 40, and is at the
 goal near step 200. A loaded host slows the sparse kernels more than the dense ones, which are not bound by loads.
+
+The masked product stops at 28% active units. At 37% it takes 60 to 76 ms against 77 to 90 for the dense one, but 116
+against 106 on four busy threads.
+
+On 48 virtual machines with two Zen 4 cores and four threads each, a shard took 1.1 s of wall time near step 20, and
+an audit 0.73 s at steps 41 to 62. There the masked products were 24% of it, the weight gradients with the quantizer
+28% and the sparse products 16%. No block size was tuned on that CPU, whose first-level cache is smaller.
 
 ## The bound
 

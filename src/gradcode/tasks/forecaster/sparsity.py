@@ -37,9 +37,9 @@ def get_density_limits(sample_count: int, hidden_width: int) -> DensityLimits:
         return DensityLimits(-inf, -inf, -inf)
     # The limits hold for uniformly random zeros on Zen 5. Other CPUs may have slower permutations.
     has_avx512 = get_instruction_set().startswith("avx512")
-    limit, mask_limit = (0.4, 0.28) if has_avx512 else (0.55, 0.14)
+    limit, mask_limit = (0.4, 0.28) if has_avx512 else (0.55, 0.18)
     if hidden_width >= WIDE_HIDDEN_WIDTH:
-        limit, mask_limit = max(limit, 0.48), 1.4 * mask_limit
+        limit = max(limit, 0.48)
     if sample_count < 2 * MIN_SAMPLE_COUNT:
         limit *= 0.75
     return DensityLimits(limit, limit, mask_limit)
