@@ -38,4 +38,10 @@ A covariate table that is keyed by series still lists the ids, and a PyTorch exp
 | Each later one | 0.32 requests, 0.09 MB; median 2.0 ms, p99 98 ms; 3.1 ms of CPU time |
 | Peak memory with the readers' caches | 212 MB |
 
+A local cluster of 12 workers trained 12 steps of 4M parameters on it, at a batch of 8,192, and exported. All its
+processes and the store shared four cores of a machine with a load near 200. The first version came 35 s after the
+start of `train`, and loads took 10% of the time of the second and third steps' shards. Each worker there has 22
+shards, of which 16 are loaded ahead, and a draw lasts three versions. For the real job's three shards a worker,
+the table gives 9 ms of CPU time a step, or 0.2% of four cores at 1.5 s. It has not run on this store.
+
 A job revisits almost no block of such a dataset, so a disk cache of a hundredth of it changes nothing.
