@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 import msgspec
+import numpy as np
 import pytest
 from protocol.protocol_fixtures import (
     count_recoveries,
@@ -20,6 +21,7 @@ from simulation.adversary.checker import PlanHistory
 from simulation.fleet import SITE_COUNT, FleetModel, FleetSimulation
 from simulation.schedule import Fault
 
+from gradcode.compression.packing import pack_integers
 from gradcode.nodes.allowances import BURST_UNITS, Allowances
 from gradcode.nodes.coordinator.sessions import LIMITS_BY_ROLE
 from gradcode.nodes.relay.node import CLIENT_LIMITS
@@ -42,6 +44,7 @@ from gradcode.protocol.worker import core as worker_core
 from gradcode.schema.config import CompressionConfig
 from gradcode.schema.job import Region
 from gradcode.testing.faults import Collude
+from gradcode.testing.liars import FORGERS
 from gradcode.transport.frames import compute_wire_size, encode_header
 from gradcode.transport.quotas import HEADER_BYTES_PER_FRAME, RateLimit
 
@@ -156,6 +159,13 @@ class ChargingSimulation(FleetSimulation):
         self.min_units = min(self.min_units, allowances._allowances[peer.name].units)
 
 
+def add_one_unit_to_each_segment(inputs):
+    """Most such parts still unpack, so they cause wrong sums and not only disputes."""
+    values = inputs.values.copy()
+    values[:: task.SEGMENT_LENGTH] += 1
+    return inputs.replace_values(values)
+
+
 def start_job(monkeypatch, worker_count, slice_count, step_seconds):
     model = HostedFleetModel(
         worker_count,
@@ -171,6 +181,7 @@ def start_job(monkeypatch, worker_count, slice_count, step_seconds):
     monkeypatch.setattr(
         placement, "count_slices", lambda _, counts: count_slices(simulation.large_spec, counts)
     )
+    monkeypatch.setitem(FORGERS, "off_by_one", add_one_unit_to_each_segment)
     simulation = ChargingSimulation(model)
     return simulation
 
@@ -190,8 +201,14 @@ def run_faults(simulation, step_seconds):
     run_more_versions(simulation, 2)
     version = simulation.leader.core.pipeline.steps[-1].version
     liars = tuple(names[3::4][:10])
-    lie = Collude(step=version, workers=liars, strategy="assigned", target="message")
+    lie = Collude(
+        step=version, workers=liars, strategy="assigned", target="message", behavior="off_by_one"
+    )
     simulation.corrupt_workers(lie)
+    # The leader may compute all of the liars' bundles first. A wrong term is always corrected.
+    routes = simulation.leader.core.pipeline.steps[-1].routes
+    relay = simulation.clients[routes.get_relay(0, 0)]
+    relay.core.finish_sum = lambda _, length: pack_integers(np.zeros(length, np.int32))
     run_more_versions(simulation, 3)
     for _ in range(JOIN_COUNT):
         simulation.add_worker().core.store.weights.clear()  # So it downloads a snapshot.
@@ -201,6 +218,7 @@ def run_faults(simulation, step_seconds):
     assert simulation.piece_count
     assert count_recoveries(simulation, "rerouted_slices")
     assert count_recoveries(simulation, "corrections")
+    assert count_recoveries(simulation, "parity_errors")
     assert get_excluded_names(simulation) <= set(liars)
 
 
