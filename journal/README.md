@@ -24,6 +24,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - Each time that the leader takes over further bundles, all terms are sent again: up to 16 bytes a parameter
   in a simulated step whose workers stall for seconds, against 2.6. It could wait and take them over at once.
 
+### GPUs
+
+- The forecaster's [CUDA backend](design/gpu-backend.md) has not run on a GPU, so no command selects it. PyTorch
+  models have no GPU support.
+
 ### Faults
 
 See the [open bugs](#open). The simulation's liveness timeout above 48 workers is weaker than at 17e14fc, and

@@ -43,6 +43,10 @@ that stays active, and a dither that is not negated. The tests caught nine. Two 
 cancellation meter, led to a further assertion. The last one corrects ties whose jumps are all zero, which changed
 no bit of the test's gradient.
 
+The tests also passed through `cuda-bindings` 13.0.3 and 13.5.1 with a stub `libcuda.so.1`, which checks the calls'
+arguments. Neither the stub nor the emulator is asynchronous, so the order of the streams is unchecked. The tile
+sizes are untuned.
+
 `benchmarks/gpu_shard.py` compares a shard with the CPU's and times it against PyTorch.
 `benchmarks/gpu_cluster.py` trains on a mixed fleet. With `GRADCODE_TEST_GPU=1` the tests use a real GPU.
 

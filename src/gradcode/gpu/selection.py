@@ -1,4 +1,8 @@
-"""The backend for each value of `--device`."""
+"""The backend for each device type, "cpu" or "cuda".
+
+No command passes "cuda", because the backend has run only in an emulator. Add `--device` once
+tests/gpu and benchmarks/gpu_shard.py pass on a GPU (journal/design/gpu-backend.md).
+"""
 
 import logging
 from functools import cache
