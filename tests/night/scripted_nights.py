@@ -100,7 +100,8 @@ class ScriptedNights:
         return 1 if job.state in ("running", "failed") else self._write_results(job, args)
 
     def _write_results(self, job, args):
-        (model := args.output_dir / "model").mkdir(parents=True, exist_ok=True)
+        shutil.rmtree(model := args.output_dir / "model", ignore_errors=True)
+        model.mkdir(parents=True)
         for name in ("weights", "provenance.json"):
             (model / name).write_text(str(len(self.actions)))
             os.utime(model / name, self.export_time and (self.export_time,) * 2)

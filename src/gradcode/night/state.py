@@ -1,6 +1,7 @@
 """The state directory of the nights, as docs/night.md describes it."""
 
 import fcntl
+import os
 import shutil
 import time
 from collections.abc import Iterator
@@ -86,18 +87,22 @@ class StateDirectory:
         return directory.name if directory.parent == self.night.path.resolve().parent else None
 
     def store_export(self, source: Path) -> Path:
-        """Move source to the first free name, unless the night has an equal export already."""
+        """Link the files of source under the first free name, unless an equal export exists.
+
+        The next export to source replaces its files, and does not write to them.
+        """
         path, provenance = self.night.model, (source / PROVENANCE_FILE).read_bytes()
-        for number in count(2):
-            if not path.exists():
-                source.rename(path)
-                sync_directory(path.parent)
-                break
+        numbers = count(2)
+        while path.exists():
             if (file := path / PROVENANCE_FILE).exists() and file.read_bytes() == provenance:
-                source.rename(discarded := source.with_name(f".discarded-{time.time_ns()}"))
-                shutil.rmtree(discarded)
-                break
-            path = path.with_name(f"model-{number}")
+                return path
+            path = path.with_name(f"model-{next(numbers)}")
+        shutil.rmtree(temporary_path := path.with_name(".model.tmp"), ignore_errors=True)
+        shutil.copytree(source, temporary_path, copy_function=os.link)
+        for directory, _, _ in os.walk(temporary_path):
+            sync_directory(Path(directory))
+        temporary_path.rename(path)
+        sync_directory(path.parent)
         return path
 
     def update_link(self, name: str, target: Path) -> None:
