@@ -106,6 +106,22 @@ def test_metrics_are_those_of_the_forecasts_and_the_table(tmp_path, capsys):
     assert result["wape"][0].as_py() == float(metrics[0]["wape"])
 
 
+def test_shipment_rows_have_the_errors_of_their_dense_table(tmp_path):
+    generator = np.random.default_rng(0)
+    rows = [
+        (i, get_date(day), generator.poisson(2) + (day == 0)) for i in "ab" for day in range(80)
+    ]
+    shipments = [(name, time, 1) for name, time, count in rows for _ in range(count)]
+    options = ["--cutoff-count=1", "--set=model.quantiles=[0.5]"]
+    assert run_backtest(tmp_path / "dense", rows, *options, header=HEADER) == 0
+    options += ["--set=data.duplicates=sum", "--set=data.missing=zero"]
+    assert run_backtest(tmp_path / "shipments", shipments, *options, header=HEADER) == 0
+    dense, summed = (
+        read_csv(tmp_path / name / "out/metrics.csv") for name in ("dense", "shipments")
+    )
+    assert dense == summed and dense[0]["coverage"] == ""
+
+
 @pytest.mark.parametrize(
     ("option", "message"),
     [

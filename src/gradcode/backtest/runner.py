@@ -80,7 +80,7 @@ class Backtest:
         ids, manifest = self._dataset.list_series_ids(), self._dataset.manifest
         self._series_indices = dict(zip(ids, range(len(ids)), strict=True))
         self._group_indices = list(map(manifest.config.static_columns.index, options.group_columns))
-        self.scoreboard = Scoreboard(ids, data.horizon, bool(options.group_columns))
+        self._scoreboard = Scoreboard(ids, data.horizon, bool(options.group_columns))
         self._nominal_coverage = 0.0
 
     def _train_model(self, origin: int) -> DataConfig:
@@ -149,7 +149,7 @@ class Backtest:
         predictor = Predictor(model, inputs.dataset, requires_covariates=False)
         with predictor.map_forecasts(score_forecasts) as results:
             for table, scores in results:
-                self.scoreboard.add_scores(cutoff, scores)
+                self._scoreboard.add_scores(cutoff, scores)
                 yield table
 
     def _read_labels(self, series: np.ndarray) -> list[str]:
@@ -165,6 +165,13 @@ class Backtest:
         for origin, data in zip(self._origins, configs, strict=True):
             yield from self._score_forecasts(origin, data)
 
+    def create_metrics(self) -> pa.Table:
+        metrics = self._scoreboard.create_table()
+        if self._nominal_coverage:
+            return metrics
+        index = metrics.column_names.index("coverage")  # A point forecast has no interval.
+        return metrics.set_column(index, "coverage", pa.nulls(len(metrics), pa.float64()))
+
     def write_results(self, metrics: pa.Table, directory: Path) -> None:
         keys = escape_formulas(metrics["key"].combine_chunks())[0]
         output = OutputFile(directory / METRICS_FILE)
@@ -172,7 +179,7 @@ class Backtest:
             metrics.schema, [output.encode_table(metrics.set_column(1, "key", keys))]
         )
         frequency = self._dataset.manifest.frequency
-        page = render_report(metrics, self.scoreboard, frequency, self._nominal_coverage)
+        page = render_report(metrics, self._scoreboard, frequency, self._nominal_coverage)
         write_atomically(directory / REPORT_FILE, page.encode())
 
 
@@ -187,7 +194,7 @@ def run_backtest(
         tables, path = backtest.iterate_forecasts(), Path(work_directory, FORECASTS_FILE)
         first_table = next(tables)
         OutputFile(path).write_tables(first_table.schema, chain([first_table], tables))
-        if not len(metrics := backtest.scoreboard.create_table()):
+        if not len(metrics := backtest.create_metrics()):
             raise InputError("no series that began by a cutoff has a target in its horizon")
         if output_directory is not None:
             create_output_directory(output_directory)

@@ -277,6 +277,7 @@ def run_prepare(arguments: argparse.Namespace) -> int:
 
 def run_predict(arguments: argparse.Namespace) -> int:
     from gradcode.ingest.table_scan import Part
+    from gradcode.tasks.forecast_model import is_torch_export
     from gradcode.tasks.forecast_predict import PredictOptions, write_forecasts
     from gradcode.tasks.prediction.output_files import OutputFile
     from gradcode.tasks.registry import load_forecaster
@@ -284,7 +285,7 @@ def run_predict(arguments: argparse.Namespace) -> int:
     settings, output = load_job_settings(arguments.job, arguments.set), arguments.output
     output_file = OutputFile(output)
     use_all_cores()
-    if not arguments.run_model_code:
+    if not is_torch_export(arguments.model):
         _skip_pandas_import()
     model = load_forecaster(arguments.model, arguments.run_model_code)
     options = PredictOptions(
