@@ -120,6 +120,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [The check of each series](design/series-check.md)
 - [The night as a command](design/night-command.md)
 - [Backtests, past columns and weights](design/backtest.md)
+- [The comparison with a tuned LightGBM](design/tuned-lightgbm.md)
 - [A mean beside the quantiles](design/forecast-mean.md)
 - [Batches that reuse their blocks](design/batch-reads.md)
 

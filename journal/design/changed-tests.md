@@ -232,3 +232,15 @@ new: after a founding on empty or copied disks, workers and relays also wait for
 Not reviewed: the new `test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term` became a
 non-strict expected failure after it failed in 4 of 20 overloaded runs, and the sparse float32 products
 extended `test_branches.py`, `test_sparse.py` and `print_kernel_digests.py`.
+
+## The night and the mean
+
+Not yet reviewed.
+
+| Tests | Change |
+| --- | --- |
+| `tests/night`, from `tests/deploy` | They run `gradcode night`. The tests on real clusters keep their faults and assertions. The scripted ones have a new model of the cluster. |
+| A job with other inputs or settings | Was: exit 2, nothing published. Now: a new job is trained, and the other one is still never exported. |
+| A retry that could undo a stop | The expected failure passes. |
+| An invalid job file | It exits 2 before any stage, so `test_store_faults` expects that message, and the test of a night without a job gets a job file. |
+| The forecasts of released exports | Compared byte for byte without the new last column, `mean`. Three lists of columns have gained it. |

@@ -34,3 +34,9 @@ On 400 lanes that never ship on a Sunday, a small table's model gave Sundays a t
 weight decay leaves one interval width for all positions. The forecast is now set to zero where the context rules out
 chance and the model's own median is low. Training is unchanged. A lane that ships on under 44% of its other days
 cannot rule out chance in 8 weeks, and keeps the network's quantiles.
+
+## Speed of predict
+
+Its Python code holds the GIL for most of the time, so ranges of 2,048 series go to forked processes, which also encode the
+CSV. For one million series and an untrained model, to CSV, 0.3.0 took 70 CPU seconds in one process. The new code took 88
+with the mean, of which only the writing is serial. Both ran once on a heavily loaded machine.

@@ -64,13 +64,22 @@ def test_every_format_and_the_api_have_the_same_rows(directory, tmp_path):
     assert gradcode.predict(directory / "model", history.to_pandas()).equals(table)
 
 
-@pytest.mark.parametrize("buffer_size", [0, 1 << 30])
-def test_output_may_be_a_url(directory, tmp_path, monkeypatch, buffer_size):
-    monkeypatch.setattr(blobs, "MAX_BUFFERED_UPLOAD_SIZE", buffer_size)
+def test_output_may_be_an_http_url(directory, tmp_path):
     expected = predict_file(directory, tmp_path / "local.parquet").read_bytes()
     with serve_directory(tmp_path) as store:
         predict_file(directory, f"{store.url}/remote.parquet")
+        store.is_body_lost = lambda path: True
+        with pytest.raises(GradcodeError, match="400"):
+            predict_file(directory, f"{store.url}/remote.parquet")
     assert (tmp_path / "remote.parquet").read_bytes() == expected
+
+
+@pytest.mark.parametrize("buffer_size", [0, 1 << 30])
+def test_output_may_be_in_an_object_store(directory, tmp_path, monkeypatch, buffer_size):
+    monkeypatch.setattr(blobs, "MAX_BUFFERED_UPLOAD_SIZE", buffer_size)
+    expected = predict_file(directory, tmp_path / "local.parquet").read_bytes()
+    url = predict_file(directory, f"memory://{tmp_path.name}/remote.parquet")
+    assert blobs.read_file(*url.rsplit("/", 1)) == expected
 
 
 @pytest.mark.parametrize(

@@ -280,13 +280,16 @@ def write_file(location: str, relative_path: str, data: Buffer) -> None:
 
 
 def upload_file(path: Path, url: str) -> None:
-    """Copy a local file to url, in parts if it exceeds MAX_BUFFERED_UPLOAD_SIZE."""
-    location, _, name = url.rpartition("/")
-    if (size := path.stat().st_size) <= MAX_BUFFERED_UPLOAD_SIZE:
+    """Copy a local file to url, in bounded memory. See put_object for the checksum."""
+    (location, _, name), size = url.rpartition("/"), path.stat().st_size
+    options: dict[str, Any] = {}
+    if is_http_url(url):
+        with path.open("rb") as file:
+            digest = hashlib.file_digest(file, partial(hashlib.md5, usedforsecurity=False)).digest()
+        headers = {"Content-Length": str(size), "Content-MD5": base64.b64encode(digest).decode()}
+        options = {"method": "put", "headers": headers}
+    elif size <= MAX_BUFFERED_UPLOAD_SIZE:
         return write_file(location, name, path.read_bytes())
-    options = (
-        {"method": "put", "headers": {"Content-Length": str(size)}} if is_http_url(url) else {}
-    )
     call_store(location, name, lambda store, key: store.put_file(str(path), key, **options))
 
 
