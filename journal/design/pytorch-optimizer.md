@@ -52,3 +52,17 @@ A shard sees the weights before its step, so the stored average lags by one vers
 
 `torch.compile` would bypass the operator policy, so it returns its argument. `set_stance("force_eager")` does the same,
 but imports the compiler and keeps the `_orig_mod.` prefix in the export.
+
+## ReduceLROnPlateau
+
+Its rates depend on validations, which only the leader computes, while the next three steps are already in progress.
+
+| Option | Outcome |
+| --- | --- |
+| Reduce from the next step, and discard those in progress | A version would have two results, which workers, followers and evidence never meet otherwise. Rejected by reasoning. |
+| A rate in each version's payload | No restart, but a new stored format and a new input of every owner, replay and restore. Not built. |
+| **Append the first reduced version to the job's spec, four steps ahead** | Chosen. Replay, export and resume read the spec anyway. It costs a load of the job on every node. |
+
+A spec that changes can be outdated on a follower whose log is behind. As an owner it would apply the old rate to its
+slices, and as a standby it would snapshot wrong weights. So an owner ignores a plan with another count of reductions,
+and a standby of such a job compares each version with its record.

@@ -24,3 +24,13 @@ def test_follower_keeps_every_verified_step_that_the_leader_may_not_have_saved(
         owner.handle_order(OwnerPlan(step_id, context, None, (0, 1), (step_id,), {}, ()))
         owner.handle_order(Verified(step_id, 0, b""))
     assert [step.plan.context.version for step in owner.steps.values()] == expected_versions
+
+
+def test_follower_ignores_a_step_whose_rate_reduction_it_has_not_read():
+    saved = Mock(**{"state.version": 0})
+    owner = OwnerCore(Mock(), Numerics(create_spec()), "follower", lambda: saved)
+    context = StepContext("job", 1, "", b"", b"")
+    owner.handle_order(
+        OwnerPlan(b"1", context, None, (0, 1), (b"1",), {}, (), rate_reduction_count=1)
+    )
+    assert not owner.steps

@@ -11,12 +11,18 @@ import pytest
 import torch
 from torch_jobs import load_task, prepare_job, train_job
 
+from gradcode import Client
 from gradcode.errors import GradcodeError, InputError
+from gradcode.job_file import load_job_config
+from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.pytorch import parquet
 from gradcode.tasks.pytorch.resume import describe_torch_change
 from gradcode.tasks.pytorch.streams import StreamReader
+from gradcode.tasks.registry import create_local_task
 from gradcode.torch import ParquetDataset
+from gradcode.training import chain
+from gradcode.training.numerics import Numerics
 
 FACTORY = """
 import itertools, torch
@@ -173,3 +179,46 @@ def test_stream_gives_each_sample_once_an_epoch_from_any_position(split_count):
     ids = Counter(sample["id"] for samples in expected.values() for sample in samples)
     assert len(ids) == 54 and max(ids.values()) <= 4
     assert {key: StreamReader(stream).read_shard(*key, counts) for key in keys} == expected
+
+
+PLATEAU_FACTORY = """
+import torch
+from gradcode.torch import ParquetDataset, Training
+
+def create_model(path):
+    rows, opposite_rows = (
+        ParquetDataset(path, transform=lambda batch, sign=sign: (batch["x"], sign * batch["y"][:, None]))
+        for sign in (1, -1)
+    )
+    model = torch.nn.Linear(2, 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.02)
+    scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0, cooldown=9)
+    torch.nn.init.zeros_(model.weight), torch.nn.init.zeros_(model.bias)
+    return Training(model, torch.nn.MSELoss(), rows, opposite_rows, scheduler=scheduler)
+"""  # noqa: E501
+
+
+@pytest.mark.long
+@pytest.mark.timeout(600)
+def test_parquet_job_with_a_rate_reduction_has_the_clean_digests_after_a_failover(tmp_path):
+    """Every step moves the model away from the validation targets."""
+    (tmp_path / "model.py").write_text(PLATEAU_FACTORY)
+    (job_file := tmp_path / "job.toml").write_text(
+        'model.factory = "model.py:create_model"\n'
+        f'model.arguments.path = "{write_rows(tmp_path / "rows", [100], 500)}"\n'
+        "training = { batch_size = 64, steps = 20, validation_interval = 4 }\n"
+        "coding = { max_stragglers = 1, max_liars = 1 }\n"
+    )
+    with LocalCluster(tmp_path / "run", 4) as cluster:
+        client = Client(cluster.directory, timeout=300)
+        client.submit(load_job_config(job_file), 4)
+        next(client.watch_versions(9))
+        cluster.kill(client.get_status().leader)
+        records, spec = list(client.watch_versions()), client.get_ledger().get_job().spec
+        task, numerics = create_local_task(spec, client.open_input_reader(spec)), Numerics(spec)
+        checkpoint = chain.create_checkpoint(numerics, task)
+    assert spec.rate_reductions == (12,) and len(records) == 20
+    for record in records:
+        payload = chain.compute_step(numerics, task, checkpoint).payload
+        checkpoint = chain.advance_checkpoint(numerics, checkpoint, payload)
+        assert checkpoint.weights_id == record.weights_id

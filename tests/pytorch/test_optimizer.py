@@ -9,8 +9,11 @@ from safetensors.torch import load_file
 from torch_jobs import draw_indices, load_task, prepare_job, train_job
 
 from gradcode.errors import InputError
+from gradcode.jobs.validation import decide_rate_reduction
+from gradcode.schema.records import ValidationRecord
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
+from gradcode.training.step_settings import compute_region_step
 
 SOURCE = """
 import torch
@@ -112,7 +115,7 @@ def test_inputs_do_not_depend_on_the_step_count(tmp_path):
         ("SGD([*every, nn.Parameter(torch.ones(7))])", None, {}, r"shape \[7\] that is not"),
         ("SGD(every); optimizer.register_step_post_hook(print)", None, {}, "step hook"),
         ("Adam(every); model(inputs).sum().backward(); optimizer.step()", None, {}, "has state"),
-        ("Adam(every)", "ReduceLROnPlateau(optimizer)", {}, "scheduler ReduceLROnPlateau"),
+        ("Adam(every)", "ReduceLROnPlateau(optimizer)", {}, "needs training.validation_interval"),
         ("Adam(every)", "LambdaLR(optimizer, lambda i: 9 - i)", {}, "fails at step 11"),
         ("Adam(every)", "StepLR(SGD(every), 5)", {}, "another optimizer"),
         ("Adam(every)", None, {"learning_rate": 0.5}, r"training\.learning_rate has no effect"),
@@ -157,3 +160,34 @@ def test_compiled_model_has_the_weights_of_the_eager_one(tmp_path, statement):
         results.append({name: tensor.tolist() for name, tensor in tensors.items()})
     assert results[0] == results[1]
     assert torch.compile.__module__ == "torch"
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "patience=1, min_lr=[0.02, 0]",
+        "patience=0, cooldown=2, threshold=0.05, threshold_mode='abs'",
+    ],
+)
+def test_rates_follow_reduce_on_plateau_four_steps_later(tmp_path, options):
+    spec, training = prepare_optimizer(
+        tmp_path,
+        "SGD([dict(params=first), dict(params=last, lr=0.3)], 0.1)",
+        f"ReduceLROnPlateau(optimizer, factor=0.5, {options})",
+        validation_interval=10,
+    )
+    records, expected = [], [0.1, 0.3]
+
+    def get_rates(version):
+        return [compute_region_step(spec, x, version).learning_rate for x in spec.inputs.regions]
+
+    for index, loss in enumerate(np.random.default_rng(0).random(20) + np.linspace(1, 0, 20), 1):
+        records.append(ValidationRecord(10 * index - 3, {"validation_loss": 0}, 0, 0))  # A stop.
+        records.append(ValidationRecord(10 * index, {"validation_loss": loss}, 0, 0))
+        spec = decide_rate_reduction(spec, records) or spec
+        assert decide_rate_reduction(spec, records) is None
+        assert get_rates(10 * index + 3) == pytest.approx(expected)
+        training.scheduler.step(loss)
+        expected = [group["lr"] for group in training.optimizer.param_groups]
+        assert get_rates(10 * index + 4) == pytest.approx(expected)
+    assert len(spec.rate_reductions) > 2

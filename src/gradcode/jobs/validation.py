@@ -1,14 +1,18 @@
-"""A job's stored validations: the best version and early stopping."""
+"""A job's stored validations: the best version, early stopping and rate reductions."""
 
 from collections.abc import Mapping, Sequence
 from math import inf, isfinite
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradcode.jobs.reader import Log, decode_entry
+from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.schema.config import TrainingConfig
+from gradcode.schema.job import JobSpec
 from gradcode.schema.records import VALIDATION_SUFFIX, ValidationRecord
 from gradcode.schema.task import FloatArray
+from gradcode.training.step_settings import compute_region_step
 
 # The first of these that a job reports ranks its versions. Lower is better.
 RANKING_METRICS = ("validation_wape", "validation_loss")
@@ -51,6 +55,35 @@ def decide_early_stop(config: TrainingConfig, records: Sequence[ValidationRecord
         f"early stopping at version {records[-1].version}: the last {limit} validations did not "
         f"improve on {best_value:.6g} at version {best_version}"
     )
+
+
+def decide_rate_reduction(spec: JobSpec, records: Sequence[ValidationRecord]) -> JobSpec | None:
+    """Return spec with one more reduction if ReduceLROnPlateau makes one at the last of records.
+
+    The steps that may be in progress keep their rate, so no version ever has two results.
+    """
+    interval = spec.config.training.validation_interval
+    regions = [region for region in spec.inputs.regions if region.optimizer.plateau]
+    if not (interval and regions and (plateau := regions[0].optimizer.plateau)):
+        return None
+    best_value, bad_count, cooldown, reduced_version = inf, 0, 0, None
+    for record in [record for record in records if record.version % interval == 0]:
+        value, threshold = record.metrics.get("validation_loss", inf), plateau.threshold
+        is_relative, bad_count = plateau.is_threshold_relative, bad_count + 1
+        if value < (best_value * (1 - threshold) if is_relative else best_value - threshold):
+            best_value, bad_count = value, 0
+        if cooldown:
+            cooldown, bad_count = cooldown - 1, 0
+        if bad_count > plateau.patience:
+            cooldown, bad_count, reduced_version = plateau.cooldown, 0, record.version
+    version = records[-1].version + MAX_UNSAVED_STEPS + 1
+    if reduced_version != records[-1].version or version in spec.rate_reductions:
+        return None
+    reduced = replace(spec, rate_reductions=(*spec.rate_reductions, version))
+    old, new = (
+        [compute_region_step(x, item, version) for item in regions] for x in (spec, reduced)
+    )
+    return None if old == new else reduced
 
 
 async def read_validations(log: Log, job_id: str) -> list[ValidationRecord]:

@@ -435,6 +435,7 @@ class OwnerPlan(Message, frozen=True):
     sites_by_lane: dict[int, tuple[str, ...]]  # Whose workers get the update from its relays.
     peers: tuple[str, ...]  # The coordinators that get every total.
     has_copies: bool = False  # Whether the peers download a term of all lanes from its relay.
+    rate_reduction_count: int = 0  # An owner whose JobSpec has another number ignores the step.
 
 
 class RouteOrder(Message, frozen=True):

@@ -30,6 +30,17 @@ MIN_BUDGETED_PARAMETERS = 262_144
 REGION_ALIGNMENT = 4096  # A message pads each region to a multiple of the least segment length.
 
 
+class PlateauSettings(Struct, frozen=True):
+    """Those of ReduceLROnPlateau, which takes one step at each stored validation."""
+
+    factor: float
+    min_rate: float
+    patience: int
+    cooldown: int
+    threshold: float
+    is_threshold_relative: bool
+
+
 class OptimizerSettings(Struct, frozen=True, omit_defaults=True):
     """How one region is optimized, as in torch.optim. None selects the job's training.* value."""
 
@@ -47,6 +58,7 @@ class OptimizerSettings(Struct, frozen=True, omit_defaults=True):
     is_nesterov: bool = False
     # Like rate_schedule, with values of 1 - momentum, or of 1 - betas[0]. It replaces that setting.
     momentum_schedule: tuple[tuple[int, float], ...] = ()
+    plateau: PlateauSettings | None = None  # See JobSpec.rate_reductions.
 
 
 class Region(Struct, frozen=True, omit_defaults=True):
@@ -124,6 +136,9 @@ class JobSpec(Struct, frozen=True):
     revision: int = 1  # Selects the rules.
     # Set once by the leader that continues a job with int16 products, before any further step.
     first_float32_version: int | None = None
+    # The first version of each reduction by OptimizerSettings.plateau. The leader appends one
+    # before any step of that version is planned.
+    rate_reductions: tuple[int, ...] = ()
 
     @property
     def rules(self) -> JobRules:
@@ -143,6 +158,11 @@ class JobSpec(Struct, frozen=True):
         if self.first_float32_version or self.precision == "float32":
             return self
         return replace(self, first_float32_version=saved_version + 1)
+
+    @property
+    def has_plateau_schedule(self) -> bool:
+        """Whether rate_reductions can grow, so that a copy of this spec can become outdated."""
+        return any(region.optimizer.plateau for region in self.inputs.regions)
 
     @property
     def precision(self) -> Precision:

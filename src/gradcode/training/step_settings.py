@@ -102,6 +102,9 @@ def compute_region_step(
     else:
         rate = compute_learning_rate(config, version)
     rate *= settings.rate_factor
+    if plateau := settings.plateau:
+        reduction_count = bisect_right(spec.rate_reductions, version)
+        rate = max(rate * _compute_power(plateau.factor, reduction_count), plateau.min_rate)
     if settings.momentum_schedule:
         momentum = 1 - _interpolate_schedule(settings.momentum_schedule, version)
         betas = settings.betas and (momentum, settings.betas[1])

@@ -24,6 +24,7 @@ from gradcode.jobs.validation import (
     RANKING_METRICS,
     create_validation_record,
     decide_early_stop,
+    decide_rate_reduction,
     read_validations,
 )
 from gradcode.nodes.coordinator.cancellation import OperationCancelled, await_while
@@ -374,6 +375,9 @@ class JobManager:
                 await self._leader.stop_job("failed", f"cannot validate version {version}: {cause}")
                 return
             reason = decide_early_stop(job.spec.config.training, records)
+            if not reason and (spec := decide_rate_reduction(job.spec, records)):
+                await self._leader.reduce_rate(job, spec, version)
+                return
         if (latest := self._control.latest.job) and latest.state == "running":
             if reason:
                 self._leader.events.add_event("early_stop", version, reason)

@@ -160,6 +160,7 @@ class Leader:
             self._check_not_revoked(operator)
             if stored:  # The client's copy may predate the switch.
                 spec = replace(spec, first_float32_version=stored.spec.first_float32_version)
+                spec = replace(spec, rate_reductions=stored.spec.rate_reductions)
             record = replace(record, spec=(spec := self._switch_to_float32(spec)))
             self._loading_spec = spec
             load = self._standby.get_job(spec, partial(self._offer_job_early, spec))
@@ -215,6 +216,18 @@ class Leader:
             offer, self._early_offer, self._loading_spec = self._early_offer, None, None
             if offer and self._core is None:
                 self._offer_job()
+
+    async def reduce_rate(self, job: JobRecord, spec: JobSpec, validated_version: int) -> None:
+        """Restart job with spec. One entry records it and moves the job's version_limit."""
+        async with self._job_lock:
+            if self._core is None or self.control.latest.job != job:
+                return  # If the job still runs, its validation is decided again.
+            self._core.pipeline.end_job("running", "")
+            await self._await_job_end(self._core)
+            if (latest := self.control.latest.job) and latest.state == "running":
+                job = replace(latest, spec=spec, validated_version=validated_version)
+                await self._update_control(job=job)
+                await self._start_job(is_takeover=False)
 
     def _switch_to_float32(self, spec: JobSpec) -> JobSpec:
         """No core runs a job with int16 products before its record has the switch."""

@@ -234,6 +234,10 @@ class Standby:
                 checkpoint = await self._adopt_candidate(checkpoint, entry) or await apply_entry(
                     numerics, self._replica, checkpoint, entry
                 )
+                if resources.spec.has_plateau_schedule and (
+                    checkpoint.weights_id != decode_entry(entry, VersionRecord).weights_id
+                ):
+                    raise GradcodeError(f"version {entry.index} needs a later rate reduction")
                 job.update_checkpoint(checkpoint)
 
     async def find_weights(self, job_id: str, version: int) -> FloatArray | None:

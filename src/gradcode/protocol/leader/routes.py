@@ -99,10 +99,12 @@ class Routes:
         attempt, plan = self._attempt, self._attempt.plan
         self._coordinators = [attempt.services.name, *followers]
         sites = {lane.index: tuple(lane.sites) for lane in self.lanes}
+        reduction_count = len(attempt.spec.rate_reductions)
         for name in self._coordinators:
             peers = tuple(other for other in self._coordinators if other != name)
             fields = (plan.slice_bounds, plan.live_steps, sites, peers, self._has_copies)
-            attempt.environment.send(name, OwnerPlan(plan.step_id, plan.context, parent, *fields))
+            order = OwnerPlan(plan.step_id, plan.context, parent, *fields, reduction_count)
+            attempt.environment.send(name, order)
 
     def list_coordinators(self) -> list[str]:
         return self._coordinators

@@ -115,6 +115,8 @@ class OwnerCore:
 
     def handle_order(self, order: OwnerOrder) -> None:
         if isinstance(order, OwnerPlan):
+            if order.rate_reduction_count != len(self._numerics.spec.rate_reductions):
+                return  # This coordinator's log is behind, so it would apply an old rate.
             copies = CopyDownloads(self._environment, self._copy_durations)
             self.steps[order.step_id] = OwnedStep(order, list_slices(order.slice_bounds), copies)
             self.keep_steps(order.live_steps)

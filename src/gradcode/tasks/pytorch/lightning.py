@@ -221,6 +221,11 @@ class LightningLoss(StepLoss):
         pairs = []
         for item in filter(None, schedulers):
             config = item if isinstance(item, dict) else {"scheduler": item, "monitor": monitor}
+            is_plateau = isinstance(config["scheduler"], torch.optim.lr_scheduler.ReduceLROnPlateau)
+            if is_plateau and config.get("monitor") not in VALIDATION_LOSS_NAMES:
+                raise InputError(
+                    f"ReduceLROnPlateau can monitor only one of {VALIDATION_LOSS_NAMES}"
+                )
             is_by_step = config.get("interval") == "step"
             period = 1 if is_by_step else self.trainer.num_training_batches
             pairs.append((config["scheduler"], period * config.get("frequency", 1)))

@@ -5,16 +5,18 @@ Neither object runs during training (journal/design/pytorch-optimizer.md).
 
 import warnings
 from bisect import bisect_left
+from itertools import zip_longest
 from math import inf
 from typing import Any
 
 import torch
 from msgspec.structs import replace
 from torch import optim
+from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from gradcode.errors import InputError
 from gradcode.schema.config import TrainingConfig
-from gradcode.schema.job import OptimizerSettings
+from gradcode.schema.job import OptimizerSettings, PlateauSettings
 from gradcode.tasks.pytorch.interface import StepLoss, Training
 
 # A schedule is recorded past training.steps, up to both limits, so that a resume can raise that.
@@ -45,14 +47,11 @@ def _read_optimizer(training: Training, steps: int) -> tuple[optim.Optimizer | N
     schedulers: Schedulers = [] if training.scheduler is None else [(training.scheduler, 1)]
     if isinstance(training.loss, StepLoss) and optimizer is None and not schedulers:
         optimizer, schedulers = training.loss.configure_optimizer(steps)
-    for scheduler, period in schedulers.copy():
-        is_plateau = isinstance(scheduler, optim.lr_scheduler.ReduceLROnPlateau)
-        if is_plateau and (scheduler.patience + 1) * period >= steps:  # It cannot act in this job.
-            schedulers.remove((scheduler, period))
-        elif is_plateau or not isinstance(scheduler, optim.lr_scheduler.LRScheduler):
+    for scheduler, _ in schedulers:
+        if not isinstance(scheduler, optim.lr_scheduler.LRScheduler):
             raise InputError(
                 f"the scheduler {type(scheduler).__name__} is not supported; pass a "
-                "torch.optim.lr_scheduler.LRScheduler whose rates depend only on the step"
+                "torch.optim.lr_scheduler.LRScheduler"
             )
         if optimizer not in (None, scheduler.optimizer):
             raise InputError("the scheduler belongs to another optimizer than Training.optimizer")
@@ -63,6 +62,31 @@ def _read_optimizer(training: Training, steps: int) -> tuple[optim.Optimizer | N
             "torch.optim.AdamW, Adam or SGD"
         )
     return optimizer, schedulers
+
+
+def _read_plateau(schedulers: Schedulers, config: TrainingConfig) -> list[PlateauSettings]:
+    """Return the settings of each group, or none if no ReduceLROnPlateau can act in the job."""
+    scheduler, period = schedulers[0]
+    if len(schedulers) > 1 or type(scheduler) is not ReduceLROnPlateau:
+        raise InputError("ReduceLROnPlateau must be the only scheduler, and not a subclass")
+    if config.validation_interval is None and (scheduler.patience + 1) * period >= config.steps:
+        return []
+    if config.validation_interval is None:
+        example = f", such as {period} for each epoch" if period > 1 else ""
+        raise InputError(f"ReduceLROnPlateau needs training.validation_interval{example}")
+    if scheduler.mode != "min":
+        raise InputError("ReduceLROnPlateau follows validation_loss, so it needs mode='min'")
+    return [
+        PlateauSettings(
+            float(scheduler.factor),
+            min(max(float(min_rate), scheduler.eps), float(group["lr"])),
+            scheduler.patience,
+            scheduler.cooldown,
+            float(scheduler.threshold),
+            scheduler.threshold_mode == "rel",
+        )
+        for group, min_rate in zip(scheduler.optimizer.param_groups, scheduler.min_lrs, strict=True)
+    ]
 
 
 def _check_optimizer(optimizer: optim.Optimizer, config: TrainingConfig) -> None:
@@ -159,15 +183,19 @@ def translate_optimizer(
     if optimizer is None:
         return None
     _check_optimizer(optimizer, config)
+    plateaus: list[PlateauSettings] = []
+    if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler, _ in schedulers):
+        plateaus, schedulers = _read_plateau(schedulers, config), []
     with warnings.catch_warnings(action="ignore"):  # optimizer.step() is never called.
         schedules = _record_schedules(optimizer, schedulers, config.steps)
     groups = []
-    for group, schedule in zip(optimizer.param_groups, schedules, strict=True):
+    for group, schedule, plateau in zip_longest(optimizer.param_groups, schedules, plateaus):
         base_rate = float(group.get("initial_lr", group["lr"])) or 1.0
         settings = replace(
             _read_settings(group),
             rate_factor=base_rate / config.learning_rate,
             rate_schedule=_fit_schedule([rate / base_rate for rate, _ in schedule], config.steps),
+            plateau=plateau,
         )
         if len({momentum for _, momentum in schedule}) > 1:
             complements = [1 - momentum for _, momentum in schedule]
