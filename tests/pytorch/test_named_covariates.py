@@ -123,3 +123,18 @@ def test_neuralforecast_model_declares_its_quantiles_and_columns(tmp_path, optio
     train_job(spec, tmp_path / "m")
     write_torch_forecasts(str(tmp_path / "m"), data["path"], tmp_path / "forecast.csv")
     assert (tmp_path / "forecast.csv").read_text().split(",")[3:6] == expected
+
+
+def test_past_covariate_ends_with_the_context(tmp_path):
+    (file := tmp_path / "model.py").write_text(
+        "import torch\n"
+        "def create_model(history):\n"
+        "    assert (history.future_columns, history.past_columns) == ([], ['promotion'])\n"
+        "    model = torch.nn.Sequential(torch.nn.Flatten(), torch.nn.Linear(14, 7))\n"
+        "    return model, lambda x, _: x.mean(), history.create_windows(14, ['past_covariates'])\n"
+    )
+    data = write_table(tmp_path / "table.csv")[0]
+    data["past_columns"] = data.pop("future_columns")
+    task = load_task(prepare_job(tmp_path, "create_model", file=file, data=data))
+    past, targets = task.load_batch(1, 0).values
+    assert past.shape == (len(targets), 14, 1) and past.min() < 0 < past.max()
