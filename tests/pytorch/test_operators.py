@@ -194,6 +194,7 @@ def test_bits_are_equal_with_another_c_library(tmp_path):
 
 
 @pytest.mark.long
+@pytest.mark.timeout(900)  # It takes 150 s of CPU time, at a low priority in CI.
 @needs_mkl
 def test_listed_operators_call_no_machine_dependent_function():
     rows = json.loads(subprocess.check_output([sys.executable, DIRECTORY / "operator_audit.py"]))
