@@ -64,5 +64,24 @@ core-seconds and the peak was 6.8 GB.
 A pass is bound by arithmetic: 2.8 ns a parameter from memory and 2.3 from the cache. Spreading its prefetches over the
 phases of a block gained 3%, and 7% in a replay.
 
-Sharing delays an owner's slice by about 3 ms. Models below 67M parameters keep their own
+By calculation, sharing delays an owner's slice by about 3 ms. Models below 67M parameters keep their own
 vectors, since on one machine that CPU time would be the workers'.
+
+## On separate machines
+
+One run each of 48 four-vCPU workers and three 8-vCPU coordinators (Zen 4) at 200M parameters. The hypervisors withheld
+up to 36% of a coordinator's time in the first run and up to 69% in the second, and other changes lie between them.
+
+| | Own vectors, steps 1 to 22 | Shared vector, steps 1 to 62 |
+| --- | --- | --- |
+| Resident memory with etcd | Peaks of 8.7 GiB in the median, and 10.6 GiB | 6.3 and 6.4 GiB; up to 7.9 GiB on the most delayed one |
+| From an owner's last term to its last slice, medians | 0.01, 0.02 and 0.22 s | 0.08 and 0.27 s, with two owners |
+| The most delayed coordinator | Kept its slices | Fell behind, applied the stored payloads, and owned no slice |
+
+The replays took about half of the optimizer's time, and the owners' threads also waited for segments that others had
+locked. So the estimate of 3 ms was wrong for machines that lose CPU time. The audits limited both runs, so the delay did
+not lengthen their steps. It will where the critical path is the limit. `MIN_SHARED_MOMENT_BYTES = 2 << 30` would
+remove it at 200M parameters, at the memory of the first column, and keep the sharing at 1B.
+
+Not tried: keeping the new moments of a coordinator's own slices, 0.5 GB, which would take every replay off the critical
+path.

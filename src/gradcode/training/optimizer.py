@@ -31,6 +31,7 @@ MIN_CHUNK_COUNT = 16
 # Leaves room below 1 MiB for chunks that are rounded to whole segments.
 TARGET_CHUNK_SIZE = 896 * 1024
 # From this size, versions share one vector of moments, at one or two more passes of the optimizer.
+# Raising it trades memory for a shorter critical path (journal/design/shared-moments.md).
 MIN_SHARED_MOMENT_BYTES = 512 << 20
 MAX_REPLAYED_STEP_COUNT = 5  # A version that is referenced for longer keeps the vector for itself.
 WEIGHT_OFFSET_COLUMN = 2  # Of Layout.table.
