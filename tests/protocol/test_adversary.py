@@ -70,6 +70,13 @@ def test_relays_that_blame_unsigned_parts_for_their_sums_forge_nothing():
     assert violations == [] and count_recoveries(simulation, "corrections") > 0
 
 
+def test_the_last_liar_is_excluded_although_only_excluded_liars_contradict_it():
+    """Each attests another summary of a shard that overflows, so no honest worker signs it."""
+    simulation, violations = run_attack(draw_attack(6120))
+    assert violations == []
+    assert get_excluded_names(simulation) == simulation.liar_names
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_a_random_attack_breaks_no_promise(seed):
     assert run_attack(draw_attack(seed))[1] == []

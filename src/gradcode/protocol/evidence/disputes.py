@@ -23,6 +23,7 @@ from gradcode.verification.check import KEY_SIZE
 
 NOTE_KEY = "disputes-2"  # The suffix is the format.
 MAX_NOTE_BYTES = 3 << 20
+MAX_JUDGED_COUNT = 256  # Of the cases whose true digests are kept for late attestations.
 
 
 class Dispute(Struct, array_like=True):
@@ -48,6 +49,8 @@ class Verdict:
     proofs: list[Proof]  # Those that check_proof has accepted.
     invalidates_version: bool  # The saved summary is false, so more workers collude than allowed.
     irreproducible_shard: int | None = None  # The leader's two computations of it differ.
+    # By the key of each attestation: the result of Recomputation.get_summary_digest.
+    true_digests: Mapping[bytes, bytes | None] | None = None
 
 
 class Disputes:
@@ -65,6 +68,7 @@ class Disputes:
         self._unprovable: list[Case] = []  # Closed because their parent was never saved.
         self._cases: dict[tuple[StepContext, Bounds], Case] = {}
         self._closed: list[Case] = []  # They stay in the note until their outcomes are durable.
+        self._true_digests: dict[tuple[StepContext, Bounds], Mapping[bytes, bytes | None]] = {}
         self._change_count = self._written_count = 0  # Of the changes that add evidence.
         self._is_writing = self._is_note_stale = False
         stored_type = list[tuple[StepContext, list[Dispute]]]
@@ -163,10 +167,13 @@ class Disputes:
     def _is_contested(self, case: Case) -> bool:
         """Return whether a recomputation could prove anything that is not yet known."""
         digests: dict[bytes, set[bytes]] = {}
+        true_digests = self._true_digests.get((case.context, case.dispute.shards), {})
         for statement in case.dispute.statements:
             if not self._is_excluded(statement.signer.name):
                 if not isinstance(statement, AttestedShard) or LEADER in case.dispute.accusers:
                     return True
+                if true_digests.get(statement.key, statement.digest) != statement.digest:
+                    return True  # Even if only excluded workers contradict it.
                 digests.setdefault(statement.key, set()).add(statement.digest)
         excluded = {
             (statement.key, statement.digest)
@@ -197,7 +204,10 @@ class Disputes:
                     return Verdict(case.context, dispute, [], contradicts_save(second), shard)
             proofs = [Proof(case.context, statement) for statement in statements]
             accepted = [proof for proof in proofs if check_proof(proof, truth)]
-            return Verdict(case.context, dispute, accepted, contradicts_save(truth))
+            keys = {item.key for item in statements if isinstance(item, AttestedShard)}
+            true_digests = {key: truth.get_summary_digest(key, dispute.shards[0]) for key in keys}
+            is_invalid = contradicts_save(truth)
+            return Verdict(case.context, dispute, accepted, is_invalid, None, true_digests)
 
         is_current = partial(_is_unchanged, dispute, len(statements), saved_summary)
         self._environment.submit("check", judge_statements, partial(self._accept, case, is_current))
@@ -206,6 +216,9 @@ class Disputes:
         case.is_judging = False
         if is_current():
             self.verdicts.append(verdict)
+            if verdict.proofs and verdict.true_digests:
+                self._true_digests[case.context, case.dispute.shards] = verdict.true_digests
+                self._true_digests = dict(list(self._true_digests.items())[-MAX_JUDGED_COUNT:])
             self._close_case(case)
 
     def _close_case(self, case: Case) -> None:
