@@ -208,6 +208,7 @@ the manual that it concerns.
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bugs/protocol/h5-lies-without-exclusion.md)
+- [The last liar on a shard was not judged (open in part)](bugs/protocol/last-liar-is-not-judged.md)
 - [H8: faults that slow every step (open in part)](bugs/protocol/h8-suspected-slowdowns.md)
 - [H11: suspicions about credentials (open in part)](bugs/protocol/h11-credential-suspicions.md)
 - [H12a: an outage penalizes workers if the leader has cached their batch (open)](bugs/protocol/h12a-outage-penalizes-workers.md)

@@ -1,4 +1,4 @@
-# The last liar on a shard was not judged
+# The last liar on a shard was not judged (open in part)
 
 **Found by:** `make search-forgery`, in one of 20,000 schedules (seed 6120).
 
@@ -15,3 +15,5 @@ differs from them. Honest late signers still cost no recomputation.
 
 **Remains:** A single liar escapes if only workers that were excluded for other shards contradict it, and no honest
 worker attests its shard before the attempt is discarded. The kept digests do not survive a failover.
+
+**Expected failure:** `protocol/test_open_bugs.py::test_a_single_signer_that_only_an_excluded_worker_contradicts_is_judged`.
