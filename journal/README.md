@@ -132,6 +132,9 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [State that a PyTorch forward pass changes](design/pytorch-state.md)
 - [A user's optimizer and schedule](design/pytorch-optimizer.md)
 - [Running a user's PyTorch code as it is](design/pytorch-user-code.md)
+- [Lightning modules and forecasting libraries](design/lightning.md)
+- [Datasets larger than memory](design/parquet-datasets.md)
+- [Packages for each job](design/job-packages.md)
 - [The divisor of a PyTorch loss](design/loss-divisor.md)
 - [Exact values beside a quantized gradient](design/gradient-metadata.md)
 

@@ -148,8 +148,8 @@ class RowGroupReader:
         self._row_bytes = -(-byte_count // self.row_count)
         self._trial_draws = BoundedCache(self._read_draw, 1)
         self._prefetcher = ThreadPoolExecutor(1, "parquet prefetch")
-        # By shard: the version that was read last, and the current and the next draw.
-        self._shards: dict[int, tuple[int, BoundedCache[tuple[int, int, int], pa.Table]]] = {}
+        # By shard: the first and the last version read, and the current and the next draw.
+        self._shards: dict[int, tuple[int, int, BoundedCache[tuple[int, int, int], pa.Table]]] = {}
 
     def _iterate_group(self, group: _RowGroup, batch_size: int) -> Iterator[pa.RecordBatch]:
         with _open_file(group.file) as (stream, footer):
@@ -194,13 +194,18 @@ class RowGroupReader:
         period, index = divmod(version + shard, reuse_count)  # Shards read in different steps.
         shape = reuse_count * sample_count, -(-sample_count // group_size)
         key, next_key = ((derive_seed("rows", seed, shard, period + i), *shape) for i in (0, 1))
-        last_version, draws = self._shards.get(shard) or (None, BoundedCache(self._read_draw, 2))
-        self._shards[shard] = version, draws
-        for other_shard, (other_version, _) in self._shards.copy().items():
+        first_version, last_version, draws = self._shards.get(shard) or (
+            version,
+            None,
+            BoundedCache(self._read_draw, 2),
+        )
+        self._shards[shard] = first_version, version, draws
+        for other_shard, (_, other_version, _) in self._shards.copy().items():
             if other_version < version - MAX_IDLE_STEPS:
                 self._shards.pop(other_shard, None)
         rows = draws.get_value(key).slice(index * sample_count, sample_count)
-        if last_version == version - 1:  # An auditor may not return to the shard.
+        # Once for each draw, and not for an auditor, which may not return to the shard.
+        if last_version == version - 1 and (index == 0 or version == first_version + 1):
             self._prefetcher.submit(draws.get_value, next_key)
         return rows
 
