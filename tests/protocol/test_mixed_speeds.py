@@ -5,11 +5,13 @@ from dataclasses import replace
 from itertools import cycle
 from statistics import fmean
 
+import msgspec
 import pytest
 from protocol.protocol_fixtures import (
     WITH_RELAYS,
     finish_simulation,
     list_probation_names,
+    measure_step_seconds,
     record_frames,
     run_until_planned,
     select_frames,
@@ -96,3 +98,19 @@ def test_a_step_takes_one_assignment_and_one_attestation_of_each_worker():
     assert len(select_frames(frames, Progress)) == 2 * SIGNER_COUNT * simulation.spec.shard_count
     pairs = zip(first.attempt.tasks.assigned, last.attempt.tasks.assigned, strict=True)
     assert fmean(len(earlier & later) for earlier, later in pairs) > 0.9 * SIGNER_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only single tasks have deadlines")
+def test_a_worker_that_misstates_its_task_times_cannot_keep_the_steps_slow():
+    schedule = replace(SCHEDULE, group_count=1, group_size=72, shards_per_group=18)
+    simulation = Simulation(schedule)
+    worker = simulation.clients["worker-0"]
+    worker.compute_factor, send = 1.5, worker.send
+
+    def misstate_seconds(name, message, *payload):
+        if isinstance(message, Progress):
+            message = msgspec.structs.replace(message, seconds=1e-6)
+        send(name, message, *payload)
+
+    worker.send = misstate_seconds
+    assert measure_step_seconds(finish_simulation(simulation), 2) < 1.3 * 2.75
