@@ -44,8 +44,11 @@ Step time over the time that the fleet's capacity allows, for 48 workers on a jo
 | One worker 50 times faster | 5 of 12 shards | 12 of 12 shards | 2.7, then 1.0 |
 
 The first task of a step includes the wait for the update, so a worker with few audits would seem slow and get even
-fewer. A report therefore has the time of the computation. The leader uses it only if it is below its own
-measurement, and only for this worker's estimate: the fleet's timeouts do not depend on it. A worker with
+fewer. Reports that wait together at a busy leader would make it seem fast. A report therefore has the time of the
+computation, which replaces the first task's measurement and is a lower limit of the others.
+It enters only this worker's estimate: the fleet's timeouts do not depend on it. With a deadline
+for each task alone, a worker that understated its times got an audit of every shard and could take its time for each (4.8 s a step, where 2.9 are possible). So its whole
+queue is due after twice the time that it was assigned for. A worker with
 probation points gets at most a typical share, since one that takes many audits and withholds them leaves many open.
 
 Teams are not dealt by speed, because each change of rank would move workers away from their cached data. Two workers

@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from protocol.protocol_fixtures import (
     WITH_RELAYS,
+    create_identity,
     finish_simulation,
     list_probation_names,
     measure_step_seconds,
@@ -19,7 +20,9 @@ from protocol.protocol_fixtures import (
 from simulation.cluster import Simulation
 
 from gradcode.protocol.leader import scheduler
-from gradcode.protocol.messages import Assign, Attestation, Progress
+from gradcode.protocol.leader.fleet import Member
+from gradcode.protocol.leader.queues import Entry, Queue
+from gradcode.protocol.messages import Assign, Attestation, Progress, Task
 
 WARMUP_COUNT, TIMED_COUNT = 6, 8
 SCHEDULE = replace(
@@ -100,8 +103,8 @@ def test_a_step_takes_one_assignment_and_one_attestation_of_each_worker():
     assert fmean(len(earlier & later) for earlier, later in pairs) > 0.9 * SIGNER_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only single tasks have deadlines")
-def test_a_worker_that_misstates_its_task_times_cannot_keep_the_steps_slow():
+@pytest.mark.parametrize("claimed_seconds", [1e-6, 0.5, 1e308])
+def test_a_worker_that_misstates_its_task_times_cannot_keep_the_steps_slow(claimed_seconds):
     schedule = replace(SCHEDULE, group_count=1, group_size=72, shards_per_group=18)
     simulation = Simulation(schedule)
     worker = simulation.clients["worker-0"]
@@ -109,8 +112,16 @@ def test_a_worker_that_misstates_its_task_times_cannot_keep_the_steps_slow():
 
     def misstate_seconds(name, message, *payload):
         if isinstance(message, Progress):
-            message = msgspec.structs.replace(message, seconds=1e-6)
+            message = msgspec.structs.replace(message, seconds=claimed_seconds)
         send(name, message, *payload)
 
     worker.send = misstate_seconds
     assert measure_step_seconds(finish_simulation(simulation), 2) < 1.3 * 2.75
+
+
+def test_a_report_of_a_hidden_task_leaves_the_running_one_timed():
+    member = Member(create_identity("worker-0"), None)
+    entries = [Entry(1.5, None, Task(b"step", shard, True)) for shard in range(2)]
+    queue = Queue(member, member.name, entries=list(entries), hidden_count=1)
+    queue.remove_entry(entries[1])
+    assert (queue.is_busy, queue.hidden_count) == (True, 0)

@@ -15,7 +15,7 @@ MIN_SLACK_SECONDS, SLACK_FRACTION = 0.02, 0.08
 MIN_STALL_SECONDS, STALL_STEP_COUNT = 1.0, 3
 MIN_TICK_SECONDS, MAX_TICK_SECONDS = 0.004, 0.025
 INITIAL_STEP_SECONDS, STEP_SECONDS_PER_PROBE = 1.0, 6
-SPEED_SAMPLE_COUNT, MIN_TASK_SECONDS = 5, 1e-4
+SPEED_SAMPLE_COUNT, MIN_TASK_SECONDS, MAX_TASK_SECONDS = 5, 1e-4, 86_400.0
 
 
 class Cohort:
@@ -66,7 +66,7 @@ class TaskSpeed:
 
     def add_sample(self, seconds: float) -> None:
         samples = self._samples
-        samples.append(max(seconds, MIN_TASK_SECONDS))
+        samples.append(min(max(seconds, MIN_TASK_SECONDS), MAX_TASK_SECONDS))
         if len(samples) > 1:
             self.seconds = sorted(samples)[(len(samples) - 1) // 2]
 

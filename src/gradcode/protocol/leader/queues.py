@@ -34,6 +34,10 @@ class Queue:
     extra_seconds: float = 0.0  # What its deadlines allow beyond the median task.
     max_held_count: int = 0  # Of the gradients that it keeps until their steps are verified.
     busy_since: float = 0.0
+    # A fast worker's task_seconds may be a false claim. So it has allowed_seconds for each task in
+    # the mean, and all of entries are due at due_at. For other workers, allowed_seconds is 0.
+    allowed_seconds: float = 0.0
+    due_at: float = 0.0
     entries: list[Entry] = field(default_factory=list)
     hidden_count: int = 0  # The last entries, which it gets once it has room for their gradients.
     is_overdue: bool = False  # Nothing counts on it until its next report.
@@ -50,6 +54,11 @@ class Queue:
             if entry.task.shard == shard and entry.step is step:
                 return entry
         return None
+
+    def remove_entry(self, entry: Entry) -> None:
+        index = self.entries.index(entry)
+        self.hidden_count -= index >= len(self.entries) - self.hidden_count
+        del self.entries[index]
 
     def estimate_finish(self, task_count: int, now: float) -> float:
         """Return the seconds until the worker will have finished its first task_count tasks."""

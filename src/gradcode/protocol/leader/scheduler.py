@@ -32,6 +32,8 @@ OVERDUE_FACTOR, RACE_FACTOR, PENALTY_FACTOR = 2, 1.2, 2.5
 MAX_HELD_SHARES, SMALL_HELD_VALUE_COUNT = 1.8, 128 << 20
 # A slow worker has later deadlines if its bundle takes at most this many steps at full capacity.
 MAX_BUNDLE_STEPS = 1.1
+# Of the typical task time. A worker below it has a deadline for its whole queue.
+FAST_FRACTION = 0.8
 # A tick visits every worker, and its deadlines are multiples of a task.
 TICK_TASK_FRACTION, TICK_SECONDS_PER_WORKER = 0.1, 25e-6
 MAX_VICTIM_COUNT = 8  # The queues in which an idle worker looks for an audit.
@@ -116,19 +118,21 @@ class Scheduler:
         queue, now = self._queues.get(name), self._environment.get_time()
         if name in step.active:
             step.counted[shard].add(name)
-        if name not in step.reporters:
+        if is_first := name not in step.reporters:
             step.reporters.add(name)
+            if queue:  # Its wait for the update has ended.
+                queue.due_at = now + queue.allowed_seconds * len(queue.entries)
             step.cohort.record_finish(now + report.is_reused * fleet.timings.task_seconds)
         if queue and (entry := queue.find_entry(step, shard)):
-            queue.entries.remove(entry)
+            queue.remove_entry(entry)
             if not report.is_reused:
                 seconds = now - queue.busy_since
                 fleet.timings.task.add_sample(seconds)
                 fleet.record_task_time(queue.member, seconds, now)
-                # The reported time leaves out the wait for the update. It is not verifiable.
-                queue.member.speed.add_sample(
-                    report.seconds if 0 < report.seconds < seconds else seconds
-                )
+                # seconds includes a first task's wait for the update, and is too short if reports
+                # have waited together for this process.
+                claimed = report.seconds if report.seconds > 0 else seconds
+                queue.member.speed.add_sample(claimed if is_first else max(claimed, seconds))
             queue.busy_since = now
             if queue.is_overdue:
                 self._restore_queue(queue, now)
@@ -254,7 +258,9 @@ class Scheduler:
                 queue.name in step.reporters
                 or now > timings.get_deadline(step.cohort) + queue.extra_seconds
             ):
-                self._mark_overdue(queue)
+                self._mark_overdue(queue, now)
+        for queue in [q for q in queues if q.allowed_seconds and q.due_at < overdue_before]:
+            self._withdraw_surplus(queue, now)
         for step in self.steps:
             self._assign_audits(step, now)
         victims = [queue for queue in queues if len(queue.entries) > 1]
@@ -266,7 +272,7 @@ class Scheduler:
         late = [queue for queue in late if queue.entries and not queue.is_overdue]
         for queue in sorted(late, key=lambda queue: queue.busy_since)[: idle_count // 2]:
             if queue.entries[0].step.is_sum_fixed:  # Its verification waits for nothing else.
-                self._mark_overdue(queue)
+                self._mark_overdue(queue, now)
 
     def send_assignments(self, live_steps: tuple[bytes, ...]) -> None:
         now, send = self._environment.get_time(), self._environment.send
@@ -274,6 +280,7 @@ class Scheduler:
             was_busy, queue.hidden_count = queue.is_busy, self._count_hidden_tasks(queue)
             if not was_busy:
                 queue.busy_since = now
+                queue.due_at = now + queue.allowed_seconds * len(queue.entries)
             tasks = [entry.task for entry in queue.entries]
             send(queue.name, Assign(tuple(tasks[: len(tasks) - queue.hidden_count]), live_steps))
         self._changed = {}
@@ -297,6 +304,9 @@ class Scheduler:
         for queue in queues:
             seconds = queue.task_seconds
             queue.extra_seconds = seconds - median if median < seconds <= max_task_seconds else 0.0
+            # The median includes the time between two computations, which no report does.
+            is_fast, scale = seconds < FAST_FRACTION * typical, max(median / typical, 1)
+            queue.allowed_seconds = OVERDUE_FACTOR * seconds * scale if is_fast else 0.0
             share = max(step_seconds / seconds, step.share)
             own_count = equal_count + queue.member.spare_bytes // value_count
             count = min(int(MAX_HELD_SHARES * share), own_count)
@@ -373,8 +383,21 @@ class Scheduler:
         self._add_task(queue, step, shard, True, now)
         return True
 
-    def _mark_overdue(self, queue: Queue) -> None:
+    def _withdraw_surplus(self, queue: Queue, now: float) -> None:
+        """Take back the audits of a worker that is far slower than the estimate it got them for."""
+        is_running = len(queue.entries) > 1 and queue.is_busy and not queue.is_overdue
+        if is_running and queue.name in queue.entries[0].step.reporters:
+            self._mark_overdue(queue, now)
+
+    def _mark_overdue(self, queue: Queue, now: float) -> None:
         queue.is_overdue = True
+        if queue.allowed_seconds:  # As the fastest, it would get the same audits again.
+            step = queue.entries[0].step
+            is_late = now > queue.due_at and queue.name in step.reporters
+            if is_late and len(queue.entries) > step.share + 1:
+                step.penalized.add(queue.name)
+                self._fleet.penalize(queue.name, Offense.LATE_TASK, now)
+            queue.task_seconds, queue.allowed_seconds = self._fleet.timings.task_seconds, 0.0
         for index, entry in enumerate(list(queue.entries)):
             if index and entry.task.is_audit:
                 self._remove_task(queue, entry)
@@ -412,9 +435,10 @@ class Scheduler:
     ) -> None:
         name, priority = queue.name, step.version + AUDIT_PRIORITY_OFFSET * is_audit
         if not queue.is_busy:
-            queue.busy_since, queue.is_overdue = now, False
+            queue.busy_since, queue.due_at, queue.is_overdue = now, now, False
         entry = Entry(priority, step, Task(step.step_id, shard, is_audit))
         insort(queue.entries, entry, key=get_priority)
+        queue.due_at += queue.allowed_seconds
         step.assigned[shard].add(name)
         step.held_counts[name] += 1
         if not queue.is_overdue:
@@ -429,9 +453,7 @@ class Scheduler:
 
     def _remove_task(self, queue: Queue, entry: Entry) -> None:
         step, shard = entry.step, entry.task.shard
-        if queue.entries.index(entry) >= len(queue.entries) - queue.hidden_count:
-            queue.hidden_count -= 1
-        queue.entries.remove(entry)
+        queue.remove_entry(entry)
         step.discount(queue.name, shard)
         step.assigned[shard].discard(queue.name)
         step.withdrawn.add((queue.name, shard))
