@@ -54,6 +54,9 @@ probation points gets at most a typical share, since one that takes many audits 
 Teams are not dealt by speed, because each change of rank would move workers away from their cached data. Two workers
 are exchanged only if that makes the slowest team 10% faster.
 
+Shorter steps made ten colluders in one group cost 3.2 median steps (limit 3): two of its bundles had parity errors,
+and the two whose senders all lied took a correction each. The leader now computes all four at once: 1.3 steps.
+
 ## The leader's CPU time
 
 `python -m simulation.leader_load` times the state machine in the simulation, and then replays its frames over TLS.

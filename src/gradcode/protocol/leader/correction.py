@@ -87,6 +87,12 @@ class Accusations:
         """
         bundles = [self._senders.by_shard[start].bundle for start in sorted(self._parity_shards)]
         counts = Counter(bundle.group for bundle in bundles)
+        groups = [group for group, count in counts.most_common(1) if count > 1]
+        others = [b for b in self._senders.uploads if b.group in groups and b not in bundles]
+        # Liars that fill a team agree, so the group's other bundles may be wrong without a parity
+        # error. They are included if that at most doubles the leader's work.
+        if len(others) <= max(counts.values(), default=0):
+            bundles += others
         uploads = map(self._senders.uploads.__getitem__, bundles)
         return [upload for upload in uploads if upload.is_late or counts[upload.bundle.group] > 1]
 
