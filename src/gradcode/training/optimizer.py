@@ -32,7 +32,7 @@ MIN_CHUNK_COUNT = 16
 TARGET_CHUNK_SIZE = 896 * 1024
 # From this size, versions share one vector of moments, at one or two more passes of the optimizer.
 # Raising it trades memory for a shorter critical path (journal/design/shared-moments.md).
-MIN_SHARED_MOMENT_BYTES = 512 << 20
+MIN_SHARED_MOMENT_BYTES = 2 << 30
 MAX_REPLAYED_STEP_COUNT = 5  # A version that is referenced for longer keeps the vector for itself.
 WEIGHT_OFFSET_COLUMN = 2  # Of Layout.table.
 EMPTY = np.empty(0, np.float32)  # An optional buffer that a kernel call omits.
