@@ -7,17 +7,14 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ### The real job
 
-[data-plane.md](design/data-plane.md) has the evidence and the list of fixes to try.
+[fleet-runs.md](design/fleet-runs.md) has the evidence and the fixes to try.
 
-- On release 0.3.0, 480 machines took 2.65 s a step with three signers, and 48 took 3.37 s with eleven, against goals
-  of 2.5 s, and 4.3 s with faults. Eleven signers have not run on 480 in float32. Colluders and the leader's
-  power loss have not run at that size, nor has a peer.
-- On 48 machines a worker peaks at 3.9 GB, and at 4.2 GB (goal 4) after a failover and ten exclusions
-  ([worker-memory.md](design/worker-memory.md)).
-- On 48 machines ten colluders cost 2.2 median steps (goal 2). The leader's loss cost 3.6 and then 2.6 (goal 3).
-- The passes of the model overlap neither the download nor the upload.
-- With 4M parameters, 480 four-core machines take 0.76 s a step (goal 0.3): one event loop handles 4,600
-  frames in each. Churn and slow links have run only on 48 one-core machines.
+- 480 machines take 2.9 s a step (goal 1.5), and the coordinators are the limit. Ten colluders cost 23 s (goal: one
+  step), and a handover an interval of 10 s (goal 6).
+- A worker with its relay peaks at about 4 GB (goal 3), and a coordinator at 10 to 15 GB (goal 6.5).
+- The passes of the model do not overlap the download.
+- With 4M parameters, 480 four-core machines take a median of 0.67 s a step (goal 0.25). Churn and slow links have run
+  only on 48 one-core machines.
 - A leader with a slow disk hands over after 11 s (goal 10).
 - `gradcode plan` is fitted to three runs, one of them at 477 workers, and no other has checked it. Small
   models have no calibration.
@@ -27,7 +24,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ### GPUs
 
 - The forecaster's [CUDA backend](design/gpu-backend.md) has not run on a GPU, so no command selects it. PyTorch
-  models have no GPU support.
+  models have no GPU support. `design/gpu-patches/` has the unmerged options for both, written against commit d36923e.
 
 ### Faults
 
@@ -195,6 +192,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 - [Tuning the peers](design/peer-tuning.md)
 - [A peer that reduces over many flows](design/multi-flow-peer.md)
 - [The published figures of commit 17e14fc](design/figures-17e14fc.md)
+- [Runs on separate machines](design/fleet-runs.md)
 - [The published figures of the mixed precision](design/figures-mixed-precision.md)
 
 ## Bugs

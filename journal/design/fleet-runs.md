@@ -10,3 +10,39 @@ Each run answers a question that one machine cannot: its links have no limit, an
 
 On 48 workers, the audits' CPU time limits the step, and each relay has ten times its share of the slices. Only the
 full fleet shows the relays' fan-in of 40 bundles, the tails of 480 machines and the leader's load.
+
+## Results
+
+All runs have 200M parameters, three sites 20 ms apart and 2% stragglers. The machines differ between runs, so the
+rows do not isolate a change. [performance.md](../../docs/performance.md#separate-machines) has the details of the last two.
+
+| Commit | Workers | CPU | Versions | Mean interval | Limit |
+| --- | --- | --- | --- | --- | --- |
+| f0fd671 | 48 | Zen 5 | 16 early ones | 3.37 s (median) | Audits, at 0.8 s a shard |
+| f0fd671, 3 signers | 480 | Zen 5 | 18 early ones | 2.65 s (median) | The critical path |
+| 104a748 | 48 | Zen 4 | 11 to 21 | 4.24 s | Audits, at 1.05 s a shard: the products are still dense |
+| 2426cb0 | 48 | Zen 4 | 41 to 62 | 2.85 s | Audits, at 0.73 s a shard |
+| cc0474d | 480 | Zen 5 | 41 to 132 | 3.65 s | One owner: both followers had fallen behind |
+| cc0474d, own moments | 480 | Zen 5 | 153 to 183 | 2.87 s | The coordinators |
+
+Version 20 had the same digest at 104a748 and 2426cb0. DDP took 10.8 s on 48 machines, and on 480.
+With f0fd671, 480 workers took a median of 0.76 s at 4M parameters; cc0474d took 0.67 s, with a mean of 1.05 s.
+
+**The prediction was wrong.** The Monte Carlo model gave 1.48 s. It has three equal owners that lose no CPU time. The
+workers' part came true: the last relay has its sum at 1.4 s, and their cores are under half busy. The coordinators then
+need another 1.3 s, although they are only 30% busy: their threads wait for each other, and the hypervisors withheld up to
+57% of a coordinator's time. The most delayed one owned no slice in either part of the run.
+
+The two parts of the run on 480 machines differ in more than the moments: the second has later weights, two owners and
+470 workers.
+
+## To try next
+
+| Observation | Idea |
+| --- | --- |
+| 0.4 s from the leader's totals to the next plan, and 0.45 s from the owners' last slices to those totals | A step needs only the update's digests. Profile what the next plan waits for. |
+| The verification of a step ends 5.4 s after its plan, and the slowest audit at 5.3 s | A straggler's audits hold two later steps. Hedge them earlier. |
+| Intervals of 6 to 11 s in the steps after each snapshot | Write the 2.4 GB at a limited rate, or on one coordinator at a time. |
+| A follower that falls behind applies the stored payloads, and owns nothing | Let it rejoin as an owner. |
+| Ten colluders: 1,100 rerouted slices and 600 recruits in two steps | Their parts caused parity errors at 489 relays. Judge one, and replace their messages everywhere. |
+| At 4M, sums are complete at 0.27 s, but the next plan comes at 0.58 s | The same wait as in the first row. The stores also delayed 499 reads, with cold caches. |

@@ -85,3 +85,8 @@ remove it at 200M parameters, at the memory of the first column, and keep the sh
 
 Not tried: keeping the new moments of a coordinator's own slices, 0.5 GB, which would take every replay off the critical
 path.
+
+## The limit is now 268M parameters
+
+On 480 machines the critical path was the limit, and both followers fell behind with the shared vector. Steps took
+3.65 s with it and 2.87 s without ([fleet-runs.md](fleet-runs.md)). `MIN_SHARED_MOMENT_BYTES` is therefore 2 GiB.
