@@ -44,5 +44,5 @@ The two parts of the run on 480 machines differ in more than the moments: the se
 | The verification of a step ends 5.4 s after its plan, and the slowest audit at 5.3 s | A straggler's audits hold two later steps. Hedge them earlier. |
 | Intervals of 6 to 11 s in the steps after each snapshot | Write the 2.4 GB at a limited rate, or on one coordinator at a time. |
 | A follower that falls behind applies the stored payloads, and owns nothing | Let it rejoin as an owner. |
-| Ten colluders: 1,100 rerouted slices and 600 recruits in two steps | Their parts caused parity errors at 489 relays. Judge one, and replace their messages everywhere. |
+| Ten colluders: 1,100 rerouted slices and 600 recruits in two steps | Relays reported 489 parity errors. Judge one, and replace their messages everywhere. |
 | At 4M, sums are complete at 0.27 s, but the next plan comes at 0.58 s | The same wait as in the first row. The stores also delayed 499 reads, with cold caches. |
