@@ -235,7 +235,7 @@ extended `test_branches.py`, `test_sparse.py` and `print_kernel_digests.py`.
 
 ## The night and the mean
 
-Not yet reviewed.
+Reviewed in the next section.
 
 | Tests | Change |
 | --- | --- |
@@ -244,3 +244,70 @@ Not yet reviewed.
 | A retry that could undo a stop | The expected failure passes. |
 | An invalid job file | It exits 2 before any stage, so `test_store_faults` expects that message, and the test of a night without a job gets a job file. |
 | The forecasts of released exports | Compared byte for byte without the new last column, `mean`. Three lists of columns have gained it. |
+
+## Tests and promises changed from 45d3b6f to d2d18e6
+
+A model that wrote none of the changes read the diffs. "Run" marks a single in-process run; no cluster was started.
+It found no loss of data and no wrong result.
+
+### Promises
+
+The text of `docs/guarantees.md` promises no less than in 0.3.0, except for the planted P6 bug below. The code breaks
+three promises.
+
+| Promise | Scenario | Smallest fix |
+| --- | --- | --- |
+| **P4, a regression** | A fleet has 10 workers and 3 separate relays. The leader loses every worker and keeps the relays. `reached_count` is 3 against 13: the difference does not exceed `max_colluders`, and the relays satisfy `required_count`, which is `min_group_size`. So the leader keeps the lease and the job waits until the partition ends. Run: `decide_handover` returns `None`, and a handover in 0.3.0. Likewise with 5 of 14 workers in a job with two fixed groups, which needs 6. | In `_measure_workload`, add the reached relays to `required_count`, and multiply `min_group_size` by `group_count` unless the groups are elastic. |
+| **P6, with `ReduceLROnPlateau`** | A reduction offers another `JobSpec`, so each worker discards its core and its byte counts. Up to three unsaved versions are then sent again with a fresh budget. That exceeds a `bit_budget` below two messages without any fault, and the default only after resends. | Keep `_version_bytes` in the worker's node while the job ID is unchanged. |
+| **P5, as in 0.3.0** | The new known issue: only excluded workers contradict a liar. Run: 0.3.0 does not judge it either. The code has become stricter, but P5's list of exceptions lacks this one. | Add the row to that list. |
+
+A leader that reaches 6 of 16 workers now keeps the lease and recomputes every shard. That costs only time, and
+`docs/storage.md` has the rule.
+
+| Read, with no violation found | Reason |
+| --- | --- |
+| Packed parts | The packing depends only on the values. The signed digest binds the size, which is limited before decoding. Only equal sizes are decoded together, and bytes that do not unpack leave the total unchanged. The budget counts the sent size. |
+| Evidence | The signed statement names its encoding, so a part of 0.3.0 is judged by its own. Formats 1 and 2 still decode. |
+| Streaming, standing orders | No part leaves after its step has ended, and a part of a failed shard proves nothing. A team has `stripe_count + max_stragglers` orders if the budget has room; otherwise the earlier ordering applies. |
+| Batched signatures | Each has its own verdict, and none counts before it. |
+| Elastic groups | `Check` takes the members and the number of groups from the attempt's placement. |
+| Rate reductions | One entry stores the reduction and moves `version_limit`. A resume decides again, and an owner with an old spec ignores the step. |
+| Deferred copies, shared moments | A copy needs its owner's digest. The conditions of a save are unchanged. |
+
+### Weaker tests
+
+| Test | How | Smallest fix |
+| --- | --- | --- |
+| `storage/partial_faults`: rejoin after a power loss | The non-strict `xfail` covers every assertion, so it also hides a failure of `check_history`. The test is newer than 0.3.0, and the mark is older than 45d3b6f. | Check the history first, and call `pytest.xfail` only for another leader or term. |
+| `protocol/bad_machines`: `run_with_invalid_parts` | The last member of each team is 1.3 times slower, which changes the timing. Run: all nine cases pass without that. | Delete the loop. |
+| `protocol/budgets`: `bits_max` | 2% became 0.05 bits, or 0.15 after a refusal: up to 4.1%. Run: that version differs by 3.8%, the others by at most 1.5%. | Count the dropped attestations in `expected`, and restore 2%. |
+| `history/planted_bugs`: P6 | Ten copies, not three. Packing halves a typical message, so the checker needs to detect only a larger excess. | Use the least count that exceeds the budget. |
+| `cluster/arithmetic`: budget of 3 bits | The spike now fits, so only the simulation has a bundle that the leader supplies for the budget. | Add a case with a larger spike. |
+| `cluster/arithmetic`: margin | 0.01, not 0.03. It only shows that the spike occurred; exactness is checked as before. | Compare with the maximum of the earlier steps. |
+| `cluster/coordinators`: a follower that owns slices | 14 workers on two sites, not 12 on three, and two relays, not three | Restore the fleet, and set `MIN_STREAMED_PARAMETER_COUNT` to 0 as `history/attacks` does. |
+| `protocol/owners`: overtaking relay | Pushes are no longer held back. Run: the old fault also ends in probation, with one `LATE_UPDATE` and three `SLOW_SUM`. | Keep the old fault as a second case. |
+| `cluster/conftest`, `history/recorded_run` | They keep their former shards, so no test that uses them has the default of `choose_shards`. | One fault test with `create_job_spec` |
+
+Streaming and shared moments start at sizes that these fixtures do not reach, and a worker does not stream a step in which its
+fault file acts. Their tests are in-process: `protocol/streaming` and `numerics/shared_moments`.
+
+### As strict
+
+| Test | Change and reason |
+| --- | --- |
+| `protocol/{corrections,recovery,random_schedules,bad_machines}`: lies | The old lies no longer decode. The new ones do, so the same assertions reach the correction. The old ones have a new test that requires the exclusion. |
+| `transport/allowances_at_scale` | A relay now guarantees the correction; the liars must cause a parity error too. |
+| `protocol/{budgets,recovery}`: spikes, spent budgets; `protocol/relay_faults`: prime | They restore the precondition that packing removed, with the same assertions. Two are strict expected failures. |
+| `protocol/recovery`: withheld parts | A further fault. The old one has a new test that forbids the refusal. |
+| `protocol/scheduler`: slower fourth sender | It forces the precondition. Run: without it, four members send and no message is late. A new test pauses each pair of members. |
+| `static`, `fleet`, `shared_optimizer` | The cases went with their modes. Shared slices are still drawn, and the seeds consume the same random numbers. |
+| `testing/faulty_worker`: `covered` | It counts at the assignment, so colluders forge no later than before. |
+| The simulation's `encode` phase | It starts at the first part or late order, since standing orders leave with the plan. |
+| `tests/night` | The cluster tests keep their faults. A job with other inputs is still never exported. |
+| `pytorch/{state,optimizer}` | Refusals went with newly supported features. State that affects a result is still refused. |
+| `pytorch/{user_code,train}`, `numerics/audit_process`, `planning/plan` | Pinned shards, a new column or a new message |
+| `pytorch/operators` | The timeout of 900 s limits a computation, not a fault. |
+| `numerics/parts`, `fuzzing/kernel_inputs`, `compatibility/stored_state`, others | The new format, further cases, signatures and mocks |
+
+Not reviewed: new tests, the GPU backend, the new kernels other than the integer codec, the PyTorch adapters, the code of
+the night and the backtest, and the timeouts of a starved replica.
