@@ -311,3 +311,10 @@ fault file acts. Their tests are in-process: `protocol/streaming` and `numerics/
 
 Not reviewed: new tests, the GPU backend, the new kernels other than the integer codec, the PyTorch adapters, the code of
 the night and the backtest, and the timeouts of a starved replica.
+
+### After this review
+
+The three promises are repaired as proposed; `protocol/node_decisions` tests the first two. The tests
+`storage/partial_faults`, `protocol/bad_machines`, `protocol/owners` and `cluster/coordinators` have the proposed
+form. Those of `protocol/budgets`, `history/planted_bugs` and `cluster/arithmetic` are still weaker, and the fixtures
+still pin their shards.

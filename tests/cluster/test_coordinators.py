@@ -91,7 +91,8 @@ def test_everything_stops_and_resumes(start_job):
 @pytest.mark.long
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
 def test_job_continues_when_a_follower_that_owns_slices_fails(start_job, number):
-    job = start_job(workers=14, relays=2, sites=2, settings={"coding.group_size": 7})
+    modules = ["cluster.preload_shared_slices"]
+    job = start_job(workers=12, relays=3, sites=3, preload_modules=modules)
     leader = job.wait_for_version(5).leader
     job.cluster.kill(name := min(set(job.cluster.names("coordinator")) - {leader}), number)
     job.wait_for_more_versions(10)

@@ -211,9 +211,6 @@ def run_with_invalid_parts(kind, colluder_count):
     simulation = ForgerySimulation(
         Attack(schedule, tactics, "", colluder_count, first_version=3, withholds_forever=True)
     )
-    # The last member of a team would otherwise at times send before its order is cancelled.
-    for bundle in run_until_planned(simulation, 1).attempt.placement.list_bundles():
-        simulation.clients[bundle.team[-1].name].compute_factor = 1.3
     simulation.run_until(lambda: list_refusals(simulation))
     assert list_refusals(simulation) == []
     assert list(list_violations(simulation, simulation.evidence)) == []

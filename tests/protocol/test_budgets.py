@@ -188,7 +188,7 @@ def test_a_leader_that_supplies_every_shard_holds_only_a_few(monkeypatch):
     simulation = Simulation(replace(SPIKE, group_count=6, step_count=3))
     run_until_planned(simulation, 2)
     for name in simulation.schedule.worker_names:  # As if earlier attempts had spent each budget.
-        simulation.clients[name].core._version_bytes[2] += simulation.spec.part_byte_budget
+        simulation.clients[name].core.version_bytes[2] += simulation.spec.part_byte_budget
     cache, cached_counts = simulation.leader.core._recomputer._cache, set()
     simulation.run_until(lambda: cached_counts.add(len(cache)))
     assert count_recoveries(finish_simulation(simulation), "supplied_bundles") >= 6
@@ -201,7 +201,7 @@ def test_wide_segments_that_exceed_the_rest_of_a_budget_make_no_sender_late():
     frames, offenses = record_frames(simulation), record_offenses(simulation)
     run_until_planned(simulation, 2)
     for name in SPIKE.worker_names:  # As if each had sent one message in an earlier attempt.
-        simulation.clients[name].core._version_bytes[2] += simulation.spec.byte_budget // 2
+        simulation.clients[name].core.version_bytes[2] += simulation.spec.byte_budget // 2
     finish_simulation(simulation)
     assert select_frames(frames, BudgetSpent)
     assert not offenses and list_refusals(simulation) == []

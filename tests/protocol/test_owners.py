@@ -175,14 +175,15 @@ def test_a_follower_that_is_slow_in_every_step_loses_its_slices():
     assert count_recoveries(finish_simulation(simulation), "moved_slices") == 0
 
 
-def test_a_relay_that_always_overtakes_its_replacement_goes_on_probation():
+@pytest.mark.parametrize("holds_updates", [False, True])
+def test_a_relay_that_always_overtakes_its_replacement_goes_on_probation(holds_updates):
     schedule = replace(THREE_SITES, group_count=1, site_count=1, relay_count=12, segment_count=12)
     simulation = Simulation(replace(schedule, step_count=10))
     run_until_planned(simulation, 2)
     offenses, relay = record_offenses(simulation), simulation.clients["relay-3"]
     frames, send = [], relay.send
-    # An update that is still being pushed would add an offense of its own.
-    relay.send = lambda *f: send(*f) if isinstance(f[1], UpdateSlice) else frames.append(f)
+    passed_types = () if holds_updates else (UpdateSlice,)
+    relay.send = lambda *f: send(*f) if isinstance(f[1], passed_types) else frames.append(f)
     # The relay's link returns when the leader reroutes its slice.
     while not list_probation_names(simulation):
         step = simulation.leader.core.pipeline.steps[-1]
@@ -190,5 +191,6 @@ def test_a_relay_that_always_overtakes_its_replacement_goes_on_probation():
         while frames:
             send(*frames.pop(0))
         run_until_planned(simulation, step.version + 1)
-    assert offenses["relay-3"] == [Offense.SLOW_SUM] * 5
+    expected = [Offense.LATE_UPDATE] * holds_updates + [Offense.SLOW_SUM] * (5 - 2 * holds_updates)
+    assert sorted(offenses["relay-3"], key=str) == expected
     assert list_probation_names(finish_simulation(simulation)) == ["relay-3"]

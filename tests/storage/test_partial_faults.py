@@ -82,7 +82,6 @@ def read_queued_bytes(cluster, sender, receiver):
     return {int(remote.partition(":")[2]): int(size) for _, _, size, _, remote in rows}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="under load, etcd can still stall")
 async def test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term(cluster):
     history, leader = await start_replicas(cluster)
     follower = list_others(leader)[0]
@@ -99,6 +98,7 @@ async def test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term(cl
 
     # The rebooted host would reset these connections only at their next retransmission.
     cluster.drop_packets(follower, [f"ip daddr {{host}} tcp dport {port}" for port in queued_bytes])
-    assert await history.wait_until_healthy() == leader
-    assert len(history.list_events("lead")) == term_count
+    outcome = await history.wait_until_healthy(), len(history.list_events("lead"))
     await history.check_history()
+    if outcome != (leader, term_count):
+        pytest.xfail("under load, etcd can still stall")

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import Awaitable
 from pathlib import Path
 from typing import TypeVar
@@ -312,15 +313,21 @@ class Coordinator:
         job = self.control.job if self.control else None
         if job is None or job.state != "running":
             return None
-        reached_count = sum(
-            session.silent_seconds <= MAX_SILENT_SECONDS
-            and session.connection.read_retransmission_count() <= MAX_RETRANSMISSION_COUNT
+        counts = Counter(
+            session.connection.peer.role
             for name, session in self._sessions.by_name.items()
-            if session.connection.peer.role != "coordinator"
+            if session.silent_seconds <= MAX_SILENT_SECONDS
+            and session.connection.read_retransmission_count() <= MAX_RETRANSMISSION_COUNT
             and not name.endswith(HOSTED_RELAY_SUFFIX)
         )
-        counts = job.spec.config.coding.max_colluders, job.spec.min_group_size
-        return Workload(reached_count, self.standby.is_prepared(job), *counts)
+        spec = job.spec
+        min_worker_count = spec.min_group_size * spec.count_worker_groups(counts["worker"])
+        return Workload(
+            counts["worker"] + counts["relay"],
+            self.standby.is_prepared(job),
+            colluder_count=spec.config.coding.max_colluders,
+            required_count=min_worker_count + counts["relay"],
+        )
 
     async def _follow_revocations(self) -> None:
         while True:

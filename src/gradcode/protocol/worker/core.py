@@ -115,7 +115,7 @@ class WorkerCore:
         self._fetcher = fetcher
         self._packer = ShardPacker(environment, job.layout)
         self._is_model_large = job.layout.parameter_count >= MIN_STREAMED_PARAMETER_COUNT
-        self._version_bytes: Counter[int] = Counter()  # Sent in all attempts at each version.
+        self.version_bytes: Counter[int] = Counter()  # Sent in all attempts at each version.
         self._snapshot_quota = ByteQuota(SNAPSHOT_BURST_BYTES, SNAPSHOT_BYTES_PER_SECOND)
         self._directory: Sequence[RelayAddress] = ()
         self._newest_directory: Sequence[RelayAddress] = ()
@@ -217,15 +217,15 @@ class WorkerCore:
 
     def _count_bytes(self, step: WorkerStep, size: int) -> None:
         step.sent_bytes += size
-        self._version_bytes[step.version] += size
+        self.version_bytes[step.version] += size
 
     def _count_earlier_bytes(self, step: WorkerStep) -> int:
-        return max(self._version_bytes[step.version] - step.sent_bytes, 0)
+        return max(self.version_bytes[step.version] - step.sent_bytes, 0)
 
     def _handle_plan(self, plan: Plan) -> None:
         step = WorkerStep(plan, {})
-        for version in [n for n in self._version_bytes if n < step.version - MAX_UNSAVED_STEPS]:
-            del self._version_bytes[version]
+        for version in [n for n in self.version_bytes if n < step.version - MAX_UNSAVED_STEPS]:
+            del self.version_bytes[version]
         for other in self.steps.values():
             if (other.parent_id, other.plan.context.scales) == (
                 step.parent_id,
