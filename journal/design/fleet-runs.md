@@ -46,3 +46,13 @@ The two parts of the run on 480 machines differ in more than the moments: the se
 | A follower that falls behind applies the stored payloads, and owns nothing | Let it rejoin as an owner. |
 | Ten colluders: 1,100 rerouted slices and 600 recruits in two steps | Relays reported 489 parity errors. Judge one, and replace their messages everywhere. |
 | At 4M, sums are complete at 0.27 s, but the next plan comes at 0.58 s | The same wait as in the first row. The stores also delayed 499 reads, with cold caches. |
+
+## One machine
+
+32 workers, 4M parameters, a batch of 2,048 and 70 steps on an idle 32-core Zen 5, one run each. The faster shard does
+not show with trusted audits, so something else limits that step.
+
+| Steps per hour | f0fd671 | After d2d18e6 |
+| --- | --- | --- |
+| Trusted audits | 28,342 | 28,416 |
+| `coding.trusted_audits = false` | 14,411 | 16,623 |
