@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gradcode.errors import InputError
 
-JOB_REVISION = 5
+JOB_REVISION = 6
 
 
 class JobRules(Struct, frozen=True, kw_only=True):
@@ -72,6 +72,9 @@ class JobRules(Struct, frozen=True, kw_only=True):
 
 
 _RULES = {JOB_REVISION: JobRules()}
+_RULES[5] = replace(  # Release 0.4.0.
+    _RULES[6],
+)
 _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
     checks_series=False,
