@@ -5,44 +5,63 @@ An origin is the time index after a cutoff.
 
 from collections.abc import Sequence
 from contextlib import suppress
-from datetime import datetime
+from datetime import datetime, timedelta, timezone
 
 import numpy as np
+from msgspec import UNSET, json
 from msgspec.structs import replace
 
 from gradcode.calendars.calendar_inference import TimestampError, infer_frequency
-from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.calendars.frequency import Frequency
+from gradcode.calendars.time_converter import TimeConverter
+from gradcode.calendars.timestamps import pack_timestamps
 from gradcode.dataset.blocks import Planes
+from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, POINTER_FILE, Pointer
 from gradcode.dataset.reader import Dataset, Panel
 from gradcode.errors import InputError
+from gradcode.ingest.dataset_times import load_time_converter, read_time_summary
 from gradcode.ingest.dataset_writer import WritePlan
 from gradcode.ingest.prepare import PrepareOptions, convert_dataset
 from gradcode.ingest.row_sources import DatasetSource
 from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.schema.config import DataConfig
+from gradcode.stores.blobs import write_chunks, write_file
 from gradcode.tables.chunks import Chunk
+from gradcode.tables.time_parsing import pack_time
 
 
-def _parse_cutoff(text: str, frequency: Frequency) -> int:
+def _parse_cutoff(text: str, converter: TimeConverter) -> int:
     """Return the origin after the time step that contains text. A date covers its whole day."""
+    frequency = converter.frequency
+    is_integer = frequency.unit == "integer"
     try:
-        if frequency.unit == "integer":
-            time = int(text)
-        else:
-            time = int(
-                np.datetime64(datetime.fromisoformat(text).replace(tzinfo=None), "s").view("i8")
-            )
-            is_intraday = frequency.unit == "second" and frequency.step <= DAY
-            time += (DAY - 1) * (is_intraday and len(text) <= len("YYYY-MM-DD"))
+        timestamp = (
+            pack_timestamps(int(text)) if is_integer else pack_time(datetime.fromisoformat(text))
+        )
     except ValueError:
-        expected = "an integer" if frequency.unit == "integer" else "an ISO 8601 date or time"
-        raise InputError(f"--cutoff {text!r} is not {expected}") from None
-    times = np.array([time])
+        timestamp = None
+    if timestamp is None:
+        expected = "an integer" if is_integer else "an ISO 8601 date or time"
+        raise InputError(f"--cutoff {text!r} is not {expected}")
+    timestamps = np.array([timestamp])
+    try:
+        if not is_integer and len(text) <= len("YYYY-MM-DD"):
+            return int(converter.compute_index_bounds(timestamps, are_dates=True)[1][0])
+        times = converter.convert_timestamps(timestamps)
+    except TimestampError as error:
+        raise InputError(f"--cutoff {text!r} {error}") from error
     return int((frequency.compute_indices(times) + frequency.match_slots(times))[0])
 
 
 def format_cutoff(dataset: Dataset, origin: int) -> str:
-    return dataset.manifest.frequency.format_indices(np.array([origin - 1]))[0]
+    """Return the value of --cutoff that gives origin."""
+    frequency = dataset.manifest.frequency
+    times = frequency.compute_times(np.array([origin - 1]))
+    if frequency.utc_offset is UNSET:
+        return frequency.format_times(times)[0]
+    instants = times - frequency.utc_offset
+    offset = int(load_time_converter(dataset).find_utc_offsets(instants)[0])
+    return datetime.fromtimestamp(int(instants[0]), timezone(timedelta(seconds=offset))).isoformat()
 
 
 def choose_origins(
@@ -50,7 +69,8 @@ def choose_origins(
 ) -> list[int]:
     """Without cutoffs, return count origins, of which the last is one horizon before the end."""
     manifest = dataset.manifest
-    origins = sorted({_parse_cutoff(text, manifest.frequency) for text in cutoffs})
+    converter = load_time_converter(dataset)
+    origins = sorted({_parse_cutoff(text, converter) for text in cutoffs})
     origins = (
         origins or [manifest.end - horizon - i * (step or horizon) for i in range(count)][::-1]
     )
@@ -124,4 +144,9 @@ def truncate_dataset(
         first_incomplete = int(frequency.compute_indices(times)[0])
     plan = WritePlan(location, config, frequency, first_incomplete, None)
     source = _TruncatedSource(dataset, job_config, origin, stop, calendar)
-    return convert_dataset(source, plan, PrepareOptions().choose_memory_limit())
+    truncated = convert_dataset(source, plan, PrepareOptions().choose_memory_limit())
+    # Covariate tables need the UTC offsets of the rows, which only a pointer may have.
+    time_summary = tuple(write_chunks(location, read_time_summary(dataset)))
+    pointer = Pointer(DATASET_FORMAT_VERSION, truncated.digest, time_summary)
+    write_file(location, POINTER_FILE, json.encode(pointer))
+    return truncated

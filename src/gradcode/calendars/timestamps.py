@@ -33,6 +33,16 @@ def get_clock_times(timestamps: IntegerArray) -> IntegerArray:
     return timestamps // _OFFSET_CODE_COUNT
 
 
+def match_utc_offsets(timestamps: IntegerArray) -> np.ndarray:
+    """Return whether each timestamp has a UTC offset."""
+    return np.not_equal(timestamps % _OFFSET_CODE_COUNT, 0)
+
+
+def get_offset_codes(timestamps: IntegerArray) -> IntegerArray:
+    """Return a number for the UTC offset of each timestamp: 0 if it has none."""
+    return timestamps % _OFFSET_CODE_COUNT
+
+
 def get_utc_offsets(timestamps: IntegerArray, default: int) -> IntegerArray:
     codes = timestamps % _OFFSET_CODE_COUNT
     return np.where(codes == 0, default, (codes - _ZERO_OFFSET_CODE) * 60)
@@ -44,7 +54,7 @@ def convert_to_instants(timestamps: IntegerArray) -> IntegerArray:
 
 
 def list_utc_offsets(timestamps: IntegerArray) -> IntegerArray:
-    return np.unique(get_utc_offsets(timestamps[timestamps % _OFFSET_CODE_COUNT != 0], 0))
+    return np.unique(get_utc_offsets(timestamps[match_utc_offsets(timestamps)], 0))
 
 
 def get_resolution(frequency_name: str | None) -> int:

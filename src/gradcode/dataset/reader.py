@@ -71,10 +71,15 @@ def clip_extents(
 
 
 class Dataset:
-    """Reads panels and blocks on demand, through bounded caches. Thread-safe."""
+    """Reads panels and blocks on demand, through bounded caches. Thread-safe.
 
-    def __init__(self, digest: str, read_blob: BlobReader) -> None:
-        self.digest, self.read_blob = digest, read_blob
+    The pointer at pointer_location summarizes the timestamps of the rows, with their UTC offsets.
+    """
+
+    def __init__(
+        self, digest: str, read_blob: BlobReader, pointer_location: str | None = None
+    ) -> None:
+        self.digest, self.read_blob, self.pointer_location = digest, read_blob, pointer_location
         self.manifest = decode_document(
             read_blob(digest), Manifest, "the dataset manifest", DATASET_FORMAT_VERSION
         )
@@ -91,7 +96,11 @@ class Dataset:
         new_config = replace(self.manifest.config, missing=config.missing)
         data = msgspec.json.encode(replace(self.manifest, config=new_config))
         digest = compute_digest(data)
-        return Dataset(digest, lambda other: data if other == digest else self.read_blob(other))
+        return Dataset(
+            digest,
+            lambda other: data if other == digest else self.read_blob(other),
+            self.pointer_location,
+        )
 
     def read_panel(self, panel_index: int) -> Panel:
         return self._panels.get_value(panel_index)
@@ -201,7 +210,7 @@ def find_dataset(path: str) -> Dataset | None:
             return None
         digest = pointer.manifest
     try:
-        return Dataset(digest, open_blob_reader(location))
+        return Dataset(digest, open_blob_reader(location), location)
     except (FileNotFoundError, NotADirectoryError) as error:
         raise InputError(f"the dataset at {path} is damaged or pruned: {error}") from error
     except OSError as error:

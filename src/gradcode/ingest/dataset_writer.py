@@ -298,4 +298,4 @@ def write_manifest(parts: Sequence[PartSummary], plan: WritePlan) -> Dataset:
         group_starts=plan.group_starts,
     )
     digest = write_blob(plan.location, msgspec.json.encode(manifest))
-    return Dataset(digest, open_blob_reader(plan.location))
+    return Dataset(digest, open_blob_reader(plan.location), plan.location)

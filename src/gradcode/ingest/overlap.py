@@ -6,11 +6,19 @@ No decision depends on the value of a target (journal/design/declared-ingest-rul
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import Frequency, IntegerArray
-from gradcode.calendars.timestamps import compute_time_indices, convert_to_instants, get_resolution
+from gradcode.calendars.frequency import HOUR, Frequency, IntegerArray
+from gradcode.calendars.timestamps import (
+    compute_time_indices,
+    convert_to_instants,
+    convert_to_times,
+    get_clock_times,
+    get_offset_codes,
+    get_resolution,
+    match_utc_offsets,
+)
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig, OverlapRule
 
@@ -20,6 +28,9 @@ OVERLAP_ADVICE = (
     "from their first date to their last"
 )
 REPLACING_RULES = ("replace", "replace_periods")
+# An offset is in use at an end of a range if it occurs less than this many seconds from that end.
+# Consecutive dates of one zone are at least this far apart.
+MAX_OFFSET_AGE = 23 * HOUR
 
 
 class OverlapPlan(Struct, frozen=True):
@@ -37,33 +48,60 @@ class OverlapPlan(Struct, frozen=True):
 
 
 class TargetRange(Struct, frozen=True, array_like=True):
-    """The timestamps of the first and the last instant that have a target."""
+    """For each UTC offset, and for none, the first and the last timestamp that have a target."""
 
-    first: int
-    last: int
+    timestamps: tuple[int, ...]
 
-    def get_instants(self) -> list[int]:
-        return list(convert_to_instants(np.array([self.first, self.last])).tolist())
+    def get_timestamps(self) -> IntegerArray:
+        return np.array(self.timestamps, np.int64)
 
-    def intersects_range(self, other: "TargetRange") -> bool:
-        firsts, lasts = zip(self.get_instants(), other.get_instants(), strict=True)
-        return bool(max(firsts) <= min(lasts))
+    def get_last_timestamp(self) -> int:
+        """Return that of the last instant."""
+        timestamps = self.get_timestamps()
+        return int(timestamps[convert_to_instants(timestamps).argmax()])
 
     def compute_index_bounds(self, frequency: Frequency) -> tuple[int, int]:
-        indices = compute_time_indices(np.array([self.first, self.last]), frequency)
+        indices = compute_time_indices(self.get_timestamps(), frequency)
         return int(indices.min()), int(indices.max()) + 1
+
+    def intersects_range(
+        self, other: "TargetRange", frequency: Frequency, resolution: int = 1
+    ) -> bool:
+        """Return False only if all targets follow those of other, or all precede them.
+
+        Instants decide between offsets that other has at that end. Any other timestamp may be a
+        stored one that lost or changed its offset, so its clock time must also lie beyond.
+        """
+        timestamps, others = self.get_timestamps()[:, None], other.get_timestamps()
+        clock_gaps = convert_to_times(timestamps, frequency) - convert_to_times(others, frequency)
+        instant_gaps = convert_to_instants(timestamps) - convert_to_instants(others)
+        has_offsets = match_utc_offsets(timestamps) & match_utc_offsets(others)
+        is_same_offset = get_offset_codes(timestamps) == get_offset_codes(others)
+        rounded_instants = convert_to_instants(others) - get_clock_times(others) % resolution
+        for sign in (1, -1):
+            ages = (sign * rounded_instants).max() - sign * rounded_instants
+            is_current = (is_same_offset & (ages < MAX_OFFSET_AGE)).any(axis=1, keepdims=True)
+            is_beyond = (sign * clock_gaps > 0) | (has_offsets & is_current)
+            if (is_beyond & ((sign * instant_gaps > 0) | ~has_offsets)).all():
+                return False
+        return True
 
 
 def find_target_range(timestamps: IntegerArray) -> TargetRange | None:
-    if not len(timestamps):
-        return None
-    instants = convert_to_instants(timestamps)
-    return TargetRange(*timestamps[[instants.argmin(), instants.argmax()]].tolist())
+    codes = get_offset_codes(timestamps)
+    groups = (timestamps[codes == code] for code in np.unique(codes))
+    bounds = {int(bound) for group in groups for bound in (group.min(), group.max())}
+    return TargetRange(tuple(sorted(bounds))) if bounds else None
 
 
 def merge_target_ranges(ranges: Iterable[TargetRange | None]) -> TargetRange | None:
-    bounds = [(item.first, item.last) for item in ranges if item]
-    return find_target_range(np.array(bounds, np.int64).reshape(-1))
+    bounds = [timestamp for item in ranges if item for timestamp in item.timestamps]
+    return find_target_range(np.array(bounds, np.int64))
+
+
+def _match_outside_times(times: IntegerArray, bounds: IntegerArray, resolution: int) -> np.ndarray:
+    """Return whether each of times, which are rounded down, lies outside the range of bounds."""
+    return np.asarray((times + resolution <= bounds.min()) | (times > bounds.max()))
 
 
 def check_replaced_periods(
@@ -73,15 +111,38 @@ def check_replaced_periods(
     config: DataConfig,
     file_name: str,
 ) -> None:
-    """Refuse to replace a sum that has rows outside table. stored_timestamps are rounded down."""
-    (first, last), (start, stop) = table.get_instants(), table.compute_index_bounds(frequency)
+    """Refuse to replace a sum that has rows outside table. stored_timestamps are rounded down.
+
+    An export of several time zones may be cut at an instant or at a clock time, so a stored row is
+    inside table only if both say so.
+    """
+    bounds, (start, stop) = table.get_timestamps(), table.compute_index_bounds(frequency)
+    resolution = get_resolution(config.frequency)
     indices = compute_time_indices(stored_timestamps, frequency)
-    instants = convert_to_instants(stored_timestamps)
-    is_outside = (instants + get_resolution(config.frequency) <= first) | (instants > last)
-    if len(split_indices := indices[is_outside & (start <= indices) & (indices < stop)]):
-        [time] = frequency.format_indices(split_indices[:1])
+    is_replaced = (start <= indices) & (indices < stop)
+    is_outside_clock, is_outside = (
+        is_replaced & _match_outside_times(convert(stored_timestamps), convert(bounds), resolution)
+        for convert in (get_clock_times, convert_to_instants)
+    )
+    has_offsets = match_utc_offsets(stored_timestamps) & match_utc_offsets(bounds).all()
+    is_outside &= has_offsets
+    if frequency.utc_offset is UNSET:
+        is_outside |= is_outside_clock
+    else:
+        times = (convert_to_times(item, frequency) for item in (stored_timestamps, bounds))
+        is_outside = is_replaced & _match_outside_times(next(times), next(times), resolution)
+    if is_outside.any():
+        [time] = frequency.format_indices(indices[is_outside][:1])
         raise InputError(
             f"{file_name}: the appended rows span only a part of the period of {time}, and "
             f'data.overlap = "{config.overlap}" would drop the stored rows of the other part. '
             "Append whole periods, or pass --replace if the table has every row of that period"
+        )
+    if config.overlap == "replace_periods" and is_outside_clock.any():
+        [time] = frequency.format_times(get_clock_times(stored_timestamps[is_outside_clock][:1]))
+        raise InputError(
+            f"{file_name}: a stored row of {time} lies between the first and the last instant of "
+            'the table, but outside its clock times, and data.overlap = "replace_periods" would '
+            "drop it. Start and end the table at the same instants in all time zones, or set "
+            'data.overlap = "replace"'
         )

@@ -117,7 +117,8 @@ def convert_dataset(
     """Write the rows of source in the current format, with the frequency of plan."""
     summary = scanned or TableScanner(source, plan.config, 0).scan_table((), Part())
     part = PartWriter(source, summary, None, plan).write_part(Part(), memory_limit)
-    return write_manifest([part], plan)
+    dataset = write_manifest([part], plan)
+    return Dataset(dataset.digest, dataset.read_blob, source.dataset.pointer_location)
 
 
 def adapt_dataset(dataset: Dataset, expected: Frequency, location: str) -> Dataset:
@@ -182,7 +183,7 @@ class Preparation:
         if options.appends:
             if read_pointer(location) is None:
                 raise InputError(f"--append needs a prepared dataset at {location}")
-            self.base = Dataset(self.old_pointer.manifest, open_blob_reader(location))
+            self.base = Dataset(self.old_pointer.manifest, open_blob_reader(location), location)
             config = _merge_append_config(self.base, config, options)
             _check_appendable_format(self.base, location)
             stored = {key: getattr(self.old_pointer, key) for key in POINTER_KEYS}
@@ -405,7 +406,7 @@ class Preparation:
             self.config.first_complete or None,
             self.config.last_complete or None,
             self._declares_missing or bool(self.base and self.old_pointer.declares_missing),
-            self._target_range.last if self._target_range else None,
+            self._target_range.get_last_timestamp() if self._target_range else None,
             (self.old_pointer.encoding if self.base else None) or encoding,
             self._get_last_converted_time(),
             self.old_pointer.prune_id,

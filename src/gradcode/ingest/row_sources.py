@@ -108,15 +108,15 @@ class DatasetSource:
         calendar: Frequency | None = None,
     ) -> None:
         self._calendar = calendar
-        self._dataset, self._written_timestamps = dataset, written_timestamps
+        self.dataset, self._written_timestamps = dataset, written_timestamps
         self.file_names: Sequence[str] = ["the dataset"]
         self.cpu_seconds = dataset.panel_count * FILE_SECONDS
 
     def _read_planes(self, panel: Panel, start: int, stop: int) -> Planes:
-        return self._dataset.read_planes(panel, slice(None), start, stop)
+        return self.dataset.read_planes(panel, slice(None), start, stop)
 
     def _read_chunk(self, panel: Panel, start: int, stop: int) -> Chunk | None:
-        dataset, layout = self._dataset, self._dataset.store.layout
+        dataset, layout = self.dataset, self.dataset.store.layout
         planes = self._read_planes(panel, start, stop)
         is_present = ~np.isnan(planes[: layout.channel_count]).all(axis=0)
         if self._calendar:
@@ -145,7 +145,7 @@ class DatasetSource:
     def parse_split(
         self, file_index: int, first_panel: int, conventions: Conventions
     ) -> Iterator[ParsedBatch]:
-        dataset, length = self._dataset, BLOCK_LENGTH * BLOCKS_PER_CHUNK
+        dataset, length = self.dataset, BLOCK_LENGTH * BLOCKS_PER_CHUNK
         names = [name for _, name in list_columns(dataset.manifest.config)]
         for index in range(first_panel, min(first_panel + PANELS_PER_SPLIT, dataset.panel_count)):
             panel = dataset.read_panel(index)
@@ -157,7 +157,7 @@ class DatasetSource:
                 yield ParsedBatch(chunk, [], names, lambda row: "a row of the dataset")
 
     def iterate_splits(self, file_index: int) -> Iterable[int]:
-        return range(0, self._dataset.panel_count, PANELS_PER_SPLIT)
+        return range(0, self.dataset.panel_count, PANELS_PER_SPLIT)
 
     def check_file_version(self, file_index: int) -> None:
         """Blobs are immutable."""

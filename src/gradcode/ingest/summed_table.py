@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.calendars.timestamps import (
+    convert_to_instants,
     get_resolution,
     pack_timestamps,
 )
@@ -42,13 +43,16 @@ def find_stored_times(
     pointer: Pointer, manifest: Manifest, timestamps: IntegerArray
 ) -> StoredTimes:
     frequency, frequency_name = manifest.frequency, manifest.config.frequency
+    bounds = timestamps + pack_timestamps(get_resolution(frequency_name) - 1)
     if pointer.last_target_timestamp is not None:
-        bounds = np.array([pointer.last_target_timestamp])
-    else:  # Releases up to 0.3.0 stored only rounded times, and format 1 only those of its periods.
-        bounds = timestamps + pack_timestamps(get_resolution(frequency_name) - 1)
-        if pointer.last_converted_time is not None and frequency_name:
-            index = frequency.compute_indices(np.array([pointer.last_converted_time]))
-            bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
+        excesses = convert_to_instants(bounds) - convert_to_instants(
+            np.array([pointer.last_target_timestamp])
+        )
+        bounds = bounds - pack_timestamps(excesses.clip(min=0))
+    # Releases up to 0.3.0 stored only rounded times, and format 1 only those of its periods.
+    elif pointer.last_converted_time is not None and frequency_name:
+        index = frequency.compute_indices(np.array([pointer.last_converted_time]))
+        bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
     target_range = find_target_range(np.append(timestamps, bounds))
     assert target_range is not None
     return StoredTimes(timestamps, target_range)
@@ -88,10 +92,14 @@ class SummedTable(Struct, frozen=True):
         records = [record for record in records if record.has_targets or record.path not in paths]
         return skipped, [*records, *new_records, *covariate_files.values()]
 
-    def _describe_files(self, splits: list[SplitSummary], other: TargetRange) -> str:
+    def _describe_files(
+        self, splits: list[SplitSummary], other: TargetRange, frequency: Frequency
+    ) -> str:
         """Name the files whose targets intersect other."""
         ranges = ((split.key[0], split.target_range) for split in splits)
-        indices = {index for index, item in ranges if item and item.intersects_range(other)}
+        indices = {
+            index for index, item in ranges if item and item.intersects_range(other, frequency)
+        }
         suffix = f" or {len(indices) - 1:,} more files" * (len(indices) > 1)
         return self.source.file_names[min(indices)] + suffix if indices else ""
 
@@ -110,13 +118,16 @@ class SummedTable(Struct, frozen=True):
         bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
         if self.replaces_values:
             return OverlapPlan("replace", bounds)
-        if self.identical_files == "add" or not table.intersects_range(stored.target_range):
+        resolution = get_resolution(self.config.frequency)
+        if self.identical_files == "add" or not table.intersects_range(
+            stored.target_range, frequency, resolution
+        ):
             return OverlapPlan("add")
-        name = self._describe_files(splits, stored.target_range)
-        name = name or self._describe_files(splits, table)
+        name = self._describe_files(splits, stored.target_range, frequency)
+        name = name or self._describe_files(splits, table, frequency)
         if rule in REPLACING_RULES:
             skipped_splits = [split for split in summary.splits if split.key[0] in skipped_indices]
-            if skipped_name := self._describe_files(skipped_splits, table):
+            if skipped_name := self._describe_files(skipped_splits, table, frequency):
                 raise InputError(
                     f'{name}: data.overlap = "{rule}" would drop rows of {skipped_name}, which is '
                     "unchanged and has the same times. Pass --replace to store the sums of all "

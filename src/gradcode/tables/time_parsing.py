@@ -96,7 +96,7 @@ def _parse_date(text: str) -> list[datetime | None]:
     return [None] * 3
 
 
-def _pack_time(time: datetime | None, utc_offset: int | None = None) -> int | None:
+def pack_time(time: datetime | None, utc_offset: int | None = None) -> int | None:
     if time is None or not MIN_YEAR <= time.year <= MAX_YEAR:
         return None
     if (delta := time.utcoffset()) is not None:
@@ -110,12 +110,12 @@ def _parse_time(text: str, time_format: str | None) -> tuple[int | None, ...]:
     if time_format == "integer":
         return (pack_timestamps(int(text)) if re.fullmatch(r"-?[0-9]{1,15}", text) else None,) * 3
     if time_format is not None:
-        return (_pack_time(_parse_with_format(text, time_format)),) * 3
+        return (pack_time(_parse_with_format(text, time_format)),) * 3
     if not text.isdigit():
         with suppress(ValueError):
-            return (_pack_time(datetime.fromisoformat(text)),) * 3
+            return (pack_time(datetime.fromisoformat(text)),) * 3
     if not (clock := _CLOCK.fullmatch(text.replace("\u202f", " ").replace("\u00a0", " "))):
-        return tuple(map(_pack_time, _parse_date(text)))
+        return tuple(map(pack_time, _parse_date(text)))
     date_text, hour, minute, second, meridiem, zone, sign, zone_hour, zone_minute = clock.groups()
     if int(hour) > (12 if meridiem else 24) or int(minute) > 59 or int(second or 0) > 59:
         return (None,) * 3
@@ -124,7 +124,7 @@ def _parse_time(text: str, time_format: str | None) -> tuple[int | None, ...]:
     offset = 0 if zone else None
     if sign:
         offset = int(f"{sign}60") * (60 * (int(zone_hour) % 24) + int(zone_minute or 0))
-    return tuple(_pack_time(date and date + delta, offset) for date in _parse_date(date_text))
+    return tuple(pack_time(date and date + delta, offset) for date in _parse_date(date_text))
 
 
 def _convert_typed_times(column: pa.Array) -> IntegerArray:

@@ -1,0 +1,152 @@
+"""Appends, cutoffs and other sources whose UTC offsets differ from those of the stored rows."""
+
+from datetime import UTC, datetime, timedelta
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+from data.data_fixtures import prepare_rows
+from data.test_overlap import REPLACE, REPLACE_PERIODS, SummedDataset
+
+from gradcode.backtest.cutoffs import choose_origins, format_cutoff, truncate_dataset
+from gradcode.calendars.calendar_inference import TimestampError
+from gradcode.dataset.reader import find_dataset
+from gradcode.errors import InputError
+from gradcode.ingest.dataset_times import load_time_converter
+from gradcode.schema.config import DataConfig
+from gradcode.tables.time_parsing import pack_time
+
+BERLIN, LONDON, NEW_YORK = map(ZoneInfo, ["Europe/Berlin", "Europe/London", "America/New_York"])
+
+
+def list_hours(first_date, day_count, zone):
+    start = datetime.fromisoformat(first_date).replace(tzinfo=UTC)
+    return [(start + timedelta(hours=hour)).astimezone(zone) for hour in range(24 * day_count)]
+
+
+def list_midnights(first_date, day_count, zone):
+    start = datetime.fromisoformat(first_date).replace(tzinfo=zone)
+    return [start + timedelta(day) for day in range(day_count)]
+
+
+def create_rows(times, target=10):
+    return [(str(time.tzinfo), time.isoformat(), target) for time in times]
+
+
+DEPOT_TIMES = [time for zone in (BERLIN, NEW_YORK) for time in list_hours("2025-02-01", 20, zone)]
+WINDOW_START = datetime(2025, 2, 15, tzinfo=BERLIN)
+INSTANT_WINDOW = create_rows(time for time in DEPOT_TIMES if time >= WINDOW_START)
+DATE_WINDOW = create_rows(time for time in DEPOT_TIMES if time.date() >= WINDOW_START.date())
+
+
+@pytest.mark.parametrize("option", [REPLACE, REPLACE_PERIODS])
+def test_window_that_starts_inside_the_day_of_a_western_zone_is_refused(tmp_path, option):
+    dataset = SummedDataset(tmp_path, rows := create_rows(DEPOT_TIMES), frequency="day")
+    dataset.assert_refused("part of the period of 2025-02-14", "a.csv", INSTANT_WINDOW, option)
+    dataset.append_file("b.csv", DATE_WINDOW, option)
+    dataset.assert_rows(rows)
+
+
+def test_window_of_local_dates_clears_no_hour_of_an_earlier_date(tmp_path):
+    dataset = SummedDataset(tmp_path, rows := create_rows(DEPOT_TIMES), frequency="hour")
+    dataset.assert_refused("2025-02-14T18:00.*same instants", "a.csv", DATE_WINDOW, REPLACE_PERIODS)
+    dataset.append_file("a.csv", DATE_WINDOW, REPLACE)
+    dataset.append_file("b.csv", INSTANT_WINDOW, REPLACE_PERIODS)
+    dataset.assert_rows(rows)
+
+
+@pytest.mark.parametrize("frequency", ["hour", "day", "week"])
+def test_exports_of_two_zones_that_are_cut_at_an_instant_need_no_rule(tmp_path, frequency):
+    cut = WINDOW_START + timedelta(hours=2)
+    rows = create_rows(time for time in DEPOT_TIMES if time < cut)
+    dataset = SummedDataset(tmp_path, rows, frequency=frequency)
+    dataset.append_file("next.csv", create_rows(time for time in DEPOT_TIMES if time >= cut))
+    dataset.assert_rows(create_rows(DEPOT_TIMES))
+
+
+@pytest.mark.parametrize(
+    ("stored_zone", "zone"), [(BERLIN, None), (None, NEW_YORK), (BERLIN, UTC), (LONDON, UTC)]
+)
+def test_correction_with_another_offset_is_not_added(tmp_path, stored_zone, zone):
+    rows = [("a", time.isoformat(), 100) for time in list_midnights("2025-03-02", 30, stored_zone)]
+    correction = [("a", datetime(2025, 3, 31, tzinfo=zone).isoformat(), 90)]
+    dataset = SummedDataset(tmp_path, rows, frequency="day")
+    dataset.assert_refused("data.overlap", "correction.csv", correction)
+    if None in (stored_zone, zone):
+        dataset.append_file("correction.csv", correction, REPLACE)
+        dataset.assert_rows(rows[:-1] + correction)
+
+
+def prepare_times(directory, times):
+    """The target of a row is its position in times."""
+    rows = [(str(time.tzinfo), time.isoformat(), index) for index, time in enumerate(times)]
+    return prepare_rows(directory, rows)
+
+
+def list_covered_rows(dataset, texts):
+    """Return, for each of texts, the positions of the rows of prepare_times that it covers."""
+    converter = load_time_converter(dataset)
+    timestamps = np.array([pack_time(datetime.fromisoformat(text)) for text in texts])
+    bounds = converter.compute_index_bounds(timestamps, converter.are_dates(timestamps))
+    return [
+        dataset.read_values(dataset.read_panel(0), slice(None), start, stop)[0, 0].tolist()
+        for start, stop in zip(*bounds, strict=True)
+    ]
+
+
+@pytest.mark.parametrize("history_zone", [UTC, BERLIN, NEW_YORK])
+@pytest.mark.parametrize("first_date", ["2025-01-01", "2025-03-01", "2025-10-15"])
+def test_instant_covers_its_hour_in_any_zone(tmp_path, first_date, history_zone):
+    dataset = prepare_times(tmp_path, list_hours(first_date, 35, history_zone))
+    for zone in (UTC, LONDON, NEW_YORK):
+        texts = [time.isoformat() for time in list_hours(first_date, 35, zone)]
+        assert list_covered_rows(dataset, texts) == [[index] for index in range(len(texts))]
+
+
+@pytest.mark.parametrize("first_date", ["2025-03-20", "2025-10-15"])
+def test_date_covers_its_local_hours(tmp_path, first_date):
+    dataset = prepare_times(tmp_path, times := list_hours(first_date, 20, BERLIN))
+    dates = list_midnights(first_date, 19, BERLIN)[1:]
+    expected = [[i for i, time in enumerate(times) if time.date() == d.date()] for d in dates]
+    for written in (dates, [d.date() for d in dates], [d.astimezone(UTC) for d in dates]):
+        assert list_covered_rows(dataset, [date.isoformat() for date in written]) == expected
+
+
+@pytest.mark.parametrize("zone", [BERLIN, LONDON, NEW_YORK])
+@pytest.mark.parametrize("is_stored_in_utc", [False, True])
+def test_local_midnight_covers_its_day(tmp_path, zone, is_stored_in_utc):
+    dates = list_midnights("2025-02-01", 100, zone)
+    utc_times, expected = [date.astimezone(UTC) for date in dates], [[i] for i in range(100)]
+    dataset = prepare_times(tmp_path, utc_times if is_stored_in_utc else dates)
+    for written in (dates, utc_times):
+        assert list_covered_rows(dataset, [time.isoformat() for time in written]) == expected
+    texts = [date.date().isoformat() for date in dates]
+    if is_stored_in_utc and zone == BERLIN:
+        with pytest.raises(TimestampError, match="midnights of the next date"):
+            list_covered_rows(dataset, texts)
+    else:
+        assert list_covered_rows(dataset, texts) == expected
+        assert list_covered_rows(dataset, [f"{text}T00:00Z" for text in texts]) == expected
+
+
+@pytest.mark.parametrize("first_date", ["2025-03-01", "2025-03-15"])
+def test_cutoff_is_an_instant_or_a_local_time(tmp_path, first_date):
+    dataset = prepare_times(tmp_path, times := list_hours(first_date, 45, NEW_YORK))
+    noon = times.index(datetime(2025, 4, 10, 12, tzinfo=NEW_YORK))
+    for text, position in {
+        "2025-04-10T16:00Z": noon,
+        "2025-04-10T12:00-04:00": noon,
+        "2025-04-10T12:30": noon,
+        "2025-04-10": noon + 11,
+    }.items():
+        [origin] = choose_origins(dataset, 24, [text], 0, None)
+        assert origin == dataset.manifest.start + position + 1
+        assert choose_origins(dataset, 24, [format_cutoff(dataset, origin)], 0, None) == [origin]
+    truncated = truncate_dataset(dataset, origin, DataConfig(), str(tmp_path / "cutoff"))
+    truncated = find_dataset(f"{tmp_path / 'cutoff'}@{truncated.digest}")
+    assert list_covered_rows(truncated, ["2025-04-10T16:00Z"]) == [[noon]]
+
+
+def test_cutoff_without_an_offset_is_refused_for_several_zones(tmp_path):
+    with pytest.raises(InputError, match=r"--cutoff '2025-02-15' has no UTC offset"):
+        choose_origins(prepare_times(tmp_path, DEPOT_TIMES), 24, ["2025-02-15"], 0, None)
