@@ -15,3 +15,15 @@ The packages that the process has imported before the job's code cannot be repla
 resolution, not constrained: an index does not have a local build such as `torch 2.13.0+cpu`, and its own build would add
 the CUDA wheels to the lock. The installed packages' requirements on them are checked afterwards, so uv does not
 look for an older release that would fit.
+
+## Trusting neither uv's configuration nor the disk
+
+| Option | Outcome |
+| --- | --- |
+| `--no-config` | The configuration also names the index. Rejected. |
+| Negate each setting on the command line | Every release of uv adds settings. Rejected. |
+| **Keep only pinned, hashed lines, install them, and walk the installed metadata** | Chosen. What the walk misses is added to the inputs once, and then refused. |
+| Fix the packages of `gradcode[s3]` too | A node without that extra would lack `urllib3` or `six`. They are constraints instead. |
+| Sync an installation to disk | It does not help against a cleanup of `/tmp`. Digests at each activation cover both. |
+| Replace a damaged installation under its name | A running process would import from the machine between the two renames. The new one gets the next number. |
+| Keep uv's cache | It holds unpacked files that uv does not verify, so a damaged one would be installed again, and it grows without a bound. |

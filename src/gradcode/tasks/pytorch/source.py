@@ -7,7 +7,6 @@ files (journal/design/pytorch-user-code.md).
 
 import ast
 import builtins
-import fcntl
 import importlib
 import importlib.abc
 import importlib.util
@@ -15,9 +14,7 @@ import io
 import linecache
 import os
 import secrets
-import shutil
 import sys
-import tempfile
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -32,9 +29,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_object_digest
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import InputError
 from gradcode.stores.blobs import MAX_BLOB_SIZE
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
+from gradcode.tasks.pytorch.private_directory import create_locked_directory
 
 PACKAGE_PREFIX = "gradcode_model_"  # Of the names and the file names of the modules.
 LOCK_FILE = "gradcode-requirements.txt"  # The shipped file that locks model.requirements.
@@ -158,38 +156,11 @@ def use_working_directory(path: str | None = None) -> Iterator[None]:
             os.chdir(previous_path)
 
 
-def _lock_directory(path: Path) -> ExitStack:
-    """Lock path until the result is closed or this process ends, or raise OSError at once."""
-    with ExitStack() as stack:
-        stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY))
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        if not os.path.samestat(os.fstat(descriptor), path.stat()):
-            raise FileNotFoundError(f"{path} has been replaced")
-        return stack.pop_all()
-
-
-def _create_private_directory() -> Path:
-    parent = Path(tempfile.gettempdir(), f"gradcode-models-{os.getuid()}")
-    parent.mkdir(0o700, exist_ok=True)
-    if (status := parent.lstat()).st_uid != os.getuid() or status.st_mode & 0o077:
-        raise GradcodeError(f"{parent} is not a private directory; delete it, or set TMPDIR")
-    return parent
-
-
 def _extract_files(files: dict[str, bytes], package: str) -> Path:
     """Return this process's directory with only files, and delete those of ended processes."""
-    parent = _create_private_directory()
-    directory = parent / f"{package}-{os.getpid()}-{_PROCESS_TOKEN}"
-    for path in parent.glob("[!.]*"):
-        with suppress(OSError), _lock_directory(path):
-            shutil.rmtree(path)
-    # A process can be paused anywhere, so none waits for another. The new directory is hidden from
-    # the loop above until it is locked.
-    new_directory = Path(tempfile.mkdtemp(prefix=".", dir=parent))
     with _copy_locks.pop(package, ExitStack()):
-        _copy_locks[package] = _lock_directory(new_directory)
-        shutil.rmtree(directory, ignore_errors=True)
-        new_directory.rename(directory)
+        directory_name = f"{package}-{os.getpid()}-{_PROCESS_TOKEN}"
+        directory, _copy_locks[package] = create_locked_directory(directory_name)
     for name, data in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_bytes(data)
@@ -227,7 +198,7 @@ class Factory(Struct, frozen=True):
         if (lock := files.get(LOCK_FILE)) is not None:
             from gradcode.tasks.pytorch.requirements import activate_packages
 
-            activate_packages(lock, _create_private_directory())
+            activate_packages(lock)
         directory = self.source_directory or package
         if self.source_directory is None and policy.rules.ships_local_files:
             directory = str(_extract_files(files, package))
