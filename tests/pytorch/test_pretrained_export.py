@@ -51,6 +51,90 @@ def test_transformers_export_loads_with_its_tied_weights(tmp_path):
     assert compute_loss(model, task) == compute_loss(base, task) < initial_loss
 
 
+def train_modified_model(directory, statement, omits_frozen_parameters=False):
+    """Return the logits after training a model that the factory changes by statement."""
+    source = FACTORY.replace("    return", f"    import peft; {statement}\n    return")
+    (file := directory / "model.py").write_text(source)
+    model = {
+        "factory": f"{file}:create_model",
+        "arguments": {"base": str(directory / "base")},
+        "omit_frozen_parameters": omits_frozen_parameters,
+    }
+    spec = prepare_job(directory, "create_model", model=model, training=TRAINING)
+    task, weights = train_job(spec, directory / "model")
+    with task._runner.load_state(weights):
+        return compute_logits(task._training.model)
+
+
+def compute_logits(model):
+    return model.eval()(input_ids=torch.arange(8)[None]).logits.detach()
+
+
+def load_export(directory):
+    from transformers import AutoModelForCausalLM
+
+    return AutoModelForCausalLM.from_pretrained(directory / "model")
+
+
+LORA = "peft.LoraConfig(task_type='CAUSAL_LM', r=4, fan_in_fan_out=True)"
+UNFREEZING = "model.transformer.ln_f.requires_grad_(); model.transformer.h[0].attn.requires_grad_()"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"model.add_adapter({LORA})",
+        f"model.add_adapter({LORA}, 'lanes'); {UNFREEZING}",
+        f"model = peft.get_peft_model(model, {LORA}); {UNFREEZING}",
+        f"model = peft.get_peft_model(model, {LORA}); model.transformer.wte.requires_grad_()",
+    ],
+    ids=["added", "added_with_base_layers", "peft_with_base_layers", "peft_with_tied_table"],
+)
+def test_export_of_an_adapter_gives_the_trained_logits(tmp_path, statement):
+    import peft
+
+    base = save_base_model(tmp_path / "base")
+    expected = train_modified_model(tmp_path, statement)
+    assert not torch.allclose(compute_logits(base), expected, atol=1e-3)
+    for model in (load_export(tmp_path), peft.PeftModel.from_pretrained(base, tmp_path / "model")):
+        torch.testing.assert_close(compute_logits(model), expected)
+
+
+@pytest.mark.parametrize("architecture", ["Llama", "Qwen2"])
+def test_bfloat16_base_with_rotary_embeddings_is_exported_as_float32(tmp_path, architecture):
+    import transformers
+
+    sizes = dict(hidden_size=32, intermediate_size=32, num_attention_heads=2, num_key_value_heads=2)
+    config = getattr(transformers, f"{architecture}Config")(
+        vocab_size=50, num_hidden_layers=1, **sizes
+    )
+    base = transformers.AutoModelForCausalLM.from_config(config)
+    base.to(torch.bfloat16).save_pretrained(tmp_path / "base")
+    expected = train_modified_model(tmp_path, "model.float()")
+    torch.testing.assert_close(compute_logits(load_export(tmp_path)), expected)
+
+
+@pytest.mark.parametrize(
+    ("statement", "omits_frozen_parameters"),
+    [
+        ("model.transformer.h[0].requires_grad_(False)", True),
+        ("model.lm_head = torch.nn.Sequential(torch.nn.Linear(32, 400))", False),
+        ("model.transformer.h[0].mlp.act = torch.nn.Tanh()", False),
+        (f"peft.inject_adapter_in_model({LORA}, model)", False),
+        (f"[model.add_adapter({LORA}, x) for x in 'ab']; model.set_adapter(['a', 'b'])", False),
+    ],
+    ids=["omitted_layer", "other_head", "other_activation", "injected_adapter", "two_adapters"],
+)
+def test_from_pretrained_fails_if_it_would_build_another_model(
+    tmp_path, caplog, statement, omits_frozen_parameters
+):
+    save_base_model(tmp_path / "base")
+    train_modified_model(tmp_path, statement, omits_frozen_parameters)
+    assert "no config.json" in caplog.text or "cannot load the adapters" in caplog.text
+    with pytest.raises((OSError, ValueError)):
+        load_export(tmp_path)
+
+
 def test_lora_export_is_small_and_needs_its_base(tmp_path):
     import peft
 

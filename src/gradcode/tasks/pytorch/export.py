@@ -109,6 +109,7 @@ def write_export(
     initial_buffers: dict[str, torch.Tensor] | None = None,
     probe_forecast: Sequence[float] = (),
     factory_digests: Mapping[str, str] = {},
+    base_digests: Mapping[str, str] = {},
 ) -> None:
     """factory_digests has the tensors to omit if they are unchanged; see list_frozen_digests."""
     metadata, state = {"format": "pt", "format_version": str(FORMAT_VERSION)}, module.state_dict()
@@ -143,7 +144,7 @@ def write_export(
         tuple(probe_forecast),
         omitted_digests,
     )
-    pretrained_files = list_pretrained_files(module)
+    pretrained_files = list_pretrained_files(module, tensors, base_digests)
     for name in pretrained_files.keys() & factory.list_files():
         logger.warning("The export has the shipped file %s in place of the model's own.", name)
     files |= pretrained_files

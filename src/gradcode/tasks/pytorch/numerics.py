@@ -147,6 +147,12 @@ def has_real_types(values: Any) -> bool:
     return True
 
 
+def _computes_only_shape(operator: Any, arguments: Any) -> bool:
+    """A random replacement advances the generator for a meta tensor, and stored jobs rely on it."""
+    has_meta_tensor = any(getattr(item, "is_meta", False) for item in arguments)
+    return has_meta_tensor and torch.Tag.nondeterministic_seeded not in operator.tags
+
+
 def select_implementation(
     operator: Any, arguments: Any, options: dict[str, Any], revision: int = JOB_REVISION
 ) -> tuple[Callable[..., Any], Portability]:
@@ -157,6 +163,8 @@ def select_implementation(
         is_complex = isinstance(arguments[0], torch.Tensor) and arguments[0].is_complex()
         is_listed = is_complex and name in operators.COMPLEX_OPERATORS
         return operator, "c_library" if is_listed else "unknown"
+    if replacement is not None and _computes_only_shape(operator, arguments):
+        return operator, "portable"
     if replacement is not None or name in operators.REAL_OPERATORS:
         return replacement or operator, "portable"
     return operator, "c_library" if name in operators.C_LIBRARY_OPERATORS else "unknown"

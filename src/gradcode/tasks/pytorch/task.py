@@ -59,6 +59,7 @@ from gradcode.tasks.pytorch.passes import (
     StatefulPassRunner,
     list_state,
 )
+from gradcode.tasks.pytorch.pretrained import list_base_digests
 from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import decode_extra_state, select_loadable_state
 from gradcode.tasks.pytorch.trial import TRIAL_BATCH_SIZE
@@ -130,6 +131,7 @@ class TorchTask:
             )
         self._model = FlatModel(self._training, spec.revision)
         self._factory_digests: dict[str, str] = {}
+        self._base_digests = list_base_digests(self._model.module)  # The runner replaces tensors.
         self._runner = self._create_runner()
         self._sample_count = self._source.count_samples()
         # A layer would otherwise normalize away whatever the series of one shard have in common.
@@ -350,6 +352,7 @@ class TorchTask:
                 buffers,
                 probe_forecast,
                 self._factory_digests,
+                self._base_digests,
             )
 
     def _list_loss_state(self) -> Tensors:
