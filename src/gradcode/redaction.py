@@ -53,9 +53,18 @@ def redact_text(text: str) -> str:
 
 
 def redact_values(value: object) -> object:
-    """Apply redact_text to every string in nested dictionaries, lists and tuples."""
+    """Apply redact_text to every string, keys included, in nested dictionaries and sequences."""
     if isinstance(value, dict):
-        return {key: redact_values(item) for key, item in value.items()}
+        result: dict[object, object] = {}
+        for key, item in value.items():
+            redacted_key = redact_text(key) if isinstance(key, str) else key
+            # Keys that differ only in their secrets are numbered, so that no item is lost.
+            unique_key, number = redacted_key, 1
+            while unique_key in result:
+                number += 1
+                unique_key = f"{redacted_key} ({number})"
+            result[unique_key] = redact_values(item)
+        return result
     if isinstance(value, list | tuple):
         return [redact_values(item) for item in value]
     return redact_text(value) if isinstance(value, str) else value

@@ -14,6 +14,7 @@ from gradcode.schema.job import (
     JobInputs,
     Region,
     create_job_spec,
+    has_secret_arguments,
     redact_job_spec,
     redact_source_paths,
 )
@@ -68,6 +69,17 @@ def test_each_receiver_gets_only_the_secrets_that_it_reads():
     assert list_secrets(redact_source_paths(spec)) == ["ARGUMENT", "DATASET"]
     assert list_secrets(redact_job_spec(spec)) == []
     assert redact_job_spec(spec).code == spec.code
+
+
+def test_urls_that_are_keys_are_masked_and_stay_distinct():
+    arguments = '{"https://u:SECRET@host/a" = 1, "https://v:SECRET@host/a" = 2, plain = 3}'
+    config = load_job_config(None, [f"model.arguments.weights={arguments}"])
+    spec = create_job_spec("job", config, JobInputs("0" * 64, (Region("dense", 10),), ""), 16)
+    assert has_secret_arguments(spec)
+    redacted = redact_job_spec(spec)
+    expected = {"https://***@host/a": 1, "https://***@host/a (2)": 2, "plain": 3}
+    assert redacted.config.model.arguments == {"weights": expected}
+    assert not has_secret_arguments(redacted)
 
 
 def test_log_records_are_redacted():

@@ -1,6 +1,7 @@
 """The arithmetic of a training step, as pure functions of the job's specification."""
 
 from collections.abc import Sequence
+from copy import copy
 from dataclasses import dataclass, field
 from math import fsum, sqrt
 
@@ -93,11 +94,13 @@ class Numerics(Quantizer):
 
     def __init__(self, spec: JobSpec) -> None:
         super().__init__(spec)
-        self._scale_rule = ScaleRule(self, 1)
-        self._float32_scale_rule = ScaleRule(self, spec.first_float32_version or 1)
+        # With self, the parts would form a reference cycle that retains the pools' idle vectors.
+        quantizer = copy(self)
+        self._scale_rule = ScaleRule(quantizer, 1)
+        self._float32_scale_rule = ScaleRule(quantizer, spec.first_float32_version or 1)
         self.find_coarse_segments = self._scale_rule.find_coarse_segments
         self.metadata_format = MetadataFormat(spec)
-        self.optimizer = Optimizer(self, self.metadata_format)
+        self.optimizer = Optimizer(quantizer, self.metadata_format)
         self._reference_count = spec.group_count * (spec.config.compression.reference == "diana")
         self._axis_rule = AxisRule(self.axes)
         self.needs_whole_total = spec.clips_globally

@@ -4,6 +4,7 @@ Nothing that a relay says is evidence against it, so it signs nothing. A doubtfu
 its duty. The leader runs the same code for the sites that have no relay.
 """
 
+import weakref
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -77,7 +78,11 @@ class RelayCore:
         self._sent_bytes = self._reply_bytes = 0  # Since the last report.
         self._byte_budget: float = inf
         self._pushed_version = 0
-        self.forwarded_slices = ForwardedSlices(self.send_frame, self.push_update)
+        core = weakref.proxy(self)  # A reference cycle would retain the parts of an ended job.
+        self.forwarded_slices = ForwardedSlices(
+            lambda name, message: core.send_frame(name, message),
+            lambda header, payload: core.push_update(header, payload),
+        )
         # By step_id and slice. A follower may request a term after the step has been verified.
         self._sent_terms: dict[bytes, dict[int, tuple[Term, Buffer]]] = {}
         self._early: EarlyFrames[Part | Term] = EarlyFrames(EARLY_QUOTA_BYTES)
