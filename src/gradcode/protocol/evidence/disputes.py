@@ -18,7 +18,7 @@ from gradcode.protocol.evidence.proofs import (
 )
 from gradcode.protocol.evidence.recomputer import Recomputer, Results, WeightSource
 from gradcode.protocol.messages import LEADER, Bounds, StepContext
-from gradcode.training.shard import JobResources
+from gradcode.training.shard import JobResources, ShardFailure
 from gradcode.verification.check import KEY_SIZE
 
 NOTE_KEY = "disputes-2"  # The suffix is the format.
@@ -51,6 +51,8 @@ class Verdict:
     irreproducible_shard: int | None = None  # The leader's two computations of it differ.
     # By the key of each attestation: the result of Recomputation.get_summary_digest.
     true_digests: Mapping[bytes, bytes | None] | None = None
+    # A shard has no quantized gradient, so the parts that were streamed for it cannot be checked.
+    has_failed_shard: bool = False
 
 
 class Disputes:
@@ -126,9 +128,14 @@ class Disputes:
         """Judge the disputes whose parent is saved, since only those can be checked again."""
         if self._closed and are_outcomes_saved and not self.verdicts:
             self._closed, self._is_note_stale = [], True
+        self.judge_cases(saved_version + 1, source)
+        self._write_note()
+
+    def judge_cases(self, last_version: int, source: WeightSource) -> None:
+        """Request the recomputations for the disputes up to last_version, and judge with them."""
         tried_names: set[str] = set()  # One verdict on a liar closes its other cases.
         for case in list(self._cases.values()):
-            if case.context.version > saved_version + 1:
+            if case.context.version > last_version:
                 continue
             names = _list_dissenters(case.dispute)
             is_deferred = names and names <= tried_names
@@ -149,7 +156,10 @@ class Disputes:
                     repeated = self._recomputer.get_results(case.context, shards, weights, True)
                 if results is not None and repeated is not None:
                     self._judge_case(case, results, repeated)
-        self._write_note()
+
+    def list_contexts(self) -> set[StepContext]:
+        """Return the attempts with an open dispute or an unapplied verdict."""
+        return {context for context, _ in self._cases} | {item.context for item in self.verdicts}
 
     def take_unjudged_signers(self) -> dict[str, StepContext]:
         """Return the signers of the newly unprovable disputes, except those with an open one."""
@@ -206,8 +216,9 @@ class Disputes:
             accepted = [proof for proof in proofs if check_proof(proof, truth)]
             keys = {item.key for item in statements if isinstance(item, AttestedShard)}
             true_digests = {key: truth.get_summary_digest(key, dispute.shards[0]) for key in keys}
-            is_invalid = contradicts_save(truth)
-            return Verdict(case.context, dispute, accepted, is_invalid, None, true_digests)
+            has_failure = any(isinstance(result, ShardFailure) for result in results.values())
+            fields = (contradicts_save(truth), None, true_digests, has_failure)
+            return Verdict(case.context, dispute, accepted, *fields)
 
         is_current = partial(_is_unchanged, dispute, len(statements), saved_summary)
         self._environment.submit("check", judge_statements, partial(self._accept, case, is_current))

@@ -85,6 +85,8 @@ MIN_VERSIONS_FOR_PROJECTION = 5
 MAX_DETAIL_LENGTH = 2000
 MAX_SHARD_SECONDS = 86_400.0
 MAX_KNOWN_WEIGHTS_COUNT = 8
+# A dispute that is this many versions old gets a free thread before the steps' own audits do.
+OVERDUE_DISPUTE_VERSION_COUNT = 4
 
 
 @dataclass(frozen=True)
@@ -130,7 +132,8 @@ class LeaderCore:
             if context.version > start.saved.state.version:
                 self._disputes.discard_save(context)
         self._initial_readmission_count = len(control.latest.readmissions)
-        self._applied_readmissions: set[Readmission] = set()
+        # By readmission: the attempts that were known when its node first joined again.
+        self._earlier_contexts: dict[Readmission, set[StepContext]] = {}
         self._cleared_contexts: dict[str, StepContext] = {}  # Of unprovable lies, by signer.
         parts = (self.fleet, self._scheduler, self._recomputer, self._disputes)
         services = Services(environment, start.job, name, *parts)
@@ -165,8 +168,9 @@ class LeaderCore:
             self._dismiss_node(exclusion)
             return
         for readmission in self._list_new_readmissions(identity.name):
-            if readmission not in self._applied_readmissions:
-                self._applied_readmissions.add(readmission)
+            if readmission not in self._earlier_contexts:
+                contexts = self.pipeline.list_contexts() | self._disputes.list_contexts()
+                self._earlier_contexts[readmission] = contexts
                 self.fleet.policy.clear_penalties(identity.name)
         self._remove_member(identity.name)
         member = self.fleet.add_member(identity, address)
@@ -247,6 +251,8 @@ class LeaderCore:
             self._saved_weights.add_version(pipeline.saved)
             self.fleet.version = pipeline.saved.state.version + 1
             self._apply_verdicts()
+            overdue_version = pipeline.saved.state.version - OVERDUE_DISPUTE_VERSION_COUNT
+            self._disputes.judge_cases(overdue_version, self._saved_weights)
             pipeline.advance()
             are_saved = self._are_verdicts_saved()
             self._disputes.advance(pipeline.saved.state.version, self._saved_weights, are_saved)
@@ -323,7 +329,11 @@ class LeaderCore:
         ):
             step.handle_relay_report(name, message)
         elif isinstance(message, Accusation) and message.step_id in self.pipeline.retired:
-            self.pipeline.retired[message.step_id].accusations.accept_reply(name, message)
+            accusations = self.pipeline.retired[message.step_id].accusations
+            if message.traced_lane is None:
+                accusations.handle_parity_error(name, message)
+            else:
+                accusations.accept_reply(name, message)
 
     def _handle_owner_message(self, name: str, message: Message, payload: Buffer) -> None:
         if isinstance(message, Total | CopyOffer):
@@ -446,8 +456,11 @@ class LeaderCore:
         return [item for item in readmissions if item.exclusion.name == name]
 
     def _is_lifted(self, proof: Proof) -> bool:
-        """Return whether proof is from a stored dispute that precedes its signer's readmission."""
+        """Return whether proof is about an attempt that precedes its signer's readmission."""
         name, context = proof.statement.signer.name, proof.context
+        for item in self._list_new_readmissions(name):
+            if item not in self._earlier_contexts or context in self._earlier_contexts[item]:
+                return True
         return context in self._disputes.inherited_contexts and any(
             (item.exclusion.name, item.exclusion.job_id) == (name, context.job_id)
             and context.version <= item.saved_version + MAX_UNSAVED_STEPS
@@ -502,15 +515,15 @@ class LeaderCore:
             else:
                 pipeline.end_job("failed", message)
             return
-        for proof in verdict.proofs:
-            if not self._is_lifted(proof):
-                self._remove_member(proof.statement.signer.name)
+        binding_proofs = [proof for proof in verdict.proofs if not self._is_lifted(proof)]
+        for proof in binding_proofs:
+            self._remove_member(proof.statement.signer.name)
         if verdict.proofs and dispute.accusers:
             step_id = compute_step_id(verdict.context)
             if accused := pipeline.find_step(step_id) or pipeline.retired.get(step_id):
                 accused.accusations.handle_conviction(dispute.shards)
         while dispute.accusers and not verdict.proofs:
-            if (name := dispute.accusers.pop()) != LEADER:
+            if (name := dispute.accusers.pop()) != LEADER and not verdict.has_failed_shard:
                 self.fleet.penalize(name, Offense.FALSE_ACCUSATION, now)
         if is_invalid and is_saved:
             message = (
@@ -526,7 +539,7 @@ class LeaderCore:
                     step.verifier.trusted.add(dispute.shards[0])
             for statement in dispute.statements:
                 probation = self.fleet.policy.find_probation(statement.signer.name, now)
-                has_proof = any(proof.statement is statement for proof in verdict.proofs)
+                has_proof = any(proof.statement is statement for proof in binding_proofs)
                 if (
                     probation
                     and probation.reason == Offense.CONTRADICTED.value[0]

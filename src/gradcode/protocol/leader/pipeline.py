@@ -20,7 +20,7 @@ from gradcode.protocol.leader.step import MAX_STALL_COUNT, Step
 from gradcode.protocol.leader.verifier import Verifier
 from gradcode.protocol.leader.versions import ScaleSearchNote, VersionHistory, create_record
 from gradcode.protocol.leader.weight_server import WeightServer
-from gradcode.protocol.messages import MAX_UNSAVED_STEPS, UpdateManifest, Verified
+from gradcode.protocol.messages import MAX_UNSAVED_STEPS, StepContext, UpdateManifest, Verified
 from gradcode.protocol.owner.core import OwnerCore
 from gradcode.schema.records import JobRecord, JobState, VersionRecord
 from gradcode.training.chain import Checkpoint
@@ -41,6 +41,7 @@ def describe_outage(error: str) -> str:
 class RetiredAttempt(NamedTuple):
     """What reads the evidence that arrives after an attempt has ended."""
 
+    context: StepContext
     verifier: Verifier
     accusations: Accusations
     is_saved: bool
@@ -102,6 +103,11 @@ class Pipeline:
             if step.step_id == step_id:
                 return step
         return None
+
+    def list_contexts(self) -> set[StepContext]:
+        """Return the attempts whose evidence is still read."""
+        contexts = {step.attempt.plan.context for step in self.steps}
+        return contexts | {item.context for item in self.retired.values()}
 
     def count_events(self, kind: str, count: int) -> None:
         """Add to the event counts of the next record."""
@@ -180,6 +186,7 @@ class Pipeline:
             self._services.fleet.timings.step.add_sample(step.get_unhedged_seconds())
             self._timing_note.record_step_seconds(self._services.fleet.timings.step_seconds)
             step.routes.record_late_merges()
+            step.routes.record_last_relay()
         if index == 0 and self.is_committing:
             return
         if step.is_final and (not step.match or step.verifier.failure):
@@ -331,7 +338,10 @@ class Pipeline:
         step.verifier.release_summaries()
         # A statement about a parent that is not saved could not be checked again.
         if index == 0 or self.steps[index - 1].identity == step.parent:
-            self.retired[step.step_id] = RetiredAttempt(step.verifier, step.accusations, is_saved)
+            readers = (step.verifier, step.accusations)
+            self.retired[step.step_id] = RetiredAttempt(
+                step.attempt.plan.context, *readers, is_saved
+            )
         if len(self.retired) > RETIRED_ATTEMPT_COUNT:
             self.retired.popitem(last=False)
         self.steps.remove(step)

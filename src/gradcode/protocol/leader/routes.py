@@ -6,6 +6,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from gradcode.common.spans import record_span
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.fleet import Member
@@ -71,6 +72,7 @@ class Routes:
         self.reopened: set[int] = set(indexes)  # Likewise.
         self.heard_at = dict.fromkeys(owners, attempt.started_at)
         self.reported_at: dict[str, float] = {}  # By owner: when it last reported a slice.
+        self._term_times: dict[tuple[int, str], float] = {}  # The last, by lane and first relay.
         self._has_copies = attempt.spec.relay_byte_budget is None
         self._changed = set(indexes)
 
@@ -120,6 +122,8 @@ class Routes:
                 self.missing[lane].discard(term.slice_index)
                 self.arrivals.append((lane, term.slice_index))
             sources = route.sources[term.lanes[0]]
+            if len(term.lanes) == 1:  # Any of its relays can delay a merged term.
+                self._term_times[term.lanes[0], sources[0]] = now
             if source in sources[:-1]:
                 attempt.penalize(source, Offense.SLOW_SUM)
             for name in sources[: sources.index(source)] if source in sources else ():
@@ -131,6 +135,14 @@ class Routes:
                 self.reported_at[owner] = now
         if report.slices and self.is_reported and attempt.hedged_at == attempt.started_at:
             self._penalize_slow_owners()
+
+    def record_last_relay(self) -> None:
+        """Record the time for which the terms of only one of a lane's relays were missing."""
+        times = sorted(self._term_times.items(), key=lambda item: item[1])
+        if len(times) > 1:
+            (_, start), ((lane, name), end) = times[-2:]
+            if end > start and name != LEADER and len(self.lanes[lane].relays) > 1:
+                record_span("term", self._attempt.version, start, end, name)
 
     def _penalize_slow_owners(self) -> None:
         """A follower that is slow in every step never misses a deadline, which follows the step."""

@@ -75,6 +75,7 @@ class Verifier:
         self._rounds: dict[bytes, KeyRound] = {}  # By key prefix.
         self._reported_shards: dict[str, set[int]] = {}
         self._ignored_names: set[str] = set()
+        self._expected_checksums: list[bytes] = []  # Of a comparison, until they are applied.
         self._byte_budget = attempt.spec.byte_budget
         self._metadata_format = attempt.job.numerics.metadata_format
         sizes = attempt.job.layout.segment_count, self._metadata_format.size
@@ -273,6 +274,8 @@ class Verifier:
         """weights are those of the parent."""
         if is_parent_final and self._unchecked_names and not self.failure:
             self._check_error_reports(weights)
+        if is_parent_final and self._expected_checksums:
+            self._penalize_wrong_checksums()
         current = self.round
         done = current.summarized if current else set()
         shards = sorted(self.trusted - done) if len(done) < len(self.trusted) else []
@@ -289,6 +292,17 @@ class Verifier:
             return
         if candidate and current.check.is_complete and not self.comparison:
             self._compare_sum(current, candidate)
+
+    def _penalize_wrong_checksums(self) -> None:
+        """Call once the parent is final, so that the liar's attestation can still be judged.
+
+        A checksum is unsigned, and a worker on probation gets no task in which to sign a lie.
+        """
+        attempt, expected_checksums = self._attempt, self._expected_checksums
+        self._expected_checksums = []
+        for checksums, expected in zip(attempt.tasks.checksums, expected_checksums, strict=True):
+            for name in [name for name, checksum in checksums.items() if checksum != expected]:
+                attempt.penalize(name, Offense.WRONG_CHECKSUM)
 
     def _split_summaries(
         self, name: str, message: Attestation, data: Buffer
@@ -395,10 +409,6 @@ class Verifier:
 
         def accept_comparison(comparison: Comparison) -> None:
             current.is_comparing, current.comparison = False, comparison
-            for checksums, expected in zip(
-                attempt.tasks.checksums, comparison.claims.checksums, strict=True
-            ):
-                for name in [name for name, checksum in checksums.items() if checksum != expected]:
-                    attempt.penalize(name, Offense.WRONG_CHECKSUM)
+            self._expected_checksums = comparison.claims.checksums
 
         attempt.environment.submit("check", compare_sum, accept_comparison)
