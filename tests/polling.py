@@ -1,7 +1,15 @@
 """Polls a condition until it holds."""
 
 import asyncio
+import socket
 import time
+from contextlib import suppress
+
+
+def is_listening(port, host="127.0.0.1"):
+    with suppress(OSError), socket.create_connection((host, port)):
+        return True
+    return False
 
 
 def wait_until(condition, timeout=120, interval=0.02):

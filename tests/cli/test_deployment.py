@@ -1,12 +1,12 @@
 """The commands of docs/deployment.md, with one process in place of each machine."""
 
 import json
-import socket
 from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
 from cli.cli_fixtures import WORKER_COUNT, read_json, run_command, start_command, wait_until
+from polling import is_listening
 
 from gradcode import Client
 from gradcode.cli.main import main
@@ -25,11 +25,6 @@ LISTEN_OPTION = f"--listen-host={LOOPBACK}"
 def count_workers(client):
     nodes = client.get_status().nodes
     return sum(node.role == "worker" and node.state != "gone" for node in nodes)
-
-
-def is_listening(port):
-    with socket.socket() as probe:
-        return probe.connect_ex((LOOPBACK, port)) == 0
 
 
 @pytest.fixture(scope="module")

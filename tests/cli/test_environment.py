@@ -12,6 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 from cli.cli_fixtures import WORKER_COUNT, create_command, start_command, wait_until
+from polling import is_listening
 
 import gradcode
 from gradcode import Client
@@ -137,6 +138,7 @@ def test_cluster_with_ipv6_addresses_needs_no_listen_option(job_file, tmp_path, 
         stack.enter_context(start_command("enroll-server", option, f"--port={ports[18]}"))
         client = Client(tmp_path, timeout=120)
         client.get_status()
+        wait_until(lambda: is_listening(ports[18], "::1"))
         token_options = [
             f"--server=[::1]:{ports[18]}",
             "--site=east",

@@ -3,7 +3,7 @@
 import shutil
 import socket
 import ssl
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from http.client import HTTPResponse
 from unittest.mock import patch
 
@@ -11,6 +11,7 @@ import pytest
 from cli.cli_fixtures import WORKER_COUNT, start_command, wait_until
 from cryptography import x509
 from msgspec.structs import replace
+from polling import is_listening
 
 from gradcode import Client
 from gradcode.client import ClusterUnavailable
@@ -34,11 +35,6 @@ def enroll_operator(cluster, name):
     directory = cluster.run.credentials / name
     Authority.load(cluster.run.credentials).enroll(name, "operator", "none", name, directory)
     return Client(directory)
-
-
-def is_listening(port):
-    with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
-        return True
 
 
 @contextmanager

@@ -63,5 +63,9 @@ def test_job_continues_without_a_silent_site_before_its_connections_close(
     with leader_faults.freeze_site(job.cluster, name):
         status = job.wait_for_more_versions(10)
         assert not any(node.state == "gone" for node in status.nodes)
-        assert job.client.list_versions()[-1].metrics.worker_count <= 12
+        # The plans omit a silent worker after a time, in which a fast machine saves more versions.
+        job.wait_until(lambda _: job.client.get_latest_version().metrics.worker_count <= 12)
+        status = job.wait_for_more_versions(10)
+        assert not any(node.state == "gone" for node in status.nodes)
+        assert job.client.get_latest_version().metrics.worker_count <= 12
     job.finish()
