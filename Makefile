@@ -13,7 +13,7 @@ SANITIZED := build/sanitized
 SANITIZERS := -fsanitize=address,undefined -fno-sanitize-recover=all
 
 .PHONY: demo test test-long test-realtime test-compute test-minimum update-durations
-.PHONY: install-all simulate search-forgery search-slowdown fuzz lint compare-peers install
+.PHONY: install-all simulate search-forgery search-slowdown check-promises fuzz lint compare-peers install
 
 demo: install
 	rm -rf runs/demo
@@ -53,6 +53,9 @@ simulate: install
 
 search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
+
+check-promises: install
+	PYTHONPATH=tests $(BIN)/python -m promises
 
 search-slowdown: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary.search

@@ -45,7 +45,7 @@ def start_job(tmp_path, history_file, monkeypatch):
         with RunDirectory(directory).hold_lock():  # Only a run may already hold inputs.
             inputs = prepare_inputs(config, directory / "inputs")
         config = replace(config, model=replace(config.model, arguments=arguments or {}))
-        spec = create_fitted_spec("job", config, inputs, workers)
+        spec = options.pop("create_spec", create_fitted_spec)("job", config, inputs, workers)
         fault_file = parse_faults({"seed": 1, "faults": faults})
         if arguments:
             options.setdefault("preload_modules", []).append("cluster.preload_irregular_task")

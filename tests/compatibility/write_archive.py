@@ -27,6 +27,7 @@ STORES = """[data]
 path = "stores.csv"
 horizon = 7
 future_columns = ["is_open", "promotion", "price"]
+open_column = "is_open"
 """
 FILES = {
     "table.toml": f"""{CODING}

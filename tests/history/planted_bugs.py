@@ -11,6 +11,7 @@ from gradcode.schema.config import CodingConfig
 from gradcode.storage.database import Database
 from gradcode.storage.service import StorageService
 from gradcode.testing.history.nodes import wrap_function
+from gradcode.transport.frames import get_wire_size
 from gradcode.verification.summary import Claims
 
 
@@ -53,10 +54,15 @@ def skip_audit():
     CodingConfig.signer_count = property(lambda coding: coding.max_liars + 1)
 
 
-def send_parts_ten_times():
+def exceed_budget_by_one_message():
+    """Copies of an attempt's first part use at most the budget, and the message is sent too."""
+    step_ids = set()
+
     def send_copies(core, step, destination, message, payload=b""):
-        for _ in range(9 if isinstance(message, Part) else 0):
-            core.environment.send(destination, message, payload)
+        if isinstance(message, Part) and message.step_id not in step_ids:
+            step_ids.add(message.step_id)
+            for _ in range(core.job.spec.byte_budget // get_wire_size(message, len(payload))):
+                core.environment.send(destination, message, payload)
 
     wrap_function(WorkerCore, "send_frame", send_copies)
 

@@ -50,7 +50,7 @@ def has_signed_lie(status):
                 (bugs.cache_ledger, ["P2"]),
                 (bugs.skip_fingerprint_check, ["P3", "P7"]),
                 (bugs.convict_nobody, ["P5"]),
-                (bugs.send_parts_ten_times, ["P6"]),
+                (bugs.exceed_budget_by_one_message, ["P6"]),
                 (bugs.push_updates_five_times, ["P6"]),
                 (bugs.exclude_one_honest_signer, ["P8"]),
                 (bugs.skip_audit, ["P9"]),

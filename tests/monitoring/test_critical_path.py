@@ -177,3 +177,12 @@ def test_latest_step_is_sampled_once_its_audits_have_had_time():
     spans = [("step", version, 10.0 * version, 10.0 * version + 10, "") for version in (1, 2, 3)]
     assert [step.version for step in select_steps(spans, 20, now=41)] == [2]
     assert [step.version for step in select_steps(spans, 20, now=46)] == [2, 3]
+
+
+def test_late_relay_is_named_in_place_of_the_coordinator_that_awaits_it():
+    leader_spans = [("collect", 5, 13.5, 19), ("term", 5, 14.5, 19, "east-2/relay")]
+    profile = profile_step([*leader_spans, ("optimize", 5, 19, 20)], *create_site(WORKER_SPANS))
+    assert describe_bottlenecks(profile) == [
+        "The longest phase is collecting the sums: 50% of 10 s",
+        "Later than their sites in collecting the sums: east-2",
+    ]

@@ -2,11 +2,14 @@
 
 from collections import Counter
 from dataclasses import replace
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     WITH_RELAYS,
+    SentFrame,
     count_recoveries,
     fail_over,
     finish_simulation,
@@ -30,8 +33,10 @@ from gradcode.protocol.messages import (
     JoiningUsage,
     Part,
     Progress,
+    SumOrder,
     UpdateSlice,
 )
+from gradcode.protocol.relay.core import RelayCore
 from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.transport.frames import get_wire_size
 
@@ -70,12 +75,19 @@ def test_the_reported_bits_of_a_machine_include_its_relay():
 def test_bits_max_is_the_packed_size_in_a_step_that_is_saved_without_attestations():
     schedule = replace(ONE_GROUP, coding=CodingConfig(), segment_count=4, amplitudes={(2, 0): 40.0})
     simulation = Simulation(schedule)
-    for name in schedule.worker_names:
-        simulation.clients[name].filters.append(lambda frame: isinstance(frame, Attestation))
     frames = record_frames(simulation)
+
+    def drop_attestation(sender, message):
+        if isinstance(message, Attestation):  # Its sender counts it.
+            frames.append(SentFrame(sender, LEADER, message, b""))
+        return isinstance(message, Attestation)
+
+    for name in schedule.worker_names:
+        simulation.clients[name].filters.append(partial(drop_attestation, name))
     commits = finish_simulation(simulation).history.commits
     saved_ids = {commit.plan.step_id for commit in commits}
-    reports = [f for f in select_frames(frames, Progress) if f.message.step_id not in saved_ids]
+    reports = select_frames(frames, (Progress, Attestation))
+    reports = [frame for frame in reports if frame.message.step_id not in saved_ids]
     sizes = count_version_bytes(simulation, select_frames(frames, Part) + reports)
     bits_per_byte = 8 / simulation.spec.inputs.parameter_count
     expected = [
@@ -83,10 +95,8 @@ def test_bits_max_is_the_packed_size_in_a_step_that_is_saved_without_attestation
         for version in range(1, len(commits) + 1)
     ]
     assert max(expected) > 1.1 * min(expected)
-    for commit, bits in zip(commits, expected, strict=True):
-        # Workers also count the dropped attestations of a refused attempt.
-        tolerance = 0.15 if commit.record.metrics.refused_count else 0.05
-        assert commit.record.metrics.bits_max == pytest.approx(bits, abs=tolerance)
+    reported = [commit.record.metrics.bits_max for commit in commits]
+    assert reported == pytest.approx(expected, rel=0.02)
 
 
 @pytest.mark.parametrize(("sent_bytes", "expected"), [(1000, 2000), (2**63, 2**63 - 1)])
@@ -120,6 +130,18 @@ def test_blob_requests_take_neither_a_relay_beyond_its_budget_nor_its_sums_from_
     reply_bytes = sum(len(frame.payload) for frame in select_frames(frames, Blob))
     assert 0 < reply_bytes < simulation.spec.relay_byte_budget / 2
     assert count_recoveries(simulation, "rerouted_slices") == 0
+
+
+def test_empty_replies_do_not_exceed_a_budget_that_updates_have_spent():
+    environment, byte_budget = Mock(), 100_000
+    relay = RelayCore(environment, HOSTED.create_spec(), lambda sites: ["worker-0"])
+    relay.handle_order(SumOrder(b"step", 1, (b"step",), byte_budget, 0, (), (), ()))
+    for _ in range(100):
+        relay.push_update(UpdateSlice(1, ("site-0",)), bytes(1000))
+    for _ in range(1000):
+        relay.send_blob("worker-0", Blob("0" * 32, found=False), b"", is_joining=False)
+    frames = [call.args[1:] for call in environment.send.call_args_list]
+    assert sum(get_wire_size(message, len(payload)) for message, payload in frames) <= byte_budget
 
 
 @pytest.mark.parametrize("late_count", [1, 2, 3])

@@ -60,6 +60,12 @@ def test_cancelled_job_whose_load_blocks_releases_the_queue():
     assert "the load has begun" in asyncio.run(coroutine).dequeued[-1].message
 
 
+def test_cancelled_load_logs_no_traceback(caplog):
+    state = ControlState(queue=(create_job("blocked", "queued"), create_job("next", "queued")))
+    asyncio.run(run_queue(state, on_block=lambda manager: manager.stop_job("blocked", "", "ana")))
+    assert not [record for record in caplog.records if record.exc_info and "blocked" in record.args]
+
+
 @pytest.mark.parametrize(
     ("job_state", "timeout_name"),
     [("finished", "OUTAGE_TIMEOUT_SECONDS"), ("stopped", "UNFINISHED_VERDICT_TIMEOUT_SECONDS")],

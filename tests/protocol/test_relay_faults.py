@@ -1,5 +1,6 @@
 """A lying relay loses its duty until the next submission, and a slow one frames no worker."""
 
+from collections import Counter
 from dataclasses import replace
 from math import inf
 from types import SimpleNamespace
@@ -9,9 +10,11 @@ import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     THREE_SITES,
+    WITH_RELAYS,
     count_recoveries,
     fail_over,
     finish_simulation,
+    list_events,
     list_probation_names,
     record_offenses,
     run_until_planned,
@@ -23,6 +26,7 @@ from simulation.cluster import Simulation
 
 from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.health.relay_faults import RelayFaults
+from gradcode.protocol.leader import routes
 from gradcode.protocol.leader.fleet import Fleet
 from gradcode.protocol.messages import Part, WrongTerms
 from gradcode.schema.config import CompressionConfig
@@ -127,3 +131,20 @@ def test_an_attempt_on_a_wrong_parent_starts_no_correction():
     for name, reply in replies:
         handle_reply(name, reply)
     assert count_recoveries(finish_simulation(simulation), "corrections") == 1
+
+
+def test_a_relay_that_is_late_within_its_deadline_is_named_in_the_spans(monkeypatch):
+    simulation, seconds = Simulation(replace(WITH_RELAYS, step_count=12)), Counter()
+    draw_latency = simulation.draw_latency
+
+    def add_delay(sender, *arguments):
+        return draw_latency(sender, *arguments) + 0.015 * (sender.name == "relay-1")
+
+    def add_span(phase, version, start, end, name):
+        seconds[name] += end - start
+
+    simulation.draw_latency = add_delay
+    monkeypatch.setattr(routes, "record_span", add_span)
+    finish_simulation(simulation)
+    assert list_events(simulation, "probation") == []
+    assert seconds["relay-1"] > 0.8 * seconds.total()

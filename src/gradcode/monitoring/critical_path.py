@@ -12,6 +12,7 @@ from statistics import median
 from typing import NamedTuple
 
 from gradcode.monitoring.intervals import Interval, measure_intervals, subtract_intervals
+from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
 from gradcode.schema.profile import PathSegment
 from gradcode.schema.trace import ProcessTrace, ReportedSpan
 
@@ -102,6 +103,12 @@ def find_critical_path(
     for phase in FLEET_PATH:  # A group that spans sites waits for each of them.
         for extent in extents[phase].values():
             attribution.assign_extent(phase, extent)
+    late_relays = []
+    for _, span in own_spans:
+        if span.phase == "term":  # The leader has awaited only the relay span.detail.
+            name = span.detail.removesuffix(HOSTED_RELAY_SUFFIX)
+            attribution.assign_times("collect", "", [(span.start, span.end)])
+            late_relays.append(PathSegment("collect", name, span.end - span.start))
     for phase in COORDINATOR_PATH:
         for name, span in sorted(own_spans, key=lambda item: -item[1].end):
             if span.phase == phase:
@@ -112,7 +119,7 @@ def find_critical_path(
     for phase in ("recompute", "verify", "replicate"):
         attribution.assign_blocked_times(phase, spans)
     attribution.assign_times("other", "", [(step.start, step.end)])
-    return attribution.segments, list(_find_late_machines(awaited, extents))
+    return attribution.segments, [*_find_late_machines(awaited, extents), *late_relays]
 
 
 def _select_awaited(

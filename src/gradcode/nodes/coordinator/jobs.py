@@ -308,7 +308,8 @@ class JobManager:
             started_at = self._outage_started_at.setdefault(job.spec.job_id, time.monotonic())
             if time.monotonic() - started_at < outage_timeout:
                 raise error
-        logger.warning("job %s:", job.spec.job_id, exc_info=error)
+        if not isinstance(error, OperationCancelled):
+            logger.warning("job %s:", job.spec.job_id, exc_info=error)
         return redact_text(str(error) or repr(error))[-MAX_MESSAGE_LENGTH:]
 
     async def _start_queued_job(self, job: JobRecord) -> None:

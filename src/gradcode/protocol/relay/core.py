@@ -133,7 +133,8 @@ class RelayCore:
             return
         for reply, payload in ((header, data), (Blob(header.digest, found=False), b"")):
             size = get_wire_size(reply, len(payload))
-            if self._reply_bytes + size <= MAX_REPLY_FRACTION * self._byte_budget:
+            has_room = self._reply_bytes + size <= MAX_REPLY_FRACTION * self._byte_budget
+            if has_room and self._sent_bytes + size <= self._byte_budget:
                 self._reply_bytes += size
                 self.send_frame(worker, reply, payload)
                 return

@@ -69,7 +69,7 @@ class FrameRecorder:
         self._max_bytes = max_bytes
         self._steps: OrderedDict[bytes, RecordedStep] = OrderedDict()
         self._job_id = ""
-        self._spec: JobSpec | None = None
+        self._specs: dict[str, JobSpec] = {}
         self._plan_count = self._peak_bytes = 0
         self._is_truncated = self._is_lying = False
 
@@ -77,15 +77,15 @@ class FrameRecorder:
         if isinstance(message, JobOffer):
             self._drop_steps((), [])
             if message.spec:
-                self._job_id = message.spec.job_id
-                self._spec = message.spec
+                self._specs[message.spec.job_id] = message.spec
         elif isinstance(message, Plan):
             self._add_plan(message)
         if step := self._find_step(message):
             step.get_traffic().received_frames += 1
             step.get_traffic().received_bytes += wire_size
-            if isinstance(message, messages.AttestationRequest) and self._spec:
-                step.own_shards = self._spec.get_served_shards(message.group, message.group_count)
+            spec = self._specs.get(step.job_id)
+            if isinstance(message, messages.AttestationRequest) and spec:
+                step.own_shards = spec.get_served_shards(message.group, message.group_count)
 
     def record_sent(self, message: Message, payload: Buffer) -> None:
         if (step := self._find_step(message)) is None:
@@ -127,6 +127,7 @@ class FrameRecorder:
         if self._writer.size > self._max_bytes and not self._is_truncated:
             self._drop_steps((), [Truncated()])
             self._is_truncated = True
+        self._job_id = plan.context.job_id  # The latest offer may be from a former leader.
         planned = Planned(
             plan.context.version, bytes.fromhex(plan.context.parent_id)[:PARENT_PREFIX_SIZE]
         )

@@ -1,0 +1,1 @@
+"""Records what clients send and get under faults, and checks the record against each promise."""
