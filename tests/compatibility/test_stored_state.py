@@ -38,12 +38,14 @@ needs_archived_torch = pytest.mark.skipif(
     reason="a PyTorch job needs the PyTorch version and the architecture that prepared it",
 )
 LONG_TORCH_MARKS = [pytest.mark.long, needs_archived_torch]
+ESTIMATING_RELEASES = ["0.3.0", "0.4.0"]
 # Their manifests hold fitted effects, closures, class weights and conditional regions.
 ESTIMATED_RUNS = [
-    ("0.3.0", "closures"),
-    ("0.3.0", "shipments"),
-    pytest.param("0.3.0", "pytorch_history", marks=LONG_TORCH_MARKS),
-    pytest.param("0.3.0", "class_weights", marks=LONG_TORCH_MARKS),
+    *product(ESTIMATING_RELEASES, ["closures", "shipments"]),
+    *(
+        pytest.param(release, run, marks=LONG_TORCH_MARKS)
+        for release, run in product(ESTIMATING_RELEASES, ["pytorch_history", "class_weights"])
+    ),
 ]
 RUNS = [
     *product(RELEASES, ["table", "warm_start"]),
@@ -154,7 +156,7 @@ def test_original_command_resumes_a_run_with_estimated_inputs(digests, run):
     test_original_command_resumes_the_run(digests, run, [])
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
+@pytest.mark.parametrize("release", ESTIMATING_RELEASES)
 @pytest.mark.parametrize(
     ("run", "source", "expected_file"),
     [
@@ -171,7 +173,16 @@ def test_export_with_future_covariates_gives_the_released_forecasts(
 ):
     options = ["--run-model-code"] if run.startswith("pytorch") else []
     run_command("predict", f"{run}/model", f"--data={source}", "--output=actual.csv", *options)
-    assert remove_mean_column("actual.csv") == Path(expected_file).read_text()
+    check_forecast("actual.csv", expected_file)
+
+
+def check_forecast(actual_path, expected_path):
+    """Forecasts have the mean column from 0.4.0 on."""
+    expected = Path(expected_path).read_text()
+    has_mean = "mean" in expected.splitlines()[0].split(",")
+    assert (
+        Path(actual_path).read_text() if has_mean else remove_mean_column(actual_path)
+    ) == expected
 
 
 def remove_mean_column(path):
@@ -185,7 +196,7 @@ def read_targets(location):
     return dataset.read_values(panel, slice(None), panel.starts.min(), panel.ends.max())[0]
 
 
-@pytest.mark.parametrize("release", ["0.3.0"])
+@pytest.mark.parametrize("release", ESTIMATING_RELEASES)
 def test_sum_dataset_skips_a_stored_file_and_adds_a_new_one(digests):
     for name in ("shipments-2.csv", "shipments-3.csv"):
         assert main(["prepare", name, "sums", "--append"]) == 0
@@ -196,7 +207,7 @@ def test_sum_dataset_skips_a_stored_file_and_adds_a_new_one(digests):
 def test_export_gives_the_released_forecasts(digests, source):
     shutil.rmtree("table/replicas")
     assert main(["predict", "table/model", f"--data={source}", "--output=actual.csv"]) == 0
-    assert remove_mean_column("actual.csv") == Path("forecast.csv").read_text()
+    check_forecast("actual.csv", "forecast.csv")
 
 
 @pytest.mark.parametrize("name", ["operator", "worker-0", "worker-1"])

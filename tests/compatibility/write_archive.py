@@ -95,6 +95,7 @@ batch_size = 32
 path = "shipments-1.csv"
 horizon = 7
 future_columns = ["holiday"]
+future_defaults = {{holiday = 0}}
 duplicates = "sum"
 missing = "zero"
 """,
