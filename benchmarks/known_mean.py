@@ -1,11 +1,12 @@
 """The rate of gross forecast errors on generated tables whose true mean is known.
 
-    python benchmarks/known_mean.py [--seeds START STOP] [--processes N] [--set KEY=VALUE]...
+    python benchmarks/known_mean.py [--patterns] [--seeds START STOP] [--set KEY=VALUE]...
 
-All values are means over the horizon. A forecast is a median, so any value from the true median to
-the true mean is exact. A gross error is off by over 5 times where the baseline, the mean of the
-last horizon of targets, is within 2 times. A series is settled if its last change is over two
-horizons old.
+All values are means over the horizon. The column forecast is a median, so any value from the true
+median to the true mean is exact. The column mean is compared with the true mean alone. A gross
+error is off by over 5 times where the baseline, the mean of the last horizon of targets, is within
+2 times. A series is settled if its last change is over two horizons old. The step error is the mean distance of
+forecast from the true median over the lane's volume, limited to 1 for each series.
 """
 
 import argparse
@@ -13,12 +14,14 @@ import multiprocessing
 import tempfile
 from dataclasses import dataclass
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
+from known_mean_patterns import PatternTable
 from known_mean_tables import KnownMeanTable, Lane
 from local_training import train_model
 
@@ -32,6 +35,8 @@ GROSS_RATIO, BASELINE_RATIO = 5, 2
 # No ratio to a true mean of zero exists. A forecast up to 1, or up to this fraction of the lane's
 # usual volume, is therefore never too high.
 NEGLIGIBLE_FRACTION = 0.05
+COLUMNS = ("forecast", "mean")
+VARIANTS = list(product(COLUMNS, [True, False]))  # A column, and whether the fallback is used.
 DEFAULT_SETTINGS = ("model.parameters=200000", "training.batch_size=1024", "training.steps=200")
 
 
@@ -39,22 +44,28 @@ DEFAULT_SETTINGS = ("model.parameters=200000", "training.batch_size=1024", "trai
 class SeriesResult:
     series_id: str
     lane: Lane
-    forecasts: np.ndarray  # [horizon], as predict writes them.
-    model_forecasts: np.ndarray  # The same with --no-fallback.
+    forecasts: dict[tuple[str, bool], np.ndarray]  # [horizon], by each of VARIANTS.
 
     @property
     def is_settled(self):
-        return self.lane.change_age > 2 * len(self.forecasts)
+        return self.lane.change_age > 2 * len(self.lane.true_means)
 
-    def is_within_ratio(self, value, ratio):
-        lower, upper = sorted([self.lane.true_medians.mean(), self.lane.true_means.mean()])
+    def is_within_ratio(self, value, ratio, column):
+        true_values = self.lane.true_means if column == "mean" else self.lane.true_medians
+        lower, upper = sorted([true_values.mean(), self.lane.true_means.mean()])
         maximum = max(ratio * upper, 1, NEGLIGIBLE_FRACTION * self.lane.usual_volume)
         return (lower / ratio if lower > 1 else 0) <= value <= maximum
 
-    def is_gross_error(self, forecasts):
-        baseline = self.lane.targets[self.lane.first_index :][-len(forecasts) :].mean()
-        is_baseline_right = self.is_within_ratio(baseline, BASELINE_RATIO)
-        return is_baseline_right and not self.is_within_ratio(forecasts.mean(), GROSS_RATIO)
+    def is_gross_error(self, variant):
+        lane, column = self.lane, variant[0]
+        baseline = lane.targets[lane.first_index :][-len(lane.true_means) :].mean()
+        is_right = self.is_within_ratio(self.forecasts[variant].mean(), GROSS_RATIO, column)
+        return self.is_within_ratio(baseline, BASELINE_RATIO, column) and not is_right
+
+    @property
+    def step_error(self):
+        errors = np.abs(self.forecasts["forecast", True] - self.lane.true_medians)
+        return min(errors.mean() / max(self.lane.true_means.mean(), self.lane.usual_volume), 1)
 
 
 @dataclass(frozen=True)
@@ -68,7 +79,7 @@ class TableResult:
 def write_table(table, directory):
     """Write the table's files, and return the job settings that describe them."""
     times, path = np.arange(len(table.dates)), directory / "table.parquet"
-    targets = np.pad([lane.targets for lane in table.lanes], ((0, 0), (0, table.interval.horizon)))
+    targets = np.pad([lane.targets for lane in table.lanes], ((0, 0), (0, table.horizon)))
     has_row = times >= np.array([[lane.first_index] for lane in table.lanes])
     lane_indices, time_indices = np.nonzero(has_row)
     targets, is_future = targets[has_row], time_indices >= table.length
@@ -97,27 +108,27 @@ def write_table(table, directory):
 def predict_series(directory, config, replaces_flagged):
     model, path = load_model(str(directory)), directory / "forecast.csv"
     predict_table(model, config.data.path, path, config.data, replaces_flagged=replaces_flagged)
-    rows = pyarrow.csv.read_csv(path).group_by("unique_id", use_threads=False)
-    lists = rows.aggregate([("forecast", "list")]).to_pylist()
-    return {row["unique_id"]: np.array(row["forecast_list"]) for row in lists}
+    groups = pyarrow.csv.read_csv(path).group_by("unique_id", use_threads=False)
+    rows = groups.aggregate([(column, "list") for column in COLUMNS]).to_pylist()
+    return {row["unique_id"]: {c: np.array(row[f"{c}_list"]) for c in COLUMNS} for row in rows}
 
 
-def measure_table(seed, overrides=()):
-    table = KnownMeanTable(seed)
+def measure_table(seed, overrides=(), table_type=KnownMeanTable):
+    table = table_type(seed)
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        settings = [*write_table(table, directory), f"data.horizon={table.interval.horizon}"]
+        settings = [*write_table(table, directory), f"data.horizon={table.horizon}"]
         config = load_job_config(None, [*settings, *DEFAULT_SETTINGS, *overrides])
         metrics = train_model(config, directory)
-        forecasts = predict_series(directory, config, replaces_flagged=True)
-        model_forecasts = predict_series(directory, config, replaces_flagged=False)
+        rows = {option: predict_series(directory, config, option) for option in (True, False)}
+    lanes = {f"lane{index}": lane for index, lane in enumerate(table.lanes)}
     series = [
-        SeriesResult(key := f"lane{index}", lane, forecasts[key], model_forecasts[key])
-        for index, lane in enumerate(table.lanes)
+        SeriesResult(key, lane, {(name, flag): rows[flag][key][name] for name, flag in VARIANTS})
+        for key, lane in lanes.items()
         if table.layout == "dense" or lane.targets.any()
     ]
     verdict = judge_quality(config.training, config.training.steps, metrics).result
-    return TableResult(seed, f"{table.interval.name}, {table.size}", verdict, series)
+    return TableResult(seed, table.group, verdict, series)
 
 
 def format_summary(label, results):
@@ -125,37 +136,39 @@ def format_summary(label, results):
     passed = [result for result in results if result.verdict == "passed"]
     series = [item for result in passed for item in result.series]
     cells = [label, f"{len(passed)} of {len(results)}", f"{len(series):,}"]
-    for errors in (
-        [item for item in series if item.is_gross_error(item.forecasts)],
-        [item for item in series if item.is_gross_error(item.model_forecasts)],
-    ):
-        cells.append(f"{len(errors) / max(len(series), 1):.2%}")
-        cells.append(str(sum(item.is_settled for item in errors)))
+    for variant in VARIANTS:
+        errors = [item for item in series if item.is_gross_error(variant)]
+        settled_count = sum(item.is_settled for item in errors)
+        cells.append(f"{len(errors) / max(len(series), 1):.2%} ({settled_count})")
+    cells.append(f"{sum(item.step_error for item in series) / max(len(series), 1):.4f}")
     return f"| {' | '.join(cells)} |"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 72), metavar=("START", "STOP"))
+    parser.add_argument("--patterns", action="store_true", help="use known_mean_patterns.py")
     parser.add_argument("--processes", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
-    measure = partial(measure_table, overrides=arguments.set)
+    table_type = PatternTable if arguments.patterns else KnownMeanTable
+    measure = partial(measure_table, overrides=arguments.set, table_type=table_type)
     with multiprocessing.Pool(arguments.processes, set_thread_count, [1]) as pool:
         results = pool.map(measure, range(*arguments.seeds), chunksize=1)
-    print("| Tables | Passed | Series | Gross errors | Settled | Without fallback | Settled |")
-    print("| --- " * 7 + "|")
+    print("The rate of gross errors, and in parentheses the number of settled series with one.")
+    print("| Tables | Passed | Series | forecast | No fallback | mean | No fallback | Step error |")
+    print("| --- " * 8 + "|")
     for group in sorted({result.group for result in results}):
         print(format_summary(group, [result for result in results if result.group == group]))
     print(format_summary("all", results))
     for result in results:
         for item in result.series:
-            forecasts = item.forecasts, item.model_forecasts
-            if item.is_settled and any(map(item.is_gross_error, forecasts)):
+            if item.is_settled and any(map(item.is_gross_error, VARIANTS)):
                 print(
                     f"seed {result.seed}, {item.series_id}, {item.lane.kind}: true mean "
-                    f"{item.lane.true_means.mean():.3g}, forecast {forecasts[0].mean():.3g}, "
-                    f"without fallback {forecasts[1].mean():.3g}"
+                    f"{item.lane.true_means.mean():.3g}, true median "
+                    f"{item.lane.true_medians.mean():.3g}, forecasts",
+                    *(f"{value.mean():.3g}" for value in item.forecasts.values()),
                 )
 
 

@@ -57,6 +57,7 @@ class KnownMeanTable:
         self._generator = generator = np.random.default_rng(seed)
         self.interval = interval = INTERVALS[seed % 3]
         self.size = ("small", "large")[seed // 3 % 2]
+        self.group, self.horizon = f"{interval.name}, {self.size}", interval.horizon
         self.layout = ("dense", "shipments")[seed // 6 % 2]
         small_shape = generator.choice([15, 40, 100, 200]), generator.choice(interval.small_lengths)
         lane_count, self.length = interval.large_shape if self.size == "large" else small_shape
@@ -107,6 +108,11 @@ class KnownMeanTable:
         counts = generator.poisson(rates * generator.gamma(dispersion, 1 / dispersion, rates.shape))
         return counts * (generator.random(rates.shape) < activity)
 
+    def _estimate_medians(self, rates, activity):
+        """Sample only the counts, because the median jumps from 0 at an activity of 0.5."""
+        counts = self._draw_targets(np.tile(rates, (MEDIAN_SAMPLE_COUNT, 1)), 1)
+        return np.quantile(counts, max(1 - 0.5 / activity, 0), axis=0) * (activity > 0.5)
+
     def _draw_lane(self, kind):
         generator, interval, times = self._generator, self.interval, np.arange(len(self.dates))
         horizon, level = interval.horizon, generator.lognormal(3.7, self._volume_deviation)
@@ -139,7 +145,7 @@ class KnownMeanTable:
         targets = self._draw_targets(rates[:-horizon], activity)
         if kind == "spike":
             targets[-age] += round(level * generator.choice([5, 15, 50]))
-        samples = self._draw_targets(np.tile(rates[-horizon:], (MEDIAN_SAMPLE_COUNT, 1)), activity)
+        true_medians = self._estimate_medians(rates[-horizon:], activity)
         covariates = {
             "promotion": 1 * is_promotion,
             "holiday": self._holiday_fractions,
@@ -155,5 +161,5 @@ class KnownMeanTable:
             targets,
             {name: covariates[name] for name in self.columns},
             rates[-horizon:] * activity,
-            np.median(samples, axis=0),
+            true_medians,
         )

@@ -17,10 +17,11 @@ SETTINGS = [
 @pytest.mark.parametrize("seeds", [(0, 1, 2), (6, 7, 8)], ids=["dense", "shipments"])
 def test_gross_errors_are_rare_and_no_settled_series_has_one(monkeypatch, seeds):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
-    results = [import_module("known_mean").measure_table(seed, SETTINGS) for seed in seeds]
+    known_mean = import_module("known_mean")
+    results = [known_mean.measure_table(seed, SETTINGS) for seed in seeds]
     assert [result.verdict for result in results] == ["passed"] * len(seeds)
     series = [item for result in results for item in result.series]
-    for attribute in ("forecasts", "model_forecasts"):
-        errors = [item for item in series if item.is_gross_error(getattr(item, attribute))]
+    for variant in known_mean.VARIANTS:
+        errors = [item for item in series if item.is_gross_error(variant)]
         assert len(errors) <= 0.01 * len(series)
         assert [item.series_id for item in errors if item.is_settled] == []
