@@ -5,8 +5,8 @@
 All values are means over the horizon. The column forecast is a median, so any value from the true
 median to the true mean is exact. The column mean is compared with the true mean alone. A gross
 error is off by over 5 times where the baseline, the mean of the last horizon of targets, is within
-2 times. A series is settled if its last change is over two horizons old. The step error is the mean distance of
-forecast from the true median over the lane's volume, limited to 1 for each series.
+2 times. A series is settled if its last change is over two horizons old. The step error is the mean
+distance of forecast from the true median over the lane's volume, limited to 1 for each series.
 """
 
 import argparse

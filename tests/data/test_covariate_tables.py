@@ -102,7 +102,7 @@ def test_holiday_on_a_weekend_does_not_move_to_a_business_day(tmp_path):
 def test_days_are_averaged_over_a_declared_week(tmp_path):
     history = build_rows("a", range(0, 140, 7))
     rows = [(get_date(day), day) for day in range(140)]
-    with pytest.raises(InputError, match=r"2024-01-02, between.*data\.frequency"):
+    with pytest.raises(InputError, match=r"2024-01-02 lies between.*data\.frequency"):
         join_table(tmp_path, rows, ("ds", "x"), history)
     dataset = join_table(tmp_path, rows, ("ds", "x"), history, frequency="week")
     assert read_column(dataset, 0, 2).tolist() == [[3, 10]]

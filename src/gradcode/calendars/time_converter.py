@@ -41,7 +41,7 @@ class TimeConverter:
     """
 
     def __init__(self, frequency: Frequency, history_timestamps: IntegerArray) -> None:
-        self.frequency = frequency
+        self.frequency, self.history_timestamps = frequency, history_timestamps
         self._is_intraday = frequency.unit == "second" and frequency.step < DAY
         self._has_whole_days = frequency.unit == "second" and frequency.step % DAY == 0
         self._times_of_day = np.unique(get_clock_times(history_timestamps) % DAY)

@@ -4,6 +4,7 @@ Both are inputs of that job or forecast, not parts of the dataset
 (journal/design/covariate-tables.md).
 """
 
+import math
 from bisect import bisect_right
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
@@ -13,10 +14,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.calendars.frequency import IntegerArray
+from gradcode.calendars.substeps import (
+    convert_to_indices,
+    convert_to_periods,
+    match_existing_substeps,
+)
 from gradcode.dataset.blocks import Rows
 from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.groups import NO_END
-from gradcode.dataset.manifest import Covariate, Panel
+from gradcode.dataset.manifest import Covariate, Manifest, Panel
 from gradcode.dataset.panel_stores import BLOCK_CACHE_SIZE
 from gradcode.dataset.reader import BLOCK_LENGTH, Dataset
 from gradcode.schema.task import BlobReader, FloatArray
@@ -24,6 +30,7 @@ from gradcode.stores.blobs import read_chunks
 from gradcode.stores.cache import BoundedCache
 
 TIME_BITS = 32  # Of a cell code; the bits above them are the key.
+MAX_SUBSTEP_CELL_COUNT = 1 << 22  # Of the rows that are joined at once.
 
 
 class ColumnPart(Struct, frozen=True, array_like=True):
@@ -43,6 +50,15 @@ class TableColumn(Struct, frozen=True, omit_defaults=True):
     parts: tuple[ColumnPart, ...]
     static_column: int = 0
     labels: tuple[str, ...] = ()
+    # Of each period, if the cells are substeps (calendars/substeps.py). 0: they are time indices.
+    substep_count: int = 0
+
+    def compute_origin(self, manifest: Manifest) -> int:
+        """Return the index of the first cell after the dataset's targets."""
+        if not self.substep_count:
+            return manifest.end
+        [period] = convert_to_periods(manifest.frequency, np.array([manifest.end]))
+        return int(period) * self.substep_count
 
 
 class JoinedColumn(Struct, frozen=True, omit_defaults=True):
@@ -73,7 +89,7 @@ class _Cells(NamedTuple):
 
 
 def encode_cells(keys: IntegerArray, indices: IntegerArray | int, end: int) -> IntegerArray:
-    """Return codes that sort by key and then by time index. end is that of the dataset."""
+    """Return codes that sort by key and then by index. end is from compute_origin."""
     offsets = np.clip(indices - end + (1 << TIME_BITS - 1), 0, (1 << TIME_BITS) - 1)
     return np.asarray((keys << TIME_BITS) + offsets)
 
@@ -129,9 +145,9 @@ class JoinedDataset(Dataset):
         self, source: TableColumn, keys: IntegerArray, start: int, stop: int
     ) -> Iterator[_Cells]:
         """Yield the cells in start..stop of the sorted keys, and the last earlier one of each."""
-        first_keys, end = [part.first_key for part in source.parts], self.manifest.end
+        first_keys = [part.first_key for part in source.parts]
         first, last = (bisect_right(first_keys, key) for key in keys[[0, -1]].tolist())
-        start_codes = encode_cells(keys, start, end)
+        start_codes = encode_cells(keys, start, source.compute_origin(self.manifest))
         for part in source.parts[max(first - 1, 0) : last]:
             codes, values = self._parts.get_value(part)
             lows = np.maximum(
@@ -176,6 +192,9 @@ class JoinedDataset(Dataset):
         stop = start + values.shape[1]
         if column.default == "previous":  # _update_earlier_cells ends at a series' first target.
             values[np.arange(start, stop) < panel.starts[rows, None]] = np.nan
+        if any(source.substep_count for source in column.sources):
+            self._join_substeps(column, values, panel, rows, start)
+            return
         earlier_indices = np.full(len(rows), NO_END)
         earlier_values = np.full(len(rows), np.nan, np.float32)
         for source in column.sources:
@@ -193,6 +212,75 @@ class JoinedDataset(Dataset):
             cells = _Cells(rows, earlier_indices, earlier_values)
             self._update_earlier_cells(cells, panel, channel, start)
         values[:] = _fill_forward(values, earlier_values)
+
+    def _overlay_substeps(
+        self,
+        column: JoinedColumn,
+        substeps: FloatArray,
+        panel: Panel,
+        rows: IntegerArray,
+        start: int,
+    ) -> _Cells:
+        """Write the sources into [row, period, substep], whose first period has the index start.
+
+        Return each row's last earlier value, and the last time index that ends by its end.
+        """
+        frequency, (_, period_count, count) = self.manifest.frequency, substeps.shape
+        [first] = convert_to_periods(frequency, np.array([start])).tolist()
+        [stop] = convert_to_indices(frequency, np.array([first + period_count])).tolist()
+        earlier_stops = np.full(len(rows), NO_END)  # In substeps.
+        earlier_values = np.full(len(rows), np.nan, np.float32)
+        for source in column.sources:
+            own_count, columns = source.substep_count or 1, np.arange(period_count)
+            bounds = first * own_count, (first + period_count) * own_count
+            if not source.substep_count:
+                bounds = start, stop
+                columns = convert_to_periods(frequency, np.arange(start, stop)) - first
+            values, indices = self._read_source(source, panel, rows, *bounds)
+            new = values[:, 1:].reshape(len(rows), -1, own_count).repeat(count // own_count, axis=2)
+            substeps[:, columns] = np.where(np.isnan(new), substeps[:, columns], new)
+            is_found = indices != NO_END
+            found = indices[is_found]
+            found = found if source.substep_count else convert_to_periods(frequency, found)
+            indices[is_found] = (found + 1) * (count // own_count)
+            np.copyto(earlier_values, values[:, 0], where=indices >= earlier_stops)
+            np.maximum(earlier_stops, indices, out=earlier_stops)
+        is_found = earlier_stops != NO_END
+        earlier_stops[is_found] = (
+            convert_to_indices(frequency, earlier_stops[is_found] // count) - 1
+        )
+        return _Cells(rows, earlier_stops, earlier_values)
+
+    def _join_substeps(
+        self, column: JoinedColumn, values: FloatArray, panel: Panel, rows: IntegerArray, start: int
+    ) -> None:
+        """Like _join_column, but at the finest resolution of the sources, and then average."""
+        if not values.size:
+            return
+        frequency = self.manifest.frequency
+        count = math.lcm(*(source.substep_count or 1 for source in column.sources))
+        periods = convert_to_periods(frequency, start + np.arange(values.shape[1]))
+        columns, exists = periods - periods[0], match_existing_substeps(frequency, periods, count)
+        period_count = int(columns[-1]) + 1
+        row_count = max(MAX_SUBSTEP_CELL_COUNT // (period_count * count), 1)
+        for part in (slice(row, row + row_count) for row in range(0, len(rows), row_count)):
+            substeps = np.full((len(rows[part]), period_count, count), np.nan, np.float32)
+            substeps[:, columns] = values[part, :, None]
+            earlier = self._overlay_substeps(column, substeps, panel, rows[part], start)
+            if column.default == "previous":
+                series = substeps.reshape(len(substeps), -1)
+                if channel := self._stored_channels.get(column.name):
+                    earlier.indices[~np.isnan(series[:, 0])] = start
+                    self._update_earlier_cells(earlier, panel, channel, start)
+                series[:] = _fill_forward(series, earlier.values)
+            elif column.default is not None:
+                np.putmask(substeps, np.isnan(substeps), column.default)
+            substeps = substeps[:, columns]
+            is_known = exists & ~np.isnan(substeps)
+            # Unlike sum, cumsum has one order on every CPU.
+            sums = np.where(is_known, substeps, 0).cumsum(axis=2, dtype=np.float64)[:, :, -1]
+            counts = is_known.sum(axis=2)
+            values[part] = sums / np.where(counts, counts, np.nan)
 
     def read_values(self, panel: Panel, rows: Rows, start: int, stop: int) -> FloatArray:
         stored = self._stored.read_values(panel, rows, start, stop)

@@ -31,16 +31,22 @@ def compute_moments(values: NDArray[np.floating]) -> NDArray[np.float64]:
     return np.array([is_present.sum(axis=1), present.sum(axis=1), (present * present).sum(axis=1)])
 
 
-def fit_numeric_covariate(name: str, moments: Sequence[float]) -> Covariate:
+def fit_numeric_covariate(
+    name: str, moments: Sequence[float], allows_empty: bool = False
+) -> Covariate:
     count, total, square_total = moments
     if not count:
+        if allows_empty:
+            return Covariate(name)
         raise InputError(f"covariate column {name!r} has no values")
     mean = total / count
     deviation = math.sqrt(max(square_total / count - mean * mean, 0))
     return Covariate(name, mean, deviation if deviation > max(1e-6 * abs(mean), 1e-20) else 1.0)
 
 
-def fit_static_covariate(name: str, counts: Mapping[str, int]) -> Covariate:
+def fit_static_covariate(
+    name: str, counts: Mapping[str, int], allows_empty: bool = False
+) -> Covariate:
     """Standardize a column of numbers; encode the most frequent values of any other as one-hot.
 
     counts is the number of series that have each text.
@@ -49,7 +55,7 @@ def fit_static_covariate(name: str, counts: Mapping[str, int]) -> Covariate:
     numbers = [(number, counts[t]) for t in texts if (number := parse_number(t)) is not None]
     if len(numbers) == len(texts) and (texts or "NA" not in counts):  # Such as North America.
         moments = [math.fsum(count * x**power for x, count in numbers) for power in range(3)]
-        return fit_numeric_covariate(name, moments)
+        return fit_numeric_covariate(name, moments, allows_empty)
     categories = sorted(filter(None, counts), key=lambda text: (-counts[text], text))
     return Covariate(name, categories=tuple(categories[:MAX_CATEGORY_COUNT]))
 

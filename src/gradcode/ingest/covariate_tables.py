@@ -1,8 +1,10 @@
 """Reads the tables of data.covariate_paths, and stores their cells by series and time index."""
 
 import logging
+import re
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 from itertools import pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -14,19 +16,26 @@ import pyarrow.compute as pc
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import DAY, IntegerArray
-from gradcode.calendars.timestamps import convert_to_times, get_clock_times, pack_timestamps
+from gradcode.calendars.calendar_inference import TimestampError
+from gradcode.calendars.frequency import IntegerArray
+from gradcode.calendars.time_converter import TimeConverter
+from gradcode.calendars.timestamps import get_clock_times
 from gradcode.dataset.covariate_join import TIME_BITS, ColumnPart, TableColumn, encode_cells
 from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.manifest import Manifest
 from gradcode.dataset.reader import Dataset
 from gradcode.errors import InputError
+from gradcode.ingest.covariate_selectors import check_file_selectors
+from gradcode.ingest.covariate_times import ColumnRules, TableTimes
+from gradcode.ingest.dataset_times import load_time_converter
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.redaction import redact_text
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import FloatArray
 from gradcode.stores.blobs import write_chunks
+from gradcode.tables.conventions import EarlierColumn
+from gradcode.tables.label_spellings import check_label_spellings
 from gradcode.tables.table_columns import find_column, list_unused_columns
 from gradcode.tables.table_files import TableFile, list_table_files, read_header
 
@@ -47,7 +56,7 @@ class _Table(Struct, frozen=True):
 
 
 class _Rows(Struct, frozen=True):
-    """Rows that are sorted by label and timestamp, and then in the order of the table."""
+    """The rows of each label are in the order of the table."""
 
     labels: pa.Array
     timestamps: IntegerArray
@@ -95,13 +104,16 @@ def _describe_table(name: str, files: list[TableFile], config: DataConfig) -> _T
     return _Table(name, files, "static" if keys else "none", table_config, sorted(unused))
 
 
-def _iterate_tables(config: DataConfig) -> Iterator[_Table]:
-    """Yield each table while its downloaded files exist."""
-    config = replace(config, future_columns=config.covariate_columns)
-    for path in config.covariate_paths or ():
-        with TemporaryDirectory(prefix="gradcode-download-") as directory:
+@contextmanager
+def _open_tables(config: DataConfig) -> Iterator[list[_Table]]:
+    """Yield the tables while their downloaded files exist."""
+    config, tables = replace(config, future_columns=config.covariate_columns), []
+    with ExitStack() as resources:
+        for path in config.covariate_paths or ():
+            directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
             files = list_table_files(path, config, Path(directory), directory)
-            yield _describe_table(redact_text(path), files, config)
+            tables.append(_describe_table(redact_text(path), files, config))
+        yield tables
 
 
 def select_history_columns(
@@ -111,7 +123,8 @@ def select_history_columns(
 
     base is the dataset that files are appended to.
     """
-    absent = {column for table in _iterate_tables(config) for column in table.columns}
+    with _open_tables(config) as tables:
+        absent = {column for table in tables for column in table.columns}
     for file in files:
         if absent:
             header = read_header(file, config)
@@ -128,7 +141,7 @@ def select_history_columns(
 
 def _read_rows(table: _Table) -> _Rows | None:
     scanner = TableScanner(TableSource(table.files, table.config), table.config, sys.maxsize)
-    scanner.scan_table((), Part())
+    scanner.scan_table([EarlierColumn(is_calendar=True)] * (1 + len(table.columns)), Part())
     assert scanner.chunks is not None
     items = [(key[0], chunk) for key in sorted(scanner.chunks) for chunk in scanner.chunks[key]]
     if not items:
@@ -142,20 +155,17 @@ def _read_rows(table: _Table) -> _Rows | None:
         [timestamps.searchsorted(chunk.timestamps)[chunk.time_codes] for chunk in chunks]
     )
     file_indices = np.concatenate([np.full(len(chunk.time_codes), i) for i, chunk in items])
-    order = np.argsort(label_codes * len(timestamps) + time_codes, kind="stable")
-    values = [
-        np.concatenate(parts)[order] for parts in zip(*(c.values for c in chunks), strict=True)
-    ]
-    codes = label_codes[order], time_codes[order], file_indices[order]
-    return _Rows(labels.dictionary, timestamps, *codes, values)
+    values = [np.concatenate(parts) for parts in zip(*(c.values for c in chunks), strict=True)]
+    return _Rows(labels.dictionary, timestamps, label_codes, time_codes, file_indices, values)
 
 
 def _check_repeated_times(table: _Table, rows: _Rows, manifest: Manifest) -> None:
     """Refuse rows that an undeclared key may tell apart; they would apply to too many series."""
     if table.key_type == "series" or not table.unused_columns:
         return
-    codes = [rows.label_codes, rows.time_codes, rows.file_indices]
-    if len(repeats := np.flatnonzero(~np.diff(codes).any(axis=0))):
+    codes = np.array([rows.label_codes, rows.time_codes, rows.file_indices])
+    order = np.lexsort(codes[::-1])
+    if len(repeats := order[1:][~np.diff(codes[:, order]).any(axis=0)]):
         times = get_clock_times(rows.timestamps[rows.time_codes[repeats[:1]]])
         raise InputError(
             f"{table.files[rows.file_indices[repeats[0]]].name} has several rows for "
@@ -163,31 +173,7 @@ def _check_repeated_times(table: _Table, rows: _Rows, manifest: Manifest) -> Non
             f"{table.unused_columns} selects the series, name it as data.id_column or add it to "
             "data.static_columns, and otherwise remove those columns"
         )
-
-
-def _compute_time_indices(
-    table: _Table, timestamps: IntegerArray, manifest: Manifest
-) -> tuple[IntegerArray, np.ndarray]:
-    """Return [timestamp, step] twice: the time indices that each covers, and which exist."""
-    frequency, timestamps = manifest.frequency, timestamps[:, None]
-    is_intraday = frequency.unit == "second" and frequency.step < DAY
-    if is_intraday and not (get_clock_times(timestamps) % DAY).any():  # A date covers its day.
-        seconds = np.arange(frequency.offset % frequency.step, DAY, frequency.step)
-        timestamps = timestamps + pack_timestamps(seconds)
-    times = convert_to_times(timestamps, frequency)
-    if frequency.unit == "second" and frequency.step % DAY == 0:  # Only the date counts.
-        times = times - times % DAY + frequency.offset % DAY
-    indices = frequency.compute_indices(times)
-    is_long = frequency.unit == "month" or (frequency.unit == "second" and frequency.step > DAY)
-    if is_long and manifest.config.frequency is None and not frequency.has_shifts:
-        is_inside = frequency.compute_times(indices) != times
-        if frequency.step > 1 and is_inside.any():
-            raise InputError(
-                f"{table.name} has the time {frequency.format_times(times[is_inside])[0]}, between "
-                "two times of the history, which may be the starts or the ends of their periods; "
-                "use the history's times, or set data.frequency"
-            )
-    return indices, frequency.match_slots(times)
+    check_file_selectors(table.files, table.config, *codes)
 
 
 def _list_static_labels(dataset: Dataset, column: int) -> set[str]:
@@ -195,11 +181,16 @@ def _list_static_labels(dataset: Dataset, column: int) -> set[str]:
     return set(map(normalize_label, set().union(*panels)))
 
 
-def _write_parts(codes: IntegerArray, values: FloatArray, location: str) -> tuple[ColumnPart, ...]:
-    """Store the mean of the values of each code."""
+def _write_parts(
+    codes: IntegerArray, values: FloatArray, keeps_last: bool, location: str
+) -> tuple[ColumnPart, ...]:
+    """Store the last or the mean of the values of each code."""
     if (np.diff(codes) <= 0).any():
         codes, cells = np.unique(codes, return_inverse=True)
-        values = (np.bincount(cells, values) / np.bincount(cells)).astype(np.float32)
+        if keeps_last:
+            values = values[np.argsort(cells, kind="stable")[np.bincount(cells).cumsum() - 1]]
+        else:
+            values = (np.bincount(cells, values) / np.bincount(cells)).astype(np.float32)
     keys, parts = codes >> TIME_BITS, []
     starts = np.unique(keys.searchsorted(keys[::PART_CELL_COUNT])).tolist()
     for start, stop in pairwise([*starts, len(codes)]):
@@ -210,30 +201,42 @@ def _write_parts(codes: IntegerArray, values: FloatArray, location: str) -> tupl
     return tuple(parts)
 
 
-def _write_columns(
-    table: _Table, dataset: Dataset, location: str, requires_match: bool
-) -> list[TableColumn]:
-    manifest, column = dataset.manifest, TableColumn(table.key_type, ())
-    if (rows := _read_rows(table)) is None:
-        return [column] * len(table.columns)
-    _check_repeated_times(table, rows, manifest)
-    labels, key_name = rows.labels.to_pylist(), table.config.id_column
+def _remove_zero_fraction(label: str) -> str:
+    """pandas writes the integers of a column that has had an empty cell as 1001.0."""
+    return label.partition(".")[0] if re.fullmatch(r"-?\d+\.0+", label) else label
+
+
+def _match_labels(
+    table: _Table, labels: list[str], dataset: Dataset
+) -> tuple[TableColumn, IntegerArray]:
+    """Return a column without cells, and the key of each label, or -1 if no series has it."""
+    column, key_name = TableColumn(table.key_type, ()), table.config.id_column
     known_labels = labels
     if table.key_type == "series":
         known_labels = dataset.list_series_ids()
     elif table.key_type == "static":
-        index = manifest.config.static_columns.index(key_name)
+        check_label_spellings(f"{table.name}: {key_name!r}", labels)
+        index = dataset.manifest.config.static_columns.index(key_name)
         labels = list(map(normalize_label, labels))
         known_labels = sorted(_list_static_labels(dataset, index).intersection(labels))
         column = replace(column, static_column=index, labels=tuple(known_labels))
-    label_keys = {label: key for key, label in enumerate(known_labels)}
-    keys = np.array([label_keys.get(label, -1) for label in labels])[rows.label_codes]
-    unmatched_count = int(np.count_nonzero(keys < 0))
-    if requires_match and unmatched_count == len(keys):
-        raise InputError(
+    keys = {label: key for key, label in enumerate(known_labels)}
+    if not all(label in keys for label in labels):
+        keys = {_remove_zero_fraction(label): key for label, key in keys.items()} | keys
+        labels = [label if label in keys else _remove_zero_fraction(label) for label in labels]
+    return column, np.array([keys.get(label, -1) for label in labels])
+
+
+def _report_matches(table: _Table, rows: _Rows, keys: IntegerArray, requires_match: bool) -> None:
+    key_name, unmatched_count = table.config.id_column, int(np.count_nonzero(keys < 0))
+    if unmatched_count == len(keys):
+        message = (
             f"{table.name} is in data.covariate_paths, but no series has any of its values of "
-            f"{key_name!r}, such as {labels[0]!r}"
+            f"{key_name!r}, such as {rows.labels[0].as_py()!r}"
         )
+        if requires_match:
+            raise InputError(message)
+        logger.warning("%s.", message)
     logger.info(
         "Joined %s of %s by time%s%s.",
         ", ".join(map(repr, table.columns)),
@@ -241,31 +244,70 @@ def _write_columns(
         f" and {key_name!r}" if key_name else "",
         f"; {unmatched_count:,} of its {len(keys):,} rows match no series" * (unmatched_count > 0),
     )
-    indices, exists = _compute_time_indices(table, rows.timestamps, manifest)
 
-    def write_column(values: FloatArray) -> TableColumn:
-        selection = np.flatnonzero((keys >= 0) & ~np.isnan(values))
-        pairs = keys[selection] * len(rows.timestamps) + rows.time_codes[selection]
-        selection = selection[np.diff(pairs, append=-1) != 0]  # The last row of a key and a time.
-        time_codes = rows.time_codes[selection]
-        codes = encode_cells(keys[selection, None], indices[time_codes], manifest.end)
-        is_stored = exists[time_codes]
+
+def _write_columns(
+    table: _Table,
+    dataset: Dataset,
+    converter: TimeConverter,
+    rules: Mapping[str, ColumnRules],
+    location: str,
+    requires_match: bool,
+) -> list[TableColumn]:
+    manifest = dataset.manifest
+    if (rows := _read_rows(table)) is None:
+        return [TableColumn(table.key_type, ())] * len(table.columns)
+    _check_repeated_times(table, rows, manifest)
+    empty_column, label_keys = _match_labels(table, rows.labels.to_pylist(), dataset)
+    _report_matches(table, rows, label_keys[rows.label_codes], requires_match)
+    times = TableTimes(rows.timestamps, converter, manifest.config.frequency is not None)
+    time_ranks = np.unique(times.times, return_inverse=True)[1]
+    # The resolution does not depend on which series are forecast, so unmatched labels get keys too.
+    all_keys = np.where(label_keys < 0, -1 - np.arange(len(label_keys)), label_keys)
+    pairs = all_keys[rows.label_codes] * len(time_ranks) + time_ranks[rows.time_codes]
+    order = np.argsort(pairs, kind="stable")
+
+    def write_column(name: str, values: FloatArray) -> TableColumn:
+        selection = order[~np.isnan(values[order])]
+        is_last = np.diff(pairs[selection], append=pairs.max() + 1) != 0  # Of a key and a time.
+        selection = selection[is_last]
+        keys, time_codes = all_keys[rows.label_codes[selection]], rows.time_codes[selection]
+        cells = times.locate_rows(keys, time_codes, values[selection], rules[name])
+        column = replace(empty_column, substep_count=cells.substep_count)
+        origin = column.compute_origin(manifest)
+        codes = encode_cells(keys[:, None], cells.indices[time_codes], origin)
+        is_stored = cells.exists[time_codes] & (keys[:, None] >= 0)
         values = np.broadcast_to(values[selection, None], codes.shape)[is_stored]
-        return replace(column, parts=_write_parts(codes[is_stored], values, location))
+        keeps_last = rules[name].default == "previous"
+        return replace(column, parts=_write_parts(codes[is_stored], values, keeps_last, location))
 
-    return list(map(write_column, rows.values))
+    return list(map(write_column, table.columns, rows.values))
 
 
 def write_covariate_tables(
-    config: DataConfig, dataset: Dataset, location: str, requires_match: bool
+    config: DataConfig,
+    dataset: Dataset,
+    rules: Mapping[str, ColumnRules],
+    location: str,
+    requires_match: bool,
 ) -> dict[str, list[TableColumn]]:
     """Write the cells of the series of dataset to location, and return them by column name.
 
     requires_match refuses a table none of whose rows belongs to one of those series.
     """
     columns: dict[str, list[TableColumn]] = {}
-    for table in _iterate_tables(config):
-        written = _write_columns(table, dataset, location, requires_match)
-        for name, column in zip(table.columns, written, strict=True):
-            columns.setdefault(name, []).append(column)
+    converter, manifest = load_time_converter(dataset), dataset.manifest
+    with _open_tables(config) as tables:
+        names = [*manifest.config.future_columns, *(n for table in tables for n in table.columns)]
+        rules = {n: replace(r, has_other_sources=names.count(n) > 1) for n, r in rules.items()}
+        for table in tables:
+            try:
+                written = _write_columns(table, dataset, converter, rules, location, requires_match)
+            except TimestampError as error:
+                [time] = manifest.frequency.format_times(
+                    get_clock_times(np.array([error.timestamp]))
+                )
+                raise InputError(f"{table.name}: the time {time} {error}") from error
+            for name, column in zip(table.columns, written, strict=True):
+                columns.setdefault(name, []).append(column)
     return columns

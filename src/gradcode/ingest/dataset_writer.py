@@ -28,7 +28,12 @@ from gradcode.dataset.groups import (
     read_group,
     read_page,
 )
-from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, Manifest, create_manifest_config
+from gradcode.dataset.manifest import (
+    DATASET_FORMAT_VERSION,
+    Covariate,
+    Manifest,
+    create_manifest_config,
+)
 from gradcode.dataset.reader import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.errors import InputError
 from gradcode.ingest.group_writer import GroupWriter, WriteSettings
@@ -66,6 +71,8 @@ class WritePlan(Struct, frozen=True):
     overlap: OverlapPlan = OverlapPlan()
     group_starts: GroupStarts | None = None  # As in Manifest.
     is_exclusive: bool = True  # False: another command may need the blobs that this one wrote.
+    revised_indices: tuple[int, ...] = ()  # From find_partial_revisions.
+    allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -124,7 +131,13 @@ class PartWriter:
         )
         self._rewrites_all_groups = has_new_spans or plan.overlap.cleared_bounds is not None
         self._settings = WriteSettings(
-            config, plan.frequency, plan.overlap, bool(base), read_blob, span_starts
+            config,
+            plan.frequency,
+            plan.overlap,
+            bool(base),
+            read_blob,
+            span_starts,
+            plan.revised_indices,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
@@ -278,15 +291,22 @@ def write_manifest(parts: Sequence[PartSummary], plan: WritePlan) -> Dataset:
     static_counts = zip(*(part.static_counts for part in parts), strict=True)
     counters = [sum(map(Counter, counts), Counter[str]()) for counts in static_counts]
     moments = list(map(math.fsum, zip(*(group.moments for group in groups), strict=True)))
+    has_tables = plan.allows_empty_columns or bool(config.covariate_paths)
+
+    def fit_static_column(name: str, counts: Counter[str]) -> Covariate:
+        return fit_static_covariate(name, counts, plan.allows_empty_columns)
+
+    def fit_future_column(name: str, moments: list[float]) -> Covariate:
+        allows_empty = has_tables or name in (config.future_defaults or {})
+        return fit_numeric_covariate(name, moments, allows_empty)
+
     incomplete_indices = (plan.first_incomplete, plan.last_incomplete)
     manifest = Manifest(
         DATASET_FORMAT_VERSION,
         create_manifest_config(config),
         plan.frequency,
-        tuple(map(fit_static_covariate, config.static_columns, counters)),
-        tuple(
-            map(fit_numeric_covariate, config.future_columns, np.reshape(moments, (-1, 3)).tolist())
-        ),
+        tuple(map(fit_static_column, config.static_columns, counters)),
+        tuple(map(fit_future_column, config.future_columns, np.reshape(moments, (-1, 3)).tolist())),
         sum(page.series_count for page in pages),
         max(group.max_series_length for group in groups),
         max(group.end for group in groups),

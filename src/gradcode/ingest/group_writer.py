@@ -27,6 +27,7 @@ from gradcode.dataset.groups import (
 from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
 from gradcode.ingest.overlap import OVERLAP_ADVICE, REPLACING_RULES, OverlapPlan
+from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
 from gradcode.tables.chunks import describe_static_conflict
@@ -59,6 +60,7 @@ class WriteSettings(Struct, frozen=True):
     replaces_static_values: bool
     read_blob: BlobReader
     span_starts: dict[int, int]  # See compute_block_bounds.
+    revised_indices: tuple[int, ...] = ()  # From find_partial_revisions.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -189,6 +191,19 @@ class GroupWriter:
             times = slice(*(max(bound - start, 0) for bound in overlap.cleared_bounds))
             targets[:, times][np.isnan(targets[:, times]) & ~np.isnan(old_targets[:, times])] = 0
 
+    def _check_partial_revisions(self, planes: Planes, old_planes: Planes, start: int) -> None:
+        length = planes.shape[2]
+        offsets = [i - start for i in self._settings.revised_indices if 0 <= i - start < length]
+        new, old = (
+            self._layout.compute_channels(p[:, :, offsets])[1:] for p in (planes, old_planes)
+        )
+        if len(cells := np.argwhere(np.abs(new - old) > 0)):
+            column, row, position = cell = tuple(cells[0])
+            name = self._settings.config.future_columns[column]
+            problem = f"{name!r} = {old[cell]:g} in the dataset and {new[cell]:g} in the table for"
+            index = row * length + offsets[position]
+            self._raise_cell_error(index, start, length, problem, PARTIAL_REVISION_ADVICE)
+
     def _merge_old_values(self, planes: Planes, start: int) -> None:
         """Combine planes with the stored values of the same cells, in place."""
         old, length, layout = self._old, planes.shape[2], self._layout
@@ -211,6 +226,7 @@ class GroupWriter:
             is_different = (planes[-1] != old_planes[-1]) & ~np.isnan(planes[0] + old_planes[0])
             if is_different.any():
                 self._raise_shift_error(is_different.argmax(), start, length)
+        self._check_partial_revisions(planes, old_planes, start)
         self._apply_overlap_rule(planes[0], old_planes[0], start)
         if self._settings.overlap.rule not in REPLACING_RULES:
             count = layout.plane_count - layout.has_shifts

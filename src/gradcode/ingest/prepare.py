@@ -47,10 +47,12 @@ from gradcode.ingest.covariate_tables import select_history_columns
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
 from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.ingest.overlap import (
+    REPLACING_RULES,
     OverlapPlan,
     TargetRange,
     merge_target_ranges,
 )
+from gradcode.ingest.partial_revisions import find_partial_revisions
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
@@ -152,7 +154,7 @@ def copy_dataset(
     new_indices = new_frequency.compute_indices(frequency.compute_times(indices))
     is_first = indices < dataset.manifest.start
     first, last = (next(iter(new_indices[mask].tolist()), None) for mask in (is_first, ~is_first))
-    plan = WritePlan(location, config, new_frequency, first, last)
+    plan = WritePlan(location, config, new_frequency, first, last, allows_empty_columns=True)
     memory_limit = PrepareOptions().choose_memory_limit()
     return convert_dataset(
         DatasetSource(dataset, calendar=new_frequency), plan, memory_limit, summary
@@ -338,7 +340,16 @@ class Preparation:
         overlap = OverlapPlan()
         if config.duplicates == "sum":
             summary, overlap = self._plan_sums(summary, frequency)
-        settings = overlap, starts, is_exclusive
+        revised: tuple[int, ...] = ()
+        has_means = config.duplicates == "sum" and config.frequency and config.future_columns
+        if self.base and has_means and not options.replaces_values:
+            base_times, is_replacing = (
+                self._read_base_times(self.base),
+                overlap.rule in REPLACING_RULES,
+            )
+            revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
+        # A column of the dataset that is empty has been accepted before.
+        settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
         return summary, WritePlan(self.location, config, frequency, first, last, *settings), times
 
     def _plan_sums(

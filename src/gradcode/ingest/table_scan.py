@@ -40,6 +40,7 @@ from gradcode.tables.conventions import (
     choose_conventions,
     is_file_ambiguous,
 )
+from gradcode.tables.label_spellings import check_label_spellings
 
 MAX_REMEMBERED_TIME_COUNT = 1 << 18
 FILES_PER_PART = 4  # With fewer files than this, the machines share the splits of each file.
@@ -120,6 +121,13 @@ def _choose_file_conventions(
         for file_index, names in choose_conventions(evidence, earlier_column).items():
             choices[file_index][column] = sorted(names)
     return choices
+
+
+def _check_static_spellings(results: Sequence[_SplitResult], config: DataConfig) -> None:
+    for column, name in enumerate(config.static_columns, -len(config.static_columns)):
+        evidence = (item for items in _group_evidence(results, column).values() for item in items)
+        texts = {text for item in evidence for text in item.spellings}
+        check_label_spellings(f"the static column {name!r}", texts)
 
 
 def _match_target_timestamps(chunk: Chunk) -> np.ndarray:
@@ -241,6 +249,7 @@ class TableScanner:
             lambda key: not is_in_part(key),
             lambda key, parse: _read_evidence(key, parse, conventions),
         )
+        _check_static_spellings(results, self._config)
         choices = _choose_file_conventions(results + other_results, conventions, earlier)
         # A second reading settles ambiguous values, or names one that contradicts its file.
         keys = {r.key for r in results if not r.is_valid_under(choices[r.key[0]])}

@@ -74,6 +74,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
 _RULES = {JOB_REVISION: JobRules()}
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
+    has_current_table_reader=False,
 )
 _RULES[4] = replace(  # Release 0.3.0.
     _RULES[5],
@@ -81,7 +82,6 @@ _RULES[4] = replace(  # Release 0.3.0.
     fuses_input_layer=False,
     disables_torch_compile=False,
     has_elastic_groups=False,
-    has_current_table_reader=False,
     joins_covariates=False,
     hides_sparse_covariates=True,
     masks_earlier_levels=False,

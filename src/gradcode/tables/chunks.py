@@ -16,6 +16,7 @@ from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.tables.conventions import Evidence, list_days
+from gradcode.tables.label_spellings import select_decimal_spellings
 from gradcode.tables.parsing import (
     DECIMAL_MARKS,
     ValueAtIndexError,
@@ -31,7 +32,8 @@ Codes = NDArray[Any]
 Conventions = Sequence[Sequence[str]]  # Per column after the id: the conventions to try.
 _AMBIGUOUS_NUMBER = 'is ambiguous; set data.decimal_mark to "." or ","'
 _AMBIGUOUS_DATE = (
-    'has an ambiguous order of day, month and year; set data.time_format, such as "%d/%m/%Y"'
+    'has an ambiguous order of day, month and year; set data.time_format, such as "%d/%m/%Y", or '
+    "write dates as 2025-12-31"
 )
 
 
@@ -186,6 +188,9 @@ class _BatchParser:
     def _parse_static_column(self, index: int, series_codes: Codes, id_count: int) -> Any:
         values, codes = _encode_column(self._columns[index])
         labels = self._parse_column(index, values, codes, parse_labels)
+        if is_text_type(values.type):
+            spellings = select_decimal_spellings(convert_to_text(values))
+            self._evidence[-1] = replace(self._evidence[-1], spellings=spellings)
         labels, label_codes = np.unique(np.append("", labels), return_inverse=True)
         codes = label_codes[1:].astype(np.min_scalar_type(len(labels))).take(codes)
         known_codes, rows = np.zeros(id_count, codes.dtype), np.flatnonzero(codes)

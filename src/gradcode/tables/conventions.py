@@ -24,6 +24,7 @@ class Evidence(Struct, frozen=True):
     days: dict[str, list[int]] = {}  # For ambiguous dates: the days under each candidate.
     is_presumed_only_in_appends: bool = False  # Where a wrong date would lie far from the others.
     has_integers: bool = False  # As text. Beside 995, the value 1.002 of another batch may be 1002.
+    spellings: frozenset[str] = frozenset()  # Of a static column; see check_label_spellings.
 
 
 class EarlierColumn(Struct, frozen=True):
@@ -34,6 +35,7 @@ class EarlierColumn(Struct, frozen=True):
     last_day: int | None = None  # Of the dataset's targets, in an append.
     # The dataset's days, if its tables may have had a data.time_format that was not stored.
     unknown_format_days: range = range(0)
+    is_calendar: bool = False  # A covariate table, whose dates may lie years into the future.
 
 
 def intersect_candidates(evidence: Iterable[Evidence]) -> frozenset[str]:
@@ -58,7 +60,9 @@ def _compute_densities(days: np.ndarray) -> np.ndarray:
     return np.asarray(len(gaps) * np.array([gaps.min(), np.median(gaps)]) / np.ptp(days))
 
 
-def _narrow_by_dates(candidates: frozenset[str], evidence: Sequence[Evidence]) -> frozenset[str]:
+def _narrow_by_dates(
+    candidates: frozenset[str], evidence: Sequence[Evidence], is_calendar: bool
+) -> frozenset[str]:
     """Drop the orders that put dates years into the future, or scatter them."""
     days = {
         order: np.unique([day for item in evidence for day in item.days.get(order, ())])
@@ -67,7 +71,8 @@ def _narrow_by_dates(candidates: frozenset[str], evidence: Sequence[Evidence]) -
     if not all(map(len, days.values())):
         return candidates
     limit = (date.today() - date(1970, 1, 1)).days + MAX_FUTURE_DAYS
-    days = {order: values for order, values in days.items() if values[-1] <= limit} or days
+    if not is_calendar:
+        days = {order: values for order, values in days.items() if values[-1] <= limit} or days
     if min(map(len, days.values())) < MIN_DATE_COUNT:
         return frozenset(days)
     densities = {order: _compute_densities(values) for order, values in days.items()}
@@ -128,7 +133,7 @@ def choose_conventions(
     if earlier.convention in shared and not earlier.is_mixed:
         shared = frozenset([earlier.convention])
     elif len(shared) > 1:
-        shared = _narrow_by_dates(shared, all_evidence)
+        shared = _narrow_by_dates(shared, all_evidence, earlier.is_calendar)
     has_integers, choices = any(item.has_integers for item in all_evidence), {}
     for file_index, evidence in evidence_by_file.items():
         candidates = intersect_candidates(evidence)

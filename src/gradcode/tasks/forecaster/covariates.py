@@ -26,10 +26,22 @@ SAMPLE_PANEL_COUNT = 16
 SAMPLE_LENGTH = 1024  # Time steps of each panel, if there are at least SAMPLE_PANEL_COUNT.
 
 
+def _find_trained_substeps(trained: FeatureSpec | None, name: str) -> bool | None:
+    """Return ColumnRules.had_substeps."""
+    columns = trained.covariate_join.columns if trained and trained.covariate_join else ()
+    sources = [source for column in columns if column.name == name for source in column.sources]
+    flags = {source.substep_count > 1 for source in sources if source.parts}
+    return flags.pop() if len(flags) == 1 else None
+
+
 def create_join(
-    config: DataConfig, dataset: Dataset, season_length: int, location: str, requires_match: bool
+    config: DataConfig,
+    dataset: Dataset,
+    season_length: int,
+    location: str,
+    trained: FeatureSpec | None = None,
 ) -> CovariateJoin:
-    """Write the tables of config to location; see write_covariate_tables."""
+    """Write the tables of config to location. trained describes the model of a forecast."""
     names, past_names, sources = config.covariate_columns, config.past_columns or (), {}
     if config.open_column in past_names:
         raise InputError(f"data.open_column = {config.open_column!r} is in data.past_columns")
@@ -45,8 +57,17 @@ def create_join(
             raise InputError(f"data.future_defaults has {name} = {default}, which is not finite")
     if config.covariate_paths:
         from gradcode.ingest.covariate_tables import write_covariate_tables
+        from gradcode.ingest.covariate_times import ColumnRules
 
-        sources = write_covariate_tables(config, dataset, location, requires_match)
+        rules = {
+            name: ColumnRules(
+                defaults.get(name),
+                is_open_column=name == config.open_column,
+                had_substeps=_find_trained_substeps(trained, name),
+            )
+            for name in names
+        }
+        sources = write_covariate_tables(config, dataset, rules, location, trained is None)
     columns = [JoinedColumn(n, defaults.get(n), tuple(sources.get(n, ()))) for n in names]
     for column in columns:
         if not column.sources and column.name not in dataset.manifest.config.future_columns:
@@ -142,7 +163,7 @@ def join_job_covariates(
     """Return dataset with the covariates that config declares, and features with their encoding."""
     config = merge_covariate_config(dataset, config)
     location = str(work_directory.resolve())
-    join = create_join(config, dataset, features.season_length, location, requires_match=True)
+    join = create_join(config, dataset, features.season_length, location)
     if not join.columns:
         return dataset, features
     stride = -(-dataset.panel_count // SAMPLE_PANEL_COUNT)

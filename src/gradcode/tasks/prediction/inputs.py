@@ -76,8 +76,8 @@ def _check_dataset(dataset: Dataset, model: ForecastModel, group_columns: Sequen
         raise InputError(f"the data has an interval of {manifest.frequency}, the model {frequency}")
     columns = manifest.config.static_columns
     check_group_columns(group_columns, columns)
-    unused = set(group_columns) - set(description.data.static_columns)
-    _check_columns("static_columns", tuple(name for name in columns if name not in unused), model)
+    if not set(description.data.static_columns) <= set(columns):
+        _check_columns("static_columns", columns, model)
 
 
 def check_group_columns(group_columns: Sequence[str], static_columns: Sequence[str]) -> None:
@@ -114,8 +114,10 @@ def _join_covariates(
             return dataset
     columns = config.future_columns or model.description.data.future_columns
     config = replace(merge_dataset_config(dataset, config), future_columns=columns)
+    # Any other static column of the dataset was no key of a covariate table in the training.
+    config = replace(config, static_columns=model.description.data.static_columns)
     _check_columns("future_columns", config.covariate_columns, model)
-    join = create_join(config, dataset, features.season_length, location, requires_match=False)
+    join = create_join(config, dataset, features.season_length, location, features)
     if features.covariate_join and config.open_column is UNSET:
         pairs = zip(join.columns, features.covariate_join.columns, strict=True)
         join = replace(
@@ -149,6 +151,8 @@ def open_prediction_inputs(
     config = replace(config, past_columns=trained.past_columns, weight_column=trained.weight_column)
     if dataset := find_dataset(table):
         _check_dataset(dataset, model, group_columns)
+        if config.series_columns == trained.series_columns:  # The dataset may have further ones.
+            config = replace(config, static_columns=dataset.manifest.config.static_columns)
         merge_dataset_config(dataset, config, explicit_keys)
         if not is_key_set(config, "missing", explicit_keys):
             dataset = dataset.apply_missing_rule(trained)

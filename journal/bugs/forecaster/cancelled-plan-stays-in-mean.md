@@ -1,0 +1,11 @@
+# A cancelled promotion stayed in its week's mean
+
+- **Found by:** an independent test of the data.
+- **How it showed:** A week was forecast as 1,749 for 700 after nightly appends of daily rows with a changed plan.
+- **Cause:** A cell has one sum and count, to which each night's plan was added.
+- **Fix:** An append that revises a part of a period with another mean is refused, and the error names covariate tables
+  and `--replace`. Separate planes for planned values would still not replace one day of a plan; only a value per row
+  would.
+- **Test:** `tests/data/test_covariate_joins.py`: `test_revision_of_a_part_of_a_summed_week_is_refused`.
+- **Cost:** Such a plan must move to a covariate table. Means that earlier appends have mixed stay until their periods
+  are replaced.

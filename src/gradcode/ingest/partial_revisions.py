@@ -1,0 +1,42 @@
+"""Finds the periods whose future columns an append revises only in part. No I/O.
+
+With data.duplicates = "sum", a dataset stores one mean of a future column for each period, so the
+value of one of its days cannot be replaced
+(journal/bugs/forecaster/cancelled-plan-stays-in-mean.md).
+"""
+
+import numpy as np
+
+from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.timestamps import TimeSummary, convert_to_times
+
+PARTIAL_REVISION_ADVICE = (
+    "the dataset has only the mean of that period, of which rows without a target revise a part. "
+    "Put the planned values in a table of data.covariate_paths, or append all rows of the period "
+    "with --replace"
+)
+
+
+def find_partial_revisions(
+    stored: TimeSummary, new: TimeSummary, frequency: Frequency, replaces_sums: bool
+) -> tuple[int, ...]:
+    """Return the time indices at which a new mean is right only if it equals the stored one."""
+
+    def list_indices(times: IntegerArray) -> IntegerArray:
+        return np.unique(frequency.compute_indices(times))
+
+    stored_times, stored_targets, new_times, new_targets = (
+        convert_to_times(timestamps, frequency)
+        for summary in (stored, new)
+        for timestamps in (summary.timestamps, summary.target_timestamps)
+    )
+    # Rows without a target replace the mean. One at the start of a period stands for all of it.
+    planned = np.setdiff1d(new_times, new_targets)
+    inner = planned[planned != frequency.compute_times(frequency.compute_indices(planned))]
+    indices = np.setdiff1d(list_indices(inner), list_indices(new_targets))
+    indices = np.intersect1d(indices, list_indices(np.setdiff1d(stored_times, new_times)))
+    if not replaces_sums:  # Rows with a target are added to a mean that has the earlier plan.
+        stored_plan = stored_times[stored_times > stored_targets.max()]
+        mixed = np.intersect1d(list_indices(stored_targets), list_indices(stored_plan))
+        indices = np.union1d(indices, np.intersect1d(mixed, list_indices(new_targets)))
+    return tuple(indices.tolist())
