@@ -63,6 +63,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
     tracks_tied_tensors: bool = True
     mixes_series_for_batch_norm: bool = True
     disables_torch_compile: bool = True
+    runs_lightning_hooks: bool = True  # Such as configure_optimizers, on each node and in predict.
+    checks_library_models: bool = True  # Refuses an option of a library that changes the forecast.
 
     # Storage.
     has_current_table_reader: bool = True  # An unchanged table gives the job's dataset again.
@@ -74,6 +76,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
 _RULES = {JOB_REVISION: JobRules()}
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
+    runs_lightning_hooks=False,
+    checks_library_models=False,
     has_current_table_reader=False,
 )
 _RULES[4] = replace(  # Release 0.3.0.
