@@ -6,7 +6,11 @@ from pathlib import Path
 
 from gradcode.client import Client
 from gradcode.errors import GradcodeError
-from gradcode.jobs.validation import create_validation_record, decide_early_stop
+from gradcode.jobs.validation import (
+    create_validation_record,
+    decide_early_stop,
+    decide_rate_reduction,
+)
 from gradcode.schema.config import JobConfig
 from gradcode.schema.job import create_job_spec
 from gradcode.schema.records import ValidationRecord
@@ -25,14 +29,17 @@ def train_in_process(config: JobConfig, worker_count: int | None, directory: Pat
     spec = create_job_spec("backtest", config, inputs, worker_count or DEFAULT_WORKER_COUNT)
     task, numerics = create_task(spec, open_input_reader(inputs)), Numerics(spec)
     checkpoint, validations = create_checkpoint(numerics, task), list[ValidationRecord]()
+    has_decisions = training.early_stopping_rounds or spec.has_plateau_schedule
     for version in range(1, training.steps + 1):
         payload = compute_step(numerics, task, checkpoint).payload
         checkpoint = advance_checkpoint(numerics, checkpoint, payload)
-        if training.early_stopping_rounds and version % (training.validation_interval or 1) == 0:
+        if has_decisions and version % (training.validation_interval or 1) == 0:
             metrics = task.evaluate(checkpoint.state.weights)
             validations.append(create_validation_record(validations, version, metrics))
             if decide_early_stop(training, validations):
                 break
+            if reduced_spec := decide_rate_reduction(spec, validations):
+                spec, numerics = reduced_spec, Numerics(reduced_spec)
     (directory / "model").mkdir()
     task.export(checkpoint.state.weights, directory / "model")
 
