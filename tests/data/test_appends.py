@@ -113,8 +113,9 @@ def test_random_files_and_appends_equal_the_whole_table(tmp_path, small_layout, 
     assert {name: sum(v.values()) for name, v in series.items()} == pytest.approx(totals, rel=1e-5)
     assert sum(map(len, series.values())) == len({row[:2] for row in rows})
 
+    overlap = "add" if duplicates == "sum" else None
     config, location = (
-        DataConfig(duplicates=duplicates, overlap="add", missing="mask", **COLUMNS),
+        DataConfig(duplicates=duplicates, overlap=overlap, missing="mask", **COLUMNS),
         tmp_path / "appended",
     )
     tables = []

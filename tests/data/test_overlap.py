@@ -97,6 +97,48 @@ def test_dataset_remembers_the_rule_until_an_append_changes_it(dataset):
     dataset.assert_rows(HISTORY + rows + [LATE_ROW] * 3)
 
 
+@pytest.mark.parametrize("options", [[], ["--replace"]])
+def test_remembered_rule_clears_no_sum(dataset, options):
+    dataset.append_file("window.csv", build_rows(days=range(20, 31)), REPLACE_PERIODS)
+    dataset.append_file("window.csv", build_rows(days=range(21, 32)), *options)
+    for rows in (build_rows("a", range(25, 32)), build_rows(days=[25, 31])):
+        dataset.assert_refused(r"no row in .*fix\.csv.*remembers", "fix.csv", rows, *options)
+    dataset.assert_rows(build_rows(days=range(32)))
+
+
+@pytest.mark.parametrize(
+    "option", [ADD, REPLACE_PERIODS, "--set=data.overlap=error", "--identical-files=add"]
+)
+def test_rule_for_sums_is_refused_without_sums(tmp_path, option):
+    digest = prepare_rows(tmp_path, HISTORY).digest
+    table = write_table(tmp_path / "late.csv", [LATE_ROW])
+    for options in (["--append"], []):
+        with pytest.raises(InputError, match=r'needs a dataset .* data\.duplicates = "sum"'):
+            run_command("prepare", table, tmp_path / "out", option, *options)
+    assert find_dataset(str(tmp_path / "out")).digest == digest
+    run_command("prepare", table, tmp_path / "out", "--append", REPLACE)
+    assert read_series(find_dataset(str(tmp_path / "out")))["a"][str(LATE_ROW[1])] == 7
+
+
+@pytest.mark.parametrize("duplicates", ["sum", "error"])
+def test_commit_publishes_no_other_table_with_equal_file_names(tmp_path, duplicates):
+    def run_stages(name, stages):
+        for stage in stages:
+            run_command("prepare", tmp_path / name, tmp_path / "out", "--append", stage)
+
+    digest = prepare_rows(tmp_path, HISTORY, duplicates=duplicates).digest
+    for name, series_id in {"east": "a", "copy": "a", "west": "b"}.items():
+        write_table(tmp_path / name / "part-0.csv", [(series_id, get_date(30), 5)])
+    for name in ("east", "west"):
+        run_stages(name, SPLIT_STAGES[:-1])
+    with pytest.raises(InputError, match="is of another table"):
+        run_stages("east", SPLIT_STAGES[-1:])
+    assert find_dataset(str(tmp_path / "out")).digest == digest
+    run_stages("east", SPLIT_STAGES[:-1])
+    run_stages("copy", SPLIT_STAGES[-1:])
+    assert read_series(find_dataset(str(tmp_path / "out")))["a"][str(get_date(30))] == 5
+
+
 def test_standing_orders_of_two_depots_are_added_to_one_week(tmp_path):
     rows = [(name, get_date(day), 9) for day in range(23) for name in "abcd"]
     dataset = SummedDataset(tmp_path, rows[:-4], frequency="week", overlap="add")

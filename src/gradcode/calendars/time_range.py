@@ -53,7 +53,7 @@ def _find_period_bounds(time: int, frequency: Frequency) -> list[int]:
     return list(grid.compute_times(grid.compute_periods(np.array([time])) + np.arange(2)).tolist())
 
 
-def _parse_declared_bounds(config: DataConfig, key: str, row_time: int) -> list[int]:
+def parse_declared_bounds(config: DataConfig, key: str, row_time: int) -> list[int]:
     """Return the bounds of the date that key gives, or of the named period around row_time."""
     if not (text := getattr(config, key)):
         return []
@@ -96,8 +96,8 @@ def find_incomplete_periods(
     if last_converted_time is not None and times[-1] > last_converted_time:
         calendar = find_exact_calendar(times[times > last_converted_time])
         stop = int(calendar.compute_times(calendar.compute_indices(times[-1:]) + 1)[0])
-    start = min([start, *_parse_declared_bounds(config, "first_complete", times[0])])
-    stop = max([stop, *_parse_declared_bounds(config, "last_complete", times[-1])])
+    start = min([start, *parse_declared_bounds(config, "first_complete", times[0])])
+    stop = max([stop, *parse_declared_bounds(config, "last_complete", times[-1])])
     indices = np.unique(frequency.compute_indices(times))
     first = int(indices[0]) if start > _find_period_bounds(times[0], frequency)[0] else None
     last = int(indices[-1]) if stop < _find_period_bounds(times[-1], frequency)[1] else None

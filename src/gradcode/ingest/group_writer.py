@@ -26,7 +26,7 @@ from gradcode.dataset.groups import (
 )
 from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
-from gradcode.ingest.overlap import OVERLAP_ADVICE, REPLACING_RULES, OverlapPlan
+from gradcode.ingest.overlap import CLEARING_ADVICE, OVERLAP_ADVICE, REPLACING_RULES, OverlapPlan
 from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
@@ -189,7 +189,14 @@ class GroupWriter:
             self._raise_cell_error(int(is_shared.argmax()), start, length, problem, OVERLAP_ADVICE)
         if overlap.cleared_bounds:
             times = slice(*(max(bound - start, 0) for bound in overlap.cleared_bounds))
-            targets[:, times][np.isnan(targets[:, times]) & ~np.isnan(old_targets[:, times])] = 0
+            is_cleared = np.zeros(targets.shape, bool)
+            is_cleared[:, times] = np.isnan(targets[:, times]) & ~np.isnan(old_targets[:, times])
+            if overlap.is_remembered and (is_lost := is_cleared & (old_targets != 0)).any():
+                problem = f"no row in {overlap.file_name}, but a stored sum for"
+                self._raise_cell_error(
+                    int(is_lost.argmax()), start, length, problem, CLEARING_ADVICE
+                )
+            targets[is_cleared] = 0
 
     def _check_partial_revisions(self, planes: Planes, old_planes: Planes, start: int) -> None:
         length = planes.shape[2]

@@ -27,6 +27,11 @@ OVERLAP_ADVICE = (
     'sums replace the stored ones, or to "replace_periods" if they have every row of every series '
     "from their first date to their last"
 )
+CLEARING_ADVICE = (
+    'the dataset remembers data.overlap = "replace_periods", which would set it to 0. Set that '
+    "rule for this append if the table has every row of every series from its first date to its "
+    'last, or else "replace" or "add"'
+)
 REPLACING_RULES = ("replace", "replace_periods")
 # An offset is in use at an end of a range if it occurs less than this many seconds from that end.
 # Consecutive dates of one zone are at least this far apart.
@@ -38,6 +43,7 @@ class OverlapPlan(Struct, frozen=True):
     # The start and the stop of the time indices whose stored sums become 0 without a new target.
     cleared_bounds: tuple[int, int] | None = None
     file_name: str = ""  # For messages: the first file that overlaps the dataset.
+    is_remembered: bool = False  # The rule is the dataset's, and so may clear no sum other than 0.
 
     def clip_bounds(self, start: int, stop: int) -> "OverlapPlan":
         """Return the plan for the time indices from start to stop."""
@@ -45,6 +51,22 @@ class OverlapPlan(Struct, frozen=True):
             return self
         start, stop = max(start, self.cleared_bounds[0]), min(stop, self.cleared_bounds[1])
         return replace(self, cleared_bounds=(start, stop) if start < stop else None)
+
+
+def check_overlap_settings(config: DataConfig, has_identical_files_rule: bool) -> None:
+    """Refuse the settings that only sums obey; any other append replaces the stored values."""
+    if config.duplicates == "sum":
+        return
+    if config.overlap and config.overlap != "replace":
+        raise InputError(
+            f'data.overlap = "{config.overlap}" needs a dataset that was prepared with '
+            'data.duplicates = "sum". Without it, appended values replace the stored ones; set '
+            'data.overlap = "replace" to accept that'
+        )
+    if has_identical_files_rule:
+        raise InputError(
+            '--identical-files needs a dataset that was prepared with data.duplicates = "sum"'
+        )
 
 
 class TargetRange(Struct, frozen=True, array_like=True):

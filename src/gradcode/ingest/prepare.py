@@ -23,7 +23,7 @@ from gradcode.calendars.calendar_inference import (
     keep_clock_times,
     match_frequency,
 )
-from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
 from gradcode.calendars.time_range import check_outliers, find_incomplete_periods
 from gradcode.calendars.timestamps import (
     TimeSummary,
@@ -33,6 +33,7 @@ from gradcode.calendars.timestamps import (
     get_clock_times,
     merge_time_summaries,
 )
+from gradcode.calendars.trailing_dates import StoredDays, check_trailing_dates
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
@@ -40,7 +41,7 @@ from gradcode.dataset.groups import NO_START
 from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, POINTER_KEYS, Pointer
 from gradcode.dataset.pointer_file import PointerFile, lock_dataset
 from gradcode.dataset.reader import Dataset, read_pointer
-from gradcode.errors import InputError
+from gradcode.errors import InputError, UnsupportedTableError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.covariate_tables import select_history_columns
@@ -50,6 +51,7 @@ from gradcode.ingest.overlap import (
     REPLACING_RULES,
     OverlapPlan,
     TargetRange,
+    check_overlap_settings,
     merge_target_ranges,
 )
 from gradcode.ingest.partial_revisions import find_partial_revisions
@@ -182,6 +184,7 @@ class Preparation:
         self._pointer_file: PointerFile | None = None
         self._base_times: TimeSummary | None = None
         self.base, self._declares_missing = None, config.missing is not None
+        self._declares_overlap = bool(config.overlap)
         if options.appends:
             if read_pointer(location) is None:
                 raise InputError(f"--append needs a prepared dataset at {location}")
@@ -194,6 +197,8 @@ class Preparation:
         else:
             config = replace(config, static_columns=config.series_columns)
         self.config = config = replace(config, missing=config.missing or "mask")
+        if options.expects_appends:
+            check_overlap_settings(config, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
         self.files = list_table_files(table, config, Path(directory), location)
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
@@ -302,6 +307,19 @@ class Preparation:
             parts.append(base_starts)
         return select_earliest_starts(merge_group_starts(parts))
 
+    def _check_trailing_dates(self, summary: TableSummary, timestamps: IntegerArray) -> None:
+        stored = None
+        if self.base:
+            days = np.unique(
+                get_clock_times(self._read_base_times(self.base).target_timestamps) // DAY
+            )
+            stored = StoredDays(int(days[-1]), self.base.manifest.target_count / len(days))
+        try:
+            check_trailing_dates(summary.daily_target_counts, timestamps, stored, self.config)
+        except TimestampError as error:
+            message = describe_timestamp_error(error, self.source, summary, self.config)
+            raise UnsupportedTableError(message or _describe_dataset_error(error)) from error
+
     def plan_dataset(self, summary: TableSummary) -> tuple[TableSummary, WritePlan, TimeSummary]:
         """Return summary without repeated files, the plan, and the times of the new dataset."""
         config, expected = self.config, self.options.frequency
@@ -324,6 +342,7 @@ class Preparation:
         except TimestampError as error:
             message = describe_timestamp_error(error, self.source, summary, config)
             raise InputError(message or _describe_dataset_error(error)) from error
+        self._check_trailing_dates(summary, new_times.target_timestamps)
         # An append that keeps the calendar is not refused for the rows of earlier nights.
         if config.frequency is None and not (
             self.base and self.base.manifest.frequency == frequency
@@ -368,7 +387,9 @@ class Preparation:
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
         overlap = table.plan_overlap(summary, skipped, stored, frequency)
-        return replace(summary, splits=splits), overlap
+        return replace(summary, splits=splits), replace(
+            overlap, is_remembered=not self._declares_overlap
+        )
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
         """Return the writer of the new files. A base of another calendar or format is rewritten."""

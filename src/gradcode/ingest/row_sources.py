@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.calendars.timestamps import restore_timestamps, restore_utc_offsets
+from gradcode.common.hashing import compute_object_digest
 from gradcode.dataset.blocks import Planes
 from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.reader import BLOCK_LENGTH, IO_THREAD_COUNT, Dataset, Panel
@@ -77,6 +78,22 @@ class TableSource:
 
         with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
             return dict(executor.map(hash_file, file_indices))
+
+    def list_opened_files(self) -> list[int]:
+        return sorted(self._versions)
+
+    def compute_file_identities(self, file_indices: Iterable[int]) -> dict[int, str]:
+        """Return a digest that is equal on two machines only if they see the same stored file."""
+
+        def identify_file(file_index: int) -> tuple[int, str]:
+            file = self._files[file_index]
+            version = self._versions.get(file_index) or read_file_version(file, self._config)
+            # Only NAME=VALUE directories affect the rows, but a size alone identifies no file.
+            parts = [part for part in file.name.split("/") if "=" in part or not any(version[1:])]
+            return file_index, compute_object_digest((parts, file.member, list(map(str, version))))
+
+        with ThreadPoolExecutor(IO_THREAD_COUNT) as executor:
+            return dict(executor.map(identify_file, file_indices))
 
     def iterate_splits(self, file_index: int) -> Iterable[SplitReader]:
         self._record_version(file_index)

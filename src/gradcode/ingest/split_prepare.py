@@ -31,6 +31,7 @@ from gradcode.stores.blobs import (
 )
 
 PARTS_DIRECTORY = "parts"
+STAGE_FORMAT_VERSION = 2  # A stage that another release ran has to be repeated.
 _RESULT_PATH = re.compile(r"/(scan|write)-\d+-of-\d+$")
 Result = TypeVar("Result")
 
@@ -40,13 +41,19 @@ class _StageFile(Struct, Generic[Result]):
     result: Result
 
 
+class _ScanResult(Struct):
+    summary: TableSummary
+    file_identities: dict[int, str]  # By the index of each file that the scan opened.
+
+
 def _digest_inputs(preparation: Preparation, summary: TableSummary | None = None) -> str:
     # The table's own path may differ between the machines.
     names = [file.name.removeprefix(file.table_name) for file in preparation.files]
     names += [file.plain_name.rpartition("/")[2] for file in preparation.files[:1]]
     options = preparation.options
     write_inputs = summary and (summary, options.replaces_values, options.identical_files)
-    return compute_object_digest((names, preparation.config, preparation.old_pointer, write_inputs))
+    inputs = names, preparation.config, preparation.old_pointer, write_inputs
+    return compute_object_digest((STAGE_FORMAT_VERSION, *inputs))
 
 
 def _write_result(
@@ -86,21 +93,44 @@ def _delete_results(location: str) -> None:
             filesystem.rmdir(directory)
 
 
-def _read_summary(preparation: Preparation, count: int) -> TableSummary:
-    parts = _read_results(preparation, "scan", count, _digest_inputs(preparation), TableSummary)
+def _read_scans(preparation: Preparation, count: int) -> list[_ScanResult]:
+    return _read_results(preparation, "scan", count, _digest_inputs(preparation), _ScanResult)
+
+
+def _merge_scans(preparation: Preparation, scans: list[_ScanResult]) -> TableSummary:
+    parts = [scan.summary for scan in scans]
     check_table_parts(parts, preparation.source.file_names)
     return merge_table_summaries(parts)
 
 
-def scan_part(preparation: Preparation, part: Part) -> TableSummary:
+def _scan_rows(preparation: Preparation, part: Part) -> TableSummary:
     scanner = TableScanner(preparation.source, preparation.config, 0, computes_digests=True)
-    summary = preparation.scan_part(scanner, part)
-    _write_result(preparation, "scan", part, _digest_inputs(preparation), summary)
+    return preparation.scan_part(scanner, part)
+
+
+def _check_scanned_table(preparation: Preparation, scans: list[_ScanResult]) -> None:
+    """Refuse the results of another table with equal file names. Only copies are read again."""
+    indices = {index for scan in scans for index in scan.file_identities}
+    identities = preparation.source.compute_file_identities(indices)
+    for index, scan in enumerate(scans):
+        is_same_table = scan.file_identities.items() <= identities.items()
+        if not is_same_table and _scan_rows(preparation, Part(index, len(scans))) != scan.summary:
+            raise InputError(
+                f"the result of `prepare --scan {index + 1}/{len(scans)}` at "
+                f"{preparation.location} is of another table, or this table changed after its "
+                "scan; start again at --scan, and stage one table at a time"
+            )
+
+
+def scan_part(preparation: Preparation, part: Part) -> TableSummary:
+    summary, source = _scan_rows(preparation, part), preparation.source
+    result = _ScanResult(summary, source.compute_file_identities(source.list_opened_files()))
+    _write_result(preparation, "scan", part, _digest_inputs(preparation), result)
     return summary
 
 
 def write_part(preparation: Preparation, part: Part) -> PartSummary:
-    summary = _read_summary(preparation, part.count)
+    summary = _merge_scans(preparation, _read_scans(preparation, part.count))
     summary, plan, _ = preparation.plan_dataset(summary)
     result = preparation.create_writer(summary, plan).write_part(part, preparation.memory_limit)
     _write_result(preparation, "write", part, _digest_inputs(preparation, summary), result)
@@ -108,8 +138,8 @@ def write_part(preparation: Preparation, part: Part) -> PartSummary:
 
 
 def commit_parts(preparation: Preparation, count: int) -> PreparedTable:
-    summary = _read_summary(preparation, count)
-    summary, plan, times = preparation.plan_dataset(summary)
+    _check_scanned_table(preparation, scans := _read_scans(preparation, count))
+    summary, plan, times = preparation.plan_dataset(_merge_scans(preparation, scans))
     inputs_digest = _digest_inputs(preparation, summary)
     parts = _read_results(preparation, "write", count, inputs_digest, PartSummary)
     prepared = preparation.commit_dataset(summary, plan, times, parts)

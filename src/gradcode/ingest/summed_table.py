@@ -117,7 +117,7 @@ class SummedTable(Struct, frozen=True):
         rule = self.config.overlap or "error"
         bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
         if self.replaces_values:
-            return OverlapPlan("replace", bounds)
+            return OverlapPlan("replace", bounds, self._describe_files(splits, table, frequency))
         resolution = get_resolution(self.config.frequency)
         if self.identical_files == "add" or not table.intersects_range(
             stored.target_range, frequency, resolution

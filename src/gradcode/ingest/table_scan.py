@@ -2,23 +2,25 @@
 
 import multiprocessing
 import threading
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 import pyarrow.compute as pc
 from msgspec import Struct
 
 from gradcode.calendars.calendar_inference import TimestampError
-from gradcode.calendars.frequency import IntegerArray
+from gradcode.calendars.frequency import DAY, IntegerArray
 from gradcode.calendars.timestamps import (
     SAMPLE_SERIES_COUNT,
     TimeSummary,
     decode_time_summary,
     encode_time_summary,
+    get_clock_times,
     merge_time_summaries,
     round_timestamps,
 )
+from gradcode.calendars.trailing_dates import depends_on_last_date
 from gradcode.common.limits import name_shared_memory_in_errors
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts
 from gradcode.dataset.groups import NO_START, get_mean_group_size
@@ -70,6 +72,7 @@ class TableSummary(Struct, frozen=True):
     time_summary: bytes
     column_names: list[str]
     file_digests: dict[int, str] = {}  # By file index, with data.duplicates = "sum".
+    daily_target_counts: dict[int, int] = {}  # By day, if depends_on_last_date.
 
     @property
     def row_count(self) -> int:
@@ -92,6 +95,7 @@ class _SplitResult(Struct):
     group_starts: list[GroupStarts] = []
     times: list[TimeSummary] = []
     chunks: list[SortedChunk] = []
+    daily_target_counts: list[dict[int, int]] = []
 
     def is_valid_under(self, conventions: Conventions) -> bool:
         pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
@@ -135,6 +139,20 @@ def _match_target_timestamps(chunk: Chunk) -> np.ndarray:
     if (is_absent := np.isnan(chunk.values[0])).any():
         return np.bincount(chunk.time_codes[~is_absent], minlength=len(chunk.timestamps)) > 0
     return np.ones(len(chunk.timestamps), bool)
+
+
+def _count_daily_targets(chunk: Chunk) -> dict[int, int]:
+    counts = np.bincount(chunk.time_codes[~np.isnan(chunk.values[0])], None, len(chunk.timestamps))
+    days, codes = np.unique(get_clock_times(chunk.timestamps) // DAY, return_inverse=True)
+    totals = np.bincount(codes, counts).astype(np.int64)
+    return dict(zip(days[totals > 0].tolist(), totals[totals > 0].tolist(), strict=True))
+
+
+def _merge_counts(parts: Iterable[dict[int, int]]) -> dict[int, int]:
+    counts = Counter[int]()
+    for part in parts:
+        counts.update(part)
+    return dict(sorted(counts.items()))
 
 
 class TableScanner:
@@ -201,6 +219,8 @@ class TableScanner:
         has_target = _match_target_timestamps(chunk)
         result.times.append(self._summarize_times(chunk, hashes, has_target))
         result.target_ranges.append(find_target_range(chunk.timestamps[has_target]))
+        if depends_on_last_date(self._config):
+            result.daily_target_counts.append(_count_daily_targets(chunk))
         result.row_count += len(chunk.series_codes)
         result.memory_size += size
         result.ids += pc.min_max(chunk.ids).as_py().values()
@@ -282,7 +302,8 @@ class TableScanner:
             for result in results
         ]
         names = results[0].names if results else []
-        return TableSummary(splits, starts, encode_time_summary(times), names)
+        counts = _merge_counts(part for result in results for part in result.daily_target_counts)
+        return TableSummary(splits, starts, encode_time_summary(times), names, {}, counts)
 
 
 def check_table_parts(summaries: Sequence[TableSummary], file_names: Sequence[str]) -> None:
@@ -316,6 +337,7 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
         encode_time_summary(merge_time_summaries([part.decode_times() for part in summaries])),
         next((part.column_names for part in summaries if part.splits), []),
         dict(sorted(item for part in summaries for item in part.file_digests.items())),
+        _merge_counts(part.daily_target_counts for part in summaries),
     )
 
 
