@@ -43,12 +43,19 @@ class _Handler(BaseHTTPRequestHandler):
             self._put_file(path, body)
         elif not path.is_file():
             self._respond(store.missing_status)
+        elif self.command == "DELETE":
+            path.unlink()
+            self._respond(204, b"")
         elif match := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers["Range"] or ""):
-            self._respond(206, path.read_bytes()[int(match[1]) : int(match[2]) + 1])
+            data, start = path.read_bytes(), int(match[1])
+            part = data[start : int(match[2]) + 1]
+            self._respond(
+                206, part, content_range=f"bytes {start}-{start + len(part) - 1}/{len(data)}"
+            )
         else:
             self._respond(200, path.read_bytes())
 
-    do_HEAD = do_PUT = do_GET
+    do_DELETE = do_HEAD = do_PUT = do_GET
 
     def _put_file(self, path, body):
         self.server.on_write(path)
@@ -65,12 +72,14 @@ class _Handler(BaseHTTPRequestHandler):
             write_atomically(path, body)
             self._respond(200, b"")
 
-    def _respond(self, status, body=None, code=None):
+    def _respond(self, status, body=None, code=None, content_range=None):
         if body is None:
             code = code or {403: "AccessDenied", 404: "NoSuchKey"}.get(status, "ServiceUnavailable")
             body = f"<Error><Code>{code}</Code><Message>{code}</Message></Error>".encode()
         self.send_response(status)
         self.send_header("Content-Length", str(len(body)))
+        if content_range:
+            self.send_header("Content-Range", content_range)
         if status == 200:
             self.send_header("ETag", _compute_etag(body))
         self.end_headers()

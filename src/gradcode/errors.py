@@ -10,6 +10,7 @@ class ExitStatus(IntEnum):
     FAILED = 1
     BAD_INPUT = 2
     MISSED = 3
+    BAD_TABLE = 4  # Only of `prepare --append --report-table-errors`, which `night` runs.
     INTERRUPTED = 130
 
 
@@ -26,6 +27,14 @@ class InputError(GradcodeError):
 
 class UnsupportedTableError(InputError):
     """A well-formed table cannot be read correctly. An earlier release may have read it."""
+
+
+class TableError(InputError):
+    """An append has refused its table. The dataset, the stores and the settings are usable."""
+
+
+class DatasetError(InputError):
+    """The stored rows of a dataset prevent an append, whatever its table."""
 
 
 class StoreUnavailable(GradcodeError, OSError):

@@ -9,9 +9,9 @@ from types import SimpleNamespace
 import fsspec
 import pytest
 from data.data_fixtures import build_rows, prepare_rows, read_series, run_command, write_table
-from fsspec.implementations.http import HTTPFileSystem
 from mock_store import serve_directory
 
+from gradcode.dataset import pointer_file
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest import dataset_writer, prepare
@@ -74,11 +74,7 @@ def s3_location(tmp_path, monkeypatch):
 def check_concurrent_appends(tmp_path, monkeypatch, location):
     """location has the series a and b."""
     intercept_first_call(
-        monkeypatch,
-        blobs.open_location(location)[0],
-        "pipe_file",
-        lambda: append_day(tmp_path, location, "d"),
-        lambda path, _: path.endswith("dataset.json"),
+        monkeypatch, pointer_file, "put_object", lambda: append_day(tmp_path, location, "d")
     )
     with pytest.raises(GradcodeError, match="another prepare changed"):
         append_day(tmp_path, location, "c")
@@ -118,8 +114,6 @@ def test_prune_fails_an_append_whose_blobs_it_deleted(tmp_path, monkeypatch):
 
 
 def test_append_waits_for_an_interrupted_prune(tmp_path, monkeypatch):
-    from gradcode.dataset import pointer_file
-
     location, delays = f"memory://{tmp_path.name}", []
     run_command("prepare", write_table(tmp_path / "old.csv", build_rows()), location)
 
@@ -145,8 +139,6 @@ def test_append_waits_for_an_interrupted_prune(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("has_earlier_commit", [False, True])
 def test_stalled_prune_loses_no_blob_of_a_later_append(tmp_path, monkeypatch, has_earlier_commit):
-    from gradcode.dataset import pointer_file
-
     location, table = f"memory://{tmp_path.name}", write_table(tmp_path / "old.csv", build_rows())
     run_command("prepare", table, location)
     append_day(tmp_path, location, "c")
@@ -220,7 +212,6 @@ def test_file_that_is_replaced_while_it_is_read_is_an_error(tmp_path, monkeypatc
     assert find_dataset(str(tmp_path / "out")) is None
 
 
-@pytest.mark.skipif("_pipe_file" not in vars(HTTPFileSystem), reason="fsspec has no HTTP PUT")
 def test_http_commit_is_conditional(tmp_path, monkeypatch):
     prepare_rows(tmp_path, build_rows())
     with serve_directory(tmp_path) as store:

@@ -1,5 +1,6 @@
 """Every row of an HTTP file or a list of URLs is read once, or the command fails."""
 
+import gzip
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -25,7 +26,7 @@ CHUNKED_HEADER = "200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 
 
 def format_response(body, length=None):
-    return f"200 OK\r\nContent-Length: {length or len(body.encode())}\r\n\r\n{body}"
+    return f"200 OK\r\nContent-Length: {length or len(body)}\r\n\r\n{body}"
 
 
 def format_chunks(texts):
@@ -42,7 +43,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             response = "401 Unauthorized\r\nContent-Length: 0\r\n\r\n"
         response = response or "404 Not Found\r\nContent-Length: 0\r\n\r\n"
         response = response.replace("\r\n", "\r\nConnection: close\r\n", 1)
-        self.wfile.write(f"HTTP/1.1 {response}".encode())
+        self.wfile.write(f"HTTP/1.1 {response}".encode("latin-1"))
 
 
 @pytest.fixture
@@ -72,6 +73,43 @@ def test_truncated_body_is_a_failure_of_the_store(tmp_path, server, response):
     server.responses["/table.csv"] = response
     with pytest.raises(StoreUnavailable):
         read_table(tmp_path, f"{server.url}/table.csv")
+
+
+def format_gzip_response(data):
+    return format_response(data.decode("latin-1")).replace(
+        "\r\n", "\r\nContent-Encoding: gzip\r\n", 1
+    )
+
+
+GZIP_MEMBERS = b"".join(gzip.compress(text.encode()) for text in TEXTS)
+
+
+@pytest.mark.parametrize(
+    ("name", "data"),
+    [
+        ("t.csv", GZIP_MEMBERS),
+        ("t.csv.gz", GZIP_MEMBERS),
+        ("t.csv.gz", gzip.compress(GZIP_MEMBERS)),
+    ],
+    ids=["encoded", "file", "encoded-file"],
+)
+def test_gzip_encoding_gives_every_row_or_fails(tmp_path, server, name, data):
+    server.responses[f"/{name}"] = format_gzip_response(data)
+    assert read_table(tmp_path, f"{server.url}/{name}") == EXPECTED_SERIES
+    for size in (0, len(data) - 12, len(data) - 4):
+        server.responses[f"/{name}"] = format_gzip_response(data[:size])
+        with pytest.raises(StoreUnavailable, match="Content-Encoding gzip"):
+            read_table(tmp_path, f"{server.url}/{name}")
+
+
+@pytest.mark.parametrize("status", [202, 204, 206, 302, 304])
+def test_listed_file_with_an_unexpected_status_is_not_skipped(tmp_path, server, status):
+    body = "ds,y\n2024-01-01,2\n" * (status == 206)
+    server.responses["/unique_id=b/part.csv"] = format_response(body).replace("200", str(status), 1)
+    urls = [f"{server.url}/unique_id={name}/part.csv" for name in "ab"]
+    (path := tmp_path / "table.urls").write_text("\n".join(urls))
+    with pytest.raises(StoreUnavailable, match=f"unique_id=b.*status {status}"):
+        read_table(tmp_path, path)
 
 
 def test_body_without_a_length_is_refused(tmp_path, server):

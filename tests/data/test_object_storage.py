@@ -10,6 +10,7 @@ import signal
 import socket
 import socketserver
 import subprocess
+import sys
 import threading
 import time
 from contextlib import ExitStack, suppress
@@ -27,6 +28,7 @@ from data.data_fixtures import (
     write_table,
 )
 from data.test_commits import append_day, check_concurrent_appends
+from data.test_replaced_responses import check_replaced_responses, serve_fault_proxy
 
 from gradcode.dataset.reader import find_dataset, read_pointer
 from gradcode.errors import InputError
@@ -181,6 +183,22 @@ def test_commit_is_conditional(proxy, tmp_path, monkeypatch):
     for stage in ("--scan=1/1", "--write=1/1", "--commit=1"):
         append_day(tmp_path, location, "e", stage)
     assert find_dataset(location).list_series_ids() == list("abcde")
+
+
+@pytest.mark.parametrize("fault", ["cached", "truncated", 202, 204, 206, 303, 304])
+def test_append_survives_the_replacement_of_any_response(proxy, tmp_path, monkeypatch, fault):
+    other_client = fsspec.filesystem("s3", skip_instance_cache=True)
+    monkeypatch.setattr(sys.modules[__name__], "LATENCY_SECONDS", 0)
+    with serve_fault_proxy(proxy.upstream_port) as fault_proxy:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", fault_proxy.url)
+        monkeypatch.setenv("AWS_MAX_ATTEMPTS", "1")
+        other_client.clear_instance_cache()
+        try:
+            check_replaced_responses(
+                tmp_path, fault_proxy, f"s3://freight/{fault}", fault, is_table_remote=fault == 206
+            )
+        finally:
+            other_client.clear_instance_cache()
 
 
 def test_one_process_reads_the_files_that_another_adds_or_replaces(proxy, tmp_path):

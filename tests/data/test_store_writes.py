@@ -7,17 +7,12 @@ import fsspec
 import pytest
 from data.data_fixtures import build_rows, read_series, run_command, write_table
 from data.test_commits import append_day
-from fsspec.implementations.http import HTTPFileSystem
 from mock_store import serve_directory
 
 from gradcode.dataset.reader import find_dataset, read_pointer
-from gradcode.errors import GradcodeError, StoreUnavailable
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.stores.blob_batch import BlobBatch
-from gradcode.stores.blobs import open_blob_reader, write_blob
-
-NEEDS_HTTP_PUT = pytest.mark.skipif(
-    "_pipe_file" not in vars(HTTPFileSystem), reason="fsspec has no HTTP PUT"
-)
+from gradcode.stores.blobs import open_blob_reader, upload_file, write_blob
 
 
 @pytest.fixture
@@ -33,7 +28,7 @@ def store(tmp_path, monkeypatch):
         s3fs.S3FileSystem.clear_instance_cache()
 
 
-@pytest.fixture(params=["s3", pytest.param("http", marks=NEEDS_HTTP_PUT)])
+@pytest.fixture(params=["s3", "http"])
 def location(request, store):
     return "s3://bucket/out" if request.param == "s3" else f"{store.url}/bucket/out"
 
@@ -128,3 +123,22 @@ def test_prune_retains_the_states_of_an_earlier_release(tmp_path, first_options)
         )
         names = {path.name for path in (location / "blobs").iterdir()}
         assert names == {*dataset.list_blobs(), *time_summary}
+
+
+def test_staged_append_over_http_succeeds_and_prune_changes_nothing(tmp_path, store):
+    location = f"{store.url}/bucket/out"
+    for stage in ("--scan=1/1", "--write=1/1", "--commit=1"):
+        append_day(tmp_path, location, "c", stage)
+    assert not list((tmp_path / "bucket/out/parts").iterdir())
+    with pytest.raises(InputError, match="--prune needs a listing"):
+        append_day(tmp_path, location, "d", "--prune")
+    assert find_dataset(location).list_series_ids() == list("abc")
+
+
+@pytest.mark.parametrize("status", [202, 206, 304])
+def test_upload_needs_a_confirmation(tmp_path, store, location, status):
+    upload_file(tmp_path / "old.csv", f"{location}/copy.csv")
+    assert (tmp_path / "bucket/out/copy.csv").read_bytes() == (tmp_path / "old.csv").read_bytes()
+    store.outage_status = status
+    with pytest.raises(OSError):
+        upload_file(tmp_path / "old.csv", f"{location}/other.csv")

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import UNSET, Struct, msgpack
 
 from gradcode.calendars.frequency import DAY, HOUR, Frequency, IntegerArray
-from gradcode.errors import InputError
+from gradcode.errors import DatasetError
 
 SAMPLE_SERIES_COUNT = 64
 SAMPLE_TIME_COUNT = 256
@@ -112,7 +112,7 @@ def restore_utc_offsets(
     starts, stops = keys.searchsorted([first_keys, first_keys + _OFFSET_CODE_COUNT])
     if (is_unknown := stops - starts != 1).any():
         [time] = frequency.format_times(get_clock_times(timestamps[is_unknown][:1]))
-        raise InputError(
+        raise DatasetError(
             "with this table, times count as instants, but the dataset has not stored which UTC "
             f"offset each row of {time} had; prepare the dataset again from all tables"
         )

@@ -16,7 +16,7 @@ from gradcode.cli.options import (
     create_integer_type,
     use_all_cores,
 )
-from gradcode.errors import GradcodeError, InputError, StoreUnavailable
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable, TableError
 from gradcode.job_file import load_job_settings
 from gradcode.redaction import redact_text
 
@@ -121,6 +121,8 @@ def add_commands(subparsers: Subparsers) -> None:
         help="memory for the rows that are sorted at once (default: 268 per core, and at most a "
         "quarter of the available memory)",
     )
+    # For `night`: exit with ExitStatus.BAD_TABLE after a TableError.
+    parser.add_argument("--report-table-errors", action="store_true", help=argparse.SUPPRESS)
     stages = parser.add_argument_group(
         "several machines", "run --scan on each of N machines, then --write, then --commit on one"
     ).add_mutually_exclusive_group()
@@ -258,13 +260,25 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
 
 def run_prepare(arguments: argparse.Namespace) -> int:
     from gradcode.ingest.sources import describe_table
+    from gradcode.stores.blobs import is_http_url
 
     if arguments.replace and not arguments.append:
         raise InputError("--replace requires --append")
+    if (arguments.prune or arguments.prune_all) and is_http_url(arguments.dataset):
+        raise InputError(
+            "--prune needs a listing of the blobs, which an HTTP store lacks; run it on the "
+            "dataset's directory or s3:// URL"
+        )
     _skip_pandas_import()
-    with _convert_storage_errors(arguments.dataset):
-        if (prepared := _run_stages(arguments)) is None:
-            return ExitStatus.DONE
+    try:
+        with _convert_storage_errors(arguments.dataset):
+            if (prepared := _run_stages(arguments)) is None:
+                return ExitStatus.DONE
+    except TableError as error:
+        if not arguments.report_table_errors:
+            raise
+        print(f"gradcode: error: {error}", file=sys.stderr)
+        return ExitStatus.BAD_TABLE
     if arguments.prune or arguments.prune_all:
         print(f"Deleted {prepared.pruned_blob_count:,} unreferenced blobs.")
     print(describe_table(prepared))

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from gradcode.common.atomic_files import create_parents
 from gradcode.dataset.groups import split_digests
 from gradcode.dataset.manifest import POINTER_FILE, Pointer
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.stores.blobs import (
     PROTECTED_SUFFIX,
     convert_to_os_error,
@@ -101,7 +101,7 @@ class PointerFile:
         self._data = self._read_data()
         is_pointer = self.decode_pointer().manifest or POINTER_PATTERN.match(self._data or b"")
         if self._data and not is_pointer:
-            raise InputError(
+            raise (StoreUnavailable if is_remote_location(location) else InputError)(
                 f"{location}/{POINTER_FILE} exists and is not the pointer of a dataset, so it is "
                 "not replaced; move it or choose another location"
             )
@@ -131,14 +131,14 @@ class PointerFile:
 
     def _put_conditionally(self, data: bytes, has_single_writer: bool) -> None:
         location = self._location
-        condition = read_write_condition(location, POINTER_FILE, is_absent=self._data is None)
+        stored_data, condition = read_write_condition(location, POINTER_FILE)
+        self._check_data(stored_data)
         if not (has_single_writer or is_condition_enforced(location, condition)):
             raise GradcodeError(
                 f"{location} does not enforce If-Match and If-None-Match with strong ETags, or "
                 "aiobotocore is older than 2.16, so concurrent commits could lose rows. Nothing "
                 "was committed. If only one prepare runs at a time, pass --single-writer once"
             )
-        self._check_data(self._read_data())  # After the ETag, which thus belongs to self._data.
         try:
             if not put_object(location, POINTER_FILE, data, condition):
                 raise OSError(f"the store rejected the PUT of {POINTER_FILE} with {condition}")

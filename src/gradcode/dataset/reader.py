@@ -38,6 +38,7 @@ from gradcode.stores.blobs import (
     has_remote_dataset,
     is_http_url,
     is_readable_file,
+    is_remote_location,
     open_blob_reader,
     read_file,
 )
@@ -179,12 +180,22 @@ def list_uploaded_blobs(digest: str | None, inputs: JobInputs, read_blob: BlobRe
     return Dataset(digest, read_blob).list_blobs()
 
 
+def decode_pointer(data: bytes, location: str) -> Pointer:
+    """A store may send a sign-in page, or a body that it has cut, in place of the pointer."""
+    try:
+        return decode_document(data, Pointer, f"{location}/{POINTER_FILE}", DATASET_FORMAT_VERSION)
+    except InputError as error:
+        if is_remote_location(location) and isinstance(error.__cause__, msgspec.DecodeError):
+            raise StoreUnavailable(str(error)) from error
+        raise
+
+
 def read_pointer(location: str) -> Pointer | None:
     if is_http_url(location) and "?" in location:  # A signed URL names one file.
         return None
     if (data := read_file(location, POINTER_FILE)) is None:
         return None
-    return decode_document(data, Pointer, f"{location}/{POINTER_FILE}", DATASET_FORMAT_VERSION)
+    return decode_pointer(data, location)
 
 
 def split_state(path: str) -> tuple[str, str | None]:

@@ -4,6 +4,7 @@ Each machine scans a share of the table's splits; then each writes a range of gr
 commits. A stage leaves its result in LOCATION/parts/, and can be repeated after a failure.
 """
 
+import logging
 import re
 from typing import Generic, TypeVar
 
@@ -11,7 +12,7 @@ import msgspec
 from msgspec import Struct
 
 from gradcode.common.hashing import compute_object_digest
-from gradcode.errors import InputError
+from gradcode.errors import InputError, StoreUnavailable
 from gradcode.ingest.dataset_writer import PartSummary
 from gradcode.ingest.prepare import Preparation, PreparedTable
 from gradcode.ingest.table_scan import (
@@ -24,12 +25,14 @@ from gradcode.ingest.table_scan import (
 from gradcode.stores.blobs import (
     convert_to_os_error,
     delete_files,
+    is_http_url,
     is_remote_location,
     open_location,
     read_file,
     write_file,
 )
 
+logger = logging.getLogger("gradcode.data")
 PARTS_DIRECTORY = "parts"
 STAGE_FORMAT_VERSION = 2  # A stage that another release ran has to be repeated.
 _RESULT_PATH = re.compile(r"/(scan|write)-\d+-of-\d+$")
@@ -71,7 +74,15 @@ def _read_results(
     results = []
     for number in range(1, count + 1):
         data = read_file(preparation.location, f"{PARTS_DIRECTORY}/{stage}-{number}-of-{count}")
-        file = None if data is None else msgspec.msgpack.decode(data, type=_StageFile[msgspec.Raw])
+        try:
+            file = (
+                None if data is None else msgspec.msgpack.decode(data, type=_StageFile[msgspec.Raw])
+            )
+        except msgspec.DecodeError as error:
+            raise StoreUnavailable(
+                f"the result of `prepare --{stage} {number}/{count}` at {preparation.location} is "
+                f"malformed ({error}); repeat this command, or else that stage"
+            ) from error
         if file is None or file.inputs_digest != inputs_digest:
             raise InputError(
                 f"`prepare --{stage} {number}/{count}` has not finished for this table, these "
@@ -81,7 +92,11 @@ def _read_results(
     return results
 
 
-def _delete_results(location: str) -> None:
+def _delete_results(location: str, count: int) -> None:
+    """An HTTP store has no listing, so the results of another count stay there."""
+    if is_http_url(location):
+        names = (f"{stage}-{i + 1}-of-{count}" for stage in ("scan", "write") for i in range(count))
+        return delete_files(location, [f"{PARTS_DIRECTORY}/{name}" for name in names])
     filesystem, root = open_location(location)
     with convert_to_os_error(location):
         filesystem.invalidate_cache()
@@ -143,5 +158,8 @@ def commit_parts(preparation: Preparation, count: int) -> PreparedTable:
     inputs_digest = _digest_inputs(preparation, summary)
     parts = _read_results(preparation, "write", count, inputs_digest, PartSummary)
     prepared = preparation.commit_dataset(summary, plan, times, parts)
-    _delete_results(preparation.location)
+    try:
+        _delete_results(preparation.location, count)
+    except OSError as error:  # The commit has succeeded, and no later stage uses these results.
+        logger.warning("The results of the stages remain in %s/: %s", PARTS_DIRECTORY, error)
     return prepared

@@ -20,10 +20,19 @@ from gradcode.errors import InputError, StoreUnavailable
 from gradcode.redaction import MASK, redact_log_records, redact_text
 from gradcode.schema.job import JobInputs
 from gradcode.schema.task import BlobReader
+from gradcode.stores.remote_requests import (
+    NO_CACHE_HEADERS,
+    create_http_options,
+    merge_headers,
+    read_s3_object,
+    send_http_request,
+)
+from gradcode.stores.responses import UnexpectedResponse, register_s3_checks
 
 MAX_BLOB_SIZE = 8 << 20
 BLOB_TIMEOUT_SECONDS = 30
 RETRY_DELAYS_SECONDS = (0.0, 0.05)  # An object store fails single requests in normal operation.
+READ_BACK_DELAYS_SECONDS = (0.1, 0.5)  # For a replica that lags.
 MAX_RETRIED_READ_SECONDS = 3.0  # A slower failure includes the retries of the store's client.
 OBJECT_STORE_SCHEMES = ("s3", "s3a", "gs", "gcs")
 MIN_RENEWAL_INTERVAL_SECONDS = 1.0
@@ -45,8 +54,12 @@ def is_http_url(location: str) -> bool:
     return location.startswith(("http://", "https://"))
 
 
+def is_s3_url(location: str) -> bool:
+    return location.startswith(("s3://", "s3a://"))
+
+
 def has_conditional_put(location: str) -> bool:
-    return is_http_url(location) or location.startswith(("s3://", "s3a://"))
+    return is_http_url(location) or is_s3_url(location)
 
 
 @contextmanager
@@ -56,6 +69,8 @@ def convert_to_os_error(path: str) -> Iterator[None]:
         yield
     except TimeoutError:
         raise TimeoutError(redact_text(f"{path}: the request timed out")) from None
+    except UnexpectedResponse as error:
+        raise OSError(redact_text(f"{path}: {error}")) from None
     except OSError:
         raise
     except Exception as error:
@@ -75,9 +90,14 @@ def open_location(location: str) -> tuple[Any, str]:
     _check_user_information(location)
     redact_log_records()
     try:
-        filesystem, path = url_to_fs(location)
+        filesystem, path = url_to_fs(
+            location, **create_http_options() if is_http_url(location) else {}
+        )
     except (ImportError, ValueError) as error:
         raise InputError(f"cannot open {location}: {error}") from error
+    if is_s3_url(location):
+        with convert_to_store_error(location):
+            register_s3_checks(filesystem.s3)
     return filesystem, path.rstrip("/")
 
 
@@ -238,6 +258,15 @@ def _get_http_status(error: Exception) -> int | None:
     )
 
 
+def _check_stored_data(location: str, relative_path: str, data: bytes) -> None:
+    """A gateway in front of an HTTP store may confirm a PUT that it has not forwarded."""
+    for delay in (0.0, *READ_BACK_DELAYS_SECONDS):
+        time.sleep(delay)
+        if read_file(location, relative_path) == data:
+            return
+    raise StoreUnavailable(f"{location} confirmed a PUT of {relative_path}, but does not serve it")
+
+
 def put_object(
     location: str, relative_path: str, data: bytes, condition: dict[str, str] | None = None
 ) -> bool:
@@ -251,7 +280,7 @@ def put_object(
     def send_request(filesystem: Any, path: str) -> bool:
         try:
             if is_http_url(location):
-                filesystem.pipe_file(path, data, headers=headers)
+                send_http_request(filesystem, "PUT", path, headers, data)
             else:
                 parameters = {name.replace("-", ""): value for name, value in headers.items()}
                 filesystem.pipe_file(path, data, chunksize=MAX_PUT_SIZE, **parameters)
@@ -263,7 +292,10 @@ def put_object(
             raise
         return True
 
-    return call_store(location, relative_path, send_request)
+    is_accepted = call_store(location, relative_path, send_request)
+    if is_accepted and is_http_url(location):
+        _check_stored_data(location, relative_path, data)
+    return is_accepted
 
 
 def write_file(location: str, relative_path: str, data: Buffer) -> None:
@@ -280,17 +312,28 @@ def write_file(location: str, relative_path: str, data: Buffer) -> None:
 
 
 def upload_file(path: Path, url: str) -> None:
-    """Copy a local file to url, in bounded memory. See put_object for the checksum."""
+    """Copy a local file to url, in bounded memory. See put_object for the checksum.
+
+    The file is not read back, because a signed URL may allow only the PUT.
+    """
     (location, _, name), size = url.rpartition("/"), path.stat().st_size
-    options: dict[str, Any] = {}
     if is_http_url(url):
         with path.open("rb") as file:
             digest = hashlib.file_digest(file, partial(hashlib.md5, usedforsecurity=False)).digest()
-        headers = {"Content-Length": str(size), "Content-MD5": base64.b64encode(digest).decode()}
-        options = {"method": "put", "headers": headers}
+            headers = {
+                "Content-Length": str(size),
+                "Content-MD5": base64.b64encode(digest).decode(),
+            }
+            file.seek(0)
+            call_store(
+                location,
+                name,
+                lambda store, key: send_http_request(store, "PUT", key, headers, file),
+            )
     elif size <= MAX_BUFFERED_UPLOAD_SIZE:
-        return write_file(location, name, path.read_bytes())
-    call_store(location, name, lambda store, key: store.put_file(str(path), key, **options))
+        write_file(location, name, path.read_bytes())
+    else:
+        call_store(location, name, lambda store, key: store.put_file(str(path), key))
 
 
 def write_immutable_file(location: str, relative_path: str, data: Buffer) -> None:
@@ -323,8 +366,14 @@ def list_blob_digests(location: str) -> set[str]:
 
 
 def delete_file(location: str, relative_path: str) -> None:
-    with suppress(FileNotFoundError):  # fsspec's rm would expand wildcards in location.
-        call_store(location, relative_path, lambda store, path: store.rm_file(path))
+    def send_request(filesystem: Any, path: str) -> None:
+        if is_http_url(location):
+            send_http_request(filesystem, "DELETE", path, {})
+        else:
+            filesystem.rm_file(path)  # fsspec's rm would expand wildcards in location.
+
+    with suppress(FileNotFoundError):
+        call_store(location, relative_path, send_request)
 
 
 def delete_files(location: str, relative_paths: Iterable[str]) -> None:
@@ -352,8 +401,31 @@ def read_chunks(read_blob: BlobReader, digests: list[str]) -> bytes:
 
 def read_file(location: str, relative_path: str) -> bytes | None:
     """Return the content of a file under location, or None if the store reports it absent."""
+
+    def send_request(filesystem: Any, path: str) -> bytes:
+        if not is_http_url(location):
+            return bytes(filesystem.cat_file(path))
+        return bytes(filesystem.cat_file(path, headers=merge_headers(filesystem, NO_CACHE_HEADERS)))
+
+    return _read_existing_file(location, relative_path, send_request)
+
+
+def read_file_with_etag(location: str, relative_path: str) -> tuple[bytes, str] | None:
+    """As read_file, on S3 or over HTTP. The ETag is that of the same response, even a stale one."""
+
+    def send_request(filesystem: Any, path: str) -> tuple[bytes, str]:
+        if is_http_url(location):
+            return send_http_request(filesystem, "GET", path, NO_CACHE_HEADERS)
+        return read_s3_object(filesystem, path)
+
+    return _read_existing_file(location, relative_path, send_request)
+
+
+def _read_existing_file(
+    location: str, relative_path: str, operation: Callable[[Any, str], Result]
+) -> Result | None:
     try:
-        data: bytes = call_store(location, relative_path, lambda store, path: store.cat_file(path))
+        return call_store(location, relative_path, operation)
     except (FileNotFoundError, NotADirectoryError):
         return None
     except OSError as error:
@@ -364,7 +436,6 @@ def read_file(location: str, relative_path: str) -> bytes | None:
                 "permission s3:ListBucket"
             ) from error
         raise (InputError if is_path_error(error) else StoreUnavailable)(message) from error
-    return data
 
 
 def is_readable_file(location: str) -> bool:

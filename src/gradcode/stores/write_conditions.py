@@ -1,19 +1,19 @@
 """The conditions of a compare-and-swap on S3 or over HTTP."""
 
-from gradcode.stores.blobs import call_store, is_http_url, put_object
+from gradcode.stores.blobs import put_object, read_file_with_etag
 
 PROBE_FILE = ".condition-probe"
 MISMATCHED_ETAG = f'"{"0" * 32}"'
 
 
-def read_write_condition(location: str, relative_path: str, is_absent: bool) -> dict[str, str]:
-    """Return the headers that fail a PUT if the file changes from now on, or {} if none can."""
-    if is_absent:
-        return {"If-None-Match": "*"}
-    options = {} if is_http_url(location) else {"refresh": True}
-    info = call_store(location, relative_path, lambda store, path: store.info(path, **options))
-    etag = info.get("ETag", "")
-    return {"If-Match": etag} if etag and not etag.startswith("W/") else {}  # W/ never matches.
+def read_write_condition(location: str, relative_path: str) -> tuple[bytes | None, dict[str, str]]:
+    """Return a file's content, and the headers that fail a PUT if it has any other, or else {}."""
+    if (result := read_file_with_etag(location, relative_path)) is None:
+        return None, {"If-None-Match": "*"}
+    data, etag = result
+    return data, {"If-Match": etag} if etag and not etag.startswith(
+        "W/"
+    ) else {}  # W/ never matches.
 
 
 def is_condition_enforced(location: str, condition: dict[str, str]) -> bool:

@@ -1,41 +1,64 @@
 """Downloads the files of a table at an HTTP URL, and parses lists of such URLs."""
 
-from http import HTTPStatus
+import gzip
+import shutil
+import zlib
 from pathlib import Path
 from typing import Any
-from urllib.parse import urljoin
+from urllib.parse import urljoin, urlsplit
 
-import fsspec
 from aiohttp import ClientTimeout
 from fsspec.asyn import sync
 
-from gradcode.errors import InputError, UnsupportedTableError
-from gradcode.stores.blobs import convert_to_store_error, is_http_url
+from gradcode.errors import InputError, StoreUnavailable, UnsupportedTableError
+from gradcode.stores.blobs import convert_to_store_error, is_http_url, open_location
+from gradcode.stores.remote_requests import NO_CACHE_HEADERS, open_http_response
+from gradcode.stores.responses import get_content_encoding
+
+GZIP_SIGNATURE = b"\x1f\x8b"
 
 
-async def _write_delimited_body(filesystem: Any, url: str, path: Path) -> bool:
-    """Return False if only the end of the connection would mark the end of the body."""
-    session = await filesystem.set_session()
-    async with session.get(filesystem.encode_url(url)) as response:
-        if response.status == HTTPStatus.NOT_FOUND:
-            raise FileNotFoundError(url)
-        response.raise_for_status()
+async def _write_delimited_body(
+    filesystem: Any, url: str, path: Path, timeout: ClientTimeout
+) -> str | None:
+    """Return the body's encoding, or None if only the end of the connection would mark its end."""
+    headers = {"Accept-Encoding": "gzip", **NO_CACHE_HEADERS}
+    async with open_http_response(filesystem, "GET", url, headers, timeout=timeout) as response:
         is_chunked = response.headers.get("Transfer-Encoding", "").lower().endswith("chunked")
         if response.content_length is None and not is_chunked:
-            return False
+            return None
         with path.open("wb") as file:
             async for data in response.content.iter_any():
                 file.write(data)
-    return True
+        return get_content_encoding(response)
+
+
+def _decode_body(url: str, path: Path) -> None:
+    """Remove the Content-Encoding gzip, unless it only describes the format of a .gz file."""
+    decoded_path = path.with_name(f"{path.name}.decoded")
+    try:
+        if not path.stat().st_size:
+            raise EOFError("the body is empty")
+        with gzip.open(path) as source, decoded_path.open("wb") as destination:
+            is_compressed_twice = source.peek(2).startswith(GZIP_SIGNATURE)
+            shutil.copyfileobj(source, destination)
+    except (EOFError, gzip.BadGzipFile, zlib.error) as error:
+        raise StoreUnavailable(f"{url} has an invalid Content-Encoding gzip: {error}") from error
+    if urlsplit(url).path.lower().endswith((".gz", ".gzip")) and not is_compressed_twice:
+        decoded_path.unlink()
+    else:
+        decoded_path.replace(path)
 
 
 def download_file(url: str, path: Path, idle_seconds: float) -> None:
     """Not every server answers range requests. Only an idle connection times out."""
     timeout = ClientTimeout(total=None, sock_connect=idle_seconds, sock_read=idle_seconds)
-    filesystem = fsspec.filesystem("http", client_kwargs={"timeout": timeout})
+    filesystem = open_location(url)[0]
     with convert_to_store_error(url):
-        is_delimited = sync(filesystem.loop, _write_delimited_body, filesystem, url, path)
-    if not is_delimited:
+        encoding = sync(filesystem.loop, _write_delimited_body, filesystem, url, path, timeout)
+        if encoding == "gzip":
+            _decode_body(url, path)
+    if encoding is None:
         raise UnsupportedTableError(
             f"{url} is served without Content-Length or chunked encoding, so a truncated response "
             "cannot be detected; configure the server to send one of them, or download the file"

@@ -295,7 +295,6 @@ def _list_stored_files(location: str, config: DataConfig, output_location: str) 
 def _download_file(url: str, path: Path, config: DataConfig) -> TableFile:
     from gradcode.tables.http_tables import download_file
 
-    open_location(url)  # Validates the user information.
     with _convert_read_errors(name := redact_text(url), config):
         download_file(url, path, HTTP_IDLE_TIMEOUT_SECONDS)
     return TableFile(name, str(path), str(path), table_name=name)
