@@ -37,6 +37,10 @@ class DatasetError(InputError):
     """The stored rows of a dataset prevent an append, whatever its table."""
 
 
+class SettingsError(InputError):
+    """A key of the job makes a table unreadable that the dataset's own formats read."""
+
+
 class StoreUnavailable(GradcodeError, OSError):
     """An input of a job cannot be read now. No node is at fault, and a retry may succeed."""
 

@@ -24,7 +24,11 @@ from gradcode.calendars.calendar_inference import (
     match_frequency,
 )
 from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
-from gradcode.calendars.time_range import check_outliers, find_incomplete_periods
+from gradcode.calendars.time_range import (
+    check_outliers,
+    find_incomplete_periods,
+    parse_declared_bounds,
+)
 from gradcode.calendars.timestamps import (
     TimeSummary,
     decode_time_summary,
@@ -38,10 +42,15 @@ from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
 from gradcode.dataset.groups import NO_START
-from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, POINTER_KEYS, Pointer
+from gradcode.dataset.manifest import (
+    COMPLETENESS_KEYS,
+    DATASET_FORMAT_VERSION,
+    POINTER_KEYS,
+    Pointer,
+)
 from gradcode.dataset.pointer_file import PointerFile, lock_dataset
 from gradcode.dataset.reader import Dataset, read_pointer
-from gradcode.errors import InputError, UnsupportedTableError
+from gradcode.errors import DatasetError, InputError, SettingsError, UnsupportedTableError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.covariate_tables import select_history_columns
@@ -59,6 +68,7 @@ from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.summed_table import SummedTable, find_stored_times
+from gradcode.ingest.table_errors import attribute_errors_to_table, is_table_readable
 from gradcode.ingest.table_scan import (
     Part,
     TableScanner,
@@ -76,7 +86,7 @@ from gradcode.stores.blobs import (
 from gradcode.tables.chunks import list_conventions
 from gradcode.tables.conventions import EarlierColumn, update_earlier_column
 from gradcode.tables.table_columns import UNAMBIGUOUS_TIME_COLUMNS
-from gradcode.tables.table_files import TableFile, list_table_files
+from gradcode.tables.table_files import TableFile, is_served_table, list_table_files
 
 logger = logging.getLogger("gradcode.data")
 MEMORY_PER_CORE = 256 << 20
@@ -194,13 +204,17 @@ class Preparation:
             stored = {key: getattr(self.old_pointer, key) for key in POINTER_KEYS}
             config = replace(config, **{key: getattr(config, key) or stored[key] for key in stored})
             config = _inherit_integer_format(config, self.base.manifest.frequency)
+            for key in COMPLETENESS_KEYS:
+                parse_declared_bounds(config, key, 0)  # Validates the key.
         else:
             config = replace(config, static_columns=config.series_columns)
         self.config = config = replace(config, missing=config.missing or "mask")
         if options.expects_appends:
             check_overlap_settings(config, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
-        self.files = list_table_files(table, config, Path(directory), location)
+        # A server may answer for a valid file with an error page, or with status 404.
+        with attribute_errors_to_table(options.appends and not is_served_table(table)):
+            self.files = list_table_files(table, config, Path(directory), location)
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
             encoding = self.old_pointer.encoding
             self.files = [replace(file, other_encoding=encoding) for file in self.files]
@@ -210,12 +224,39 @@ class Preparation:
         time_format = self._list_earlier_columns()[0].convention
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
         if config.has_other_covariates:
-            columns = select_history_columns(config, self.files, self.base)
-            self.config = config = replace(config, future_columns=columns)
+            self.config = config = replace(config, future_columns=self._select_history_columns())
         self.source = TableSource(self.files, config)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
         self._target_range: TargetRange | None = None
+
+    def _select_history_columns(self) -> tuple[str, ...]:
+        try:
+            return select_history_columns(self.config, self.files, self.base)
+        except InputError:
+            if self.base is None:
+                raise
+        select_history_columns(self.config, [], self.base)  # Raises for a covariate table or a key.
+        with attribute_errors_to_table(True), self._attribute_errors_to_keys(["encoding"]):
+            return select_history_columns(self.config, self.files, self.base)
+
+    @contextmanager
+    def _attribute_errors_to_keys(self, keys: Sequence[str]) -> Iterator[None]:
+        """In an append, raise SettingsError if the table is readable with the defaults of keys."""
+        try:
+            yield
+        except InputError as error:
+            keys = [key for key in keys if is_key_set(self.config, key, ())]
+            config = replace(self.config, **{key: getattr(DataConfig(), key) for key in keys})
+            if self.base and keys:
+                config = _inherit_integer_format(config, self.base.manifest.frequency)
+                files = [replace(f, other_encoding=self.old_pointer.encoding) for f in self.files]
+                if is_table_readable(files, config, self._list_earlier_columns()):
+                    names = " and ".join(f"data.{key}" for key in keys)
+                    raise SettingsError(
+                        f"{error}. The table is readable without {names}"
+                    ) from error
+            raise
 
     def _open_pointer_file(self) -> PointerFile:
         """The first call takes the lock. It precedes every read and write of a blob."""
@@ -261,7 +302,8 @@ class Preparation:
         ]
 
     def scan_part(self, scanner: TableScanner, part: Part) -> TableSummary:
-        summary = scanner.scan_table(self._list_earlier_columns(), part)
+        with self._attribute_errors_to_keys(["time_format", "decimal_mark", "encoding"]):
+            summary = scanner.scan_table(self._list_earlier_columns(), part)
         if self.config.duplicates != "sum":
             return summary
         digests = self.source.compute_file_digests(range(part.index, len(self.files), part.count))
@@ -341,7 +383,9 @@ class Preparation:
                 frequency = infer_frequency(times, config)
         except TimestampError as error:
             message = describe_timestamp_error(error, self.source, summary, config)
-            raise InputError(message or _describe_dataset_error(error)) from error
+            raise (
+                InputError(message) if message else DatasetError(_describe_dataset_error(error))
+            ) from error
         self._check_trailing_dates(summary, new_times.target_timestamps)
         # An append that keeps the calendar is not refused for the rows of earlier nights.
         if config.frequency is None and not (
@@ -515,7 +559,10 @@ def prepare_dataset(
     table: str, location: str, config: DataConfig, options: PrepareOptions | None = None
 ) -> PreparedTable:
     """Write the dataset of table to location, on this machine."""
-    with start_preparation(table, location, config, options or PrepareOptions()) as preparation:
+    with (
+        start_preparation(table, location, config, options or PrepareOptions()) as preparation,
+        attribute_errors_to_table(preparation.options.appends),
+    ):
         scanner = TableScanner(preparation.source, preparation.config, preparation.memory_limit)
         summary = preparation.scan_part(scanner, Part())
         summary, plan, times = preparation.plan_dataset(summary)

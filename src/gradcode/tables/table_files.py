@@ -313,6 +313,15 @@ def _download_listed_files(
         return [replace(file, table_name="") for file in files]
 
 
+def _is_url_list(location: str) -> bool:
+    return location.partition("?")[0].lower().endswith(URL_LIST_SUFFIX)
+
+
+def is_served_table(location: str) -> bool:
+    """Return whether a remote store supplies the files of the table at location."""
+    return is_remote_location(location) or _is_url_list(location)
+
+
 def list_table_files(
     location: str, config: DataConfig, download_directory: Path, output_location: str
 ) -> list[TableFile]:
@@ -320,7 +329,7 @@ def list_table_files(
         sources = [_download_file(location, download_directory / "table", config)]
     else:
         sources = _list_stored_files(location, config, output_location)
-    if sources and location.partition("?")[0].lower().endswith(URL_LIST_SUFFIX):
+    if sources and _is_url_list(location):
         sources = _download_listed_files(sources[0], location, config, download_directory)
     files = []
     for file in sources:
