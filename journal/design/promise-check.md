@@ -70,6 +70,8 @@ A first version stopped and resumed the job on a timer, which could have ended a
 
 ## Verdicts
 
+These runs had the [speed work that did not land](unlanded-speed-work.md), so they are no verdict on a release.
+
 Every promise held except P6, which one relay broke once. All runs were on four cores of a machine with a load average of
 20 to 330, one scenario after another, while the product was still changing.
 
