@@ -36,7 +36,7 @@ def redact_log_records() -> None:
             record.msg, record.args = redacted, ()
         if record.exc_info:
             text = logging.Formatter().formatException(record.exc_info)
-            if (redacted := redact_text(text)) != text:
+            if (redacted := redact_text(text)) != escape_surrogates(text):
                 record.msg, record.args = f"{record.getMessage()}\n{redacted}", ()
                 record.exc_info = None
         return record
@@ -44,12 +44,20 @@ def redact_log_records() -> None:
     logging.setLogRecordFactory(create_redacted_record)
 
 
+def escape_surrogates(text: str) -> str:
+    """Return text that UTF-8 can encode. A file name that is not UTF-8 has surrogates."""
+    return text.encode(errors="backslashreplace").decode()
+
+
 def redact_text(text: str) -> str:
-    """Return text with MASK in place of the secrets of each URL and each HTTP header in it."""
+    """Return text with MASK in place of the secrets of each URL and each HTTP header in it.
+
+    Every error passes this before it is sent or stored, so it also applies escape_surrogates.
+    """
     text = _HEADER.sub(rf"\1{MASK}", text)
     if "@" in text:
         text = _USER_INFORMATION.sub(f"{MASK}@", text)
-    return _QUERY.sub(rf"\1{MASK}", text) if "?" in text else text
+    return escape_surrogates(_QUERY.sub(rf"\1{MASK}", text) if "?" in text else text)
 
 
 def redact_values(value: object) -> object:

@@ -4,6 +4,8 @@ import math
 from collections.abc import Collection
 from datetime import UTC, datetime
 
+from gradcode.redaction import escape_surrogates
+
 MISSING = "n/a"
 
 
@@ -47,6 +49,7 @@ def format_names(names: Collection[str], max_count: int = 8) -> str:
 
 def truncate_message(message: str, max_length: int = 16_000) -> str:
     """Return the start and the end of a message from a user's code, to fit a log entry."""
+    message = escape_surrogates(message)
     if (excess := len(message) - max_length) <= 0:
         return message
     half = max_length // 2

@@ -10,10 +10,6 @@ from gradcode.redaction import redact_text, redact_values
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
 
 
-def _escape_surrogates(text: str) -> str:
-    return text.encode(errors="backslashreplace").decode()
-
-
 class JsonFormatter(logging.Formatter):
     """Formats a record as a JSON object in which each `extra` field is a key."""
 
@@ -28,10 +24,10 @@ class JsonFormatter(logging.Formatter):
             "level": record.levelname.lower(),
             "node": self._node_name,
             "logger": record.name,
-            "message": _escape_surrogates(record.getMessage()),
+            "message": record.getMessage(),
         }
         if record.exc_info:
-            fields["exception"] = _escape_surrogates(self.formatException(record.exc_info))
+            fields["exception"] = self.formatException(record.exc_info)
         for key, value in vars(record).items():
             if key not in _STANDARD_ATTRIBUTES:
                 fields[f"extra_{key}" if key in fields else key] = value

@@ -12,6 +12,7 @@ import numpy as np
 from threadpoolctl import threadpool_info
 
 from gradcode.common.hashing import compute_object_digest
+from gradcode.redaction import escape_surrogates
 from gradcode.tasks.c_library import describe_c_library
 
 CPU_FIELDS = re.compile(r"^(?:vendor_id|model name|flags|Features|CPU part)\s*:.*", re.MULTILINE)
@@ -37,7 +38,7 @@ def describe_machine() -> dict[str, str]:
         "instruction set": np.show_config("dicts")["SIMD Extensions"].get("found", []),
         "C library": [describe_c_library(True)],
         "kernel selection": [
-            f"{name}={value}"
+            escape_surrogates(f"{name}={value}")
             for name, value in os.environ.items()
             if name.startswith(VARIABLE_PREFIXES) and not name.endswith("_NUM_THREADS")
         ],

@@ -4,6 +4,7 @@ import logging
 from collections import deque
 from collections.abc import Callable
 
+from gradcode.redaction import escape_surrogates
 from gradcode.schema.status import Event
 
 logger = logging.getLogger("gradcode.leader")
@@ -15,5 +16,5 @@ class EventLog:
         self.recent: deque[Event] = deque(maxlen=200)
 
     def add_event(self, kind: str, version: int, message: str) -> None:
-        self.recent.append(Event(self._get_unix_time(), kind, version, message))
+        self.recent.append(Event(self._get_unix_time(), kind, version, escape_surrogates(message)))
         logger.info(message, extra={"event": kind, "version": version})
