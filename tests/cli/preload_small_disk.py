@@ -6,15 +6,17 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from gradcode.jobs.retention import RESERVED_BYTES
+from gradcode.storage.files import sum_file_sizes
+from gradcode.storage.space import RESERVE_FILE
 
 SPARE_BYTES = 3 * 10**6
 
 
 def measure_disk_usage(directory):
     used_bytes = 0
-    for path in (*Path(directory).glob("blobs/*"), *Path(directory).glob("snapshots/*/*")):
+    for pattern in ("blobs/*", "snapshots/*/*", RESERVE_FILE):
         with suppress(FileNotFoundError):
-            used_bytes += path.stat().st_size
+            used_bytes += sum_file_sizes(Path(directory).glob(pattern))
     total_bytes = RESERVED_BYTES + SPARE_BYTES
     return SimpleNamespace(total=total_bytes, free=total_bytes - used_bytes)
 

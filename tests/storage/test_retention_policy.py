@@ -1,4 +1,5 @@
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -86,7 +87,7 @@ def test_job_that_lacks_space_is_refused_rather_than_delete_what_another_asked_t
     assert plan_retention([earlier, new], new, usages, 20 * GB).compacted_job_ids == set()
     coordinators = [CoordinatorStatus(name, "site", "follower", 20 * GB) for name in "abc"]
     with pytest.raises(InputError, match="disk space"):
-        check_disk_space(new, [earlier], usages, coordinators)
+        check_disk_space(new, [earlier], dict.fromkeys("abc", usages), coordinators)
 
 
 def test_jobs_of_the_first_release_and_explicit_settings_are_never_pruned():
@@ -114,6 +115,7 @@ def test_job_must_fit_on_a_majority(free_gigabytes, overrides, earlier_gigabytes
         for index, size in enumerate(free_gigabytes)
     ]
     usages = {"earlier": StreamUsage(5000, 0, earlier_gigabytes * GB)}
+    usages = {item.name: usages for item in coordinators}
     arguments = create_job("new", *overrides), [create_job("earlier")], usages, coordinators
     if is_accepted:
         assert check_disk_space(*arguments) is None
@@ -141,7 +143,7 @@ def test_resume_may_use_the_space_of_the_snapshots_that_it_replaces(snapshot_ind
     size = len(snapshot_indices) * 12 * 200 * 10**6
     coordinators = [CoordinatorStatus(name, "site", "follower", 9 * GB - size) for name in "abc"]
     usages = {"job": StreamUsage(200, 0, 0, size, snapshot_indices)}
-    assert check_disk_space(job, [job], usages, coordinators) is None
+    assert check_disk_space(job, [job], dict.fromkeys("abc", usages), coordinators) is None
 
 
 @pytest.mark.parametrize(
@@ -151,8 +153,35 @@ def test_resume_needs_space_for_the_snapshots_that_precede_a_deletion(overrides,
     """A snapshot has 2.4 GB. One is added by default, and four with storage.keep_versions."""
     job = create_job("job", "storage.snapshot_interval=1", *overrides)
     coordinators = [CoordinatorStatus(n, "site", "follower", free_gigabytes * GB) for n in "abc"]
+    usages = {"job": StreamUsage(200, 0, 0, 0, (200, 100))}
     with pytest.raises(InputError, match="disk space"):
-        check_disk_space(job, [job], {"job": StreamUsage(200, 0, 0, 0, (200, 100))}, coordinators)
+        check_disk_space(job, [job], dict.fromkeys("abc", usages), coordinators)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "stored_count", "is_accepted"),
+    [
+        (("storage.keep_versions=100000",), 4900, False),
+        (("storage.keep_versions=100",), 4900, True),
+        ((), 4900, True),
+        ((), 100, False),
+    ],
+)
+def test_resume_reclaims_only_the_payloads_that_it_will_drop(overrides, stored_count, is_accepted):
+    """The 100 added payloads need about 20 GB."""
+    job = create_job("job", *overrides)
+    usage = StreamUsage(4900, 4901 - stored_count, stored_count * GB // 4, 0, (4900, 4800))
+    coordinators = [CoordinatorStatus(name, "site", "follower", 10 * GB) for name in "abc"]
+    with nullcontext() if is_accepted else pytest.raises(InputError, match="disk space"):
+        check_disk_space(job, [job], {key: {"job": usage} for key in "abc"}, coordinators)
+
+
+@pytest.mark.parametrize(("names", "is_accepted"), [("a", False), ("ab", True)])
+def test_each_coordinator_reclaims_only_its_own_payloads(names, is_accepted):
+    usages = {key: {"earlier": StreamUsage(5000, 0, 500 * GB)} for key in names}
+    coordinators = [CoordinatorStatus(name, "site", "follower", 20 * GB) for name in "abc"]
+    with nullcontext() if is_accepted else pytest.raises(InputError, match=r"b has 20.* c has 20"):
+        check_disk_space(create_job("new"), [create_job("earlier")], usages, coordinators)
 
 
 @pytest.mark.parametrize(

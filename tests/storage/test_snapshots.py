@@ -10,7 +10,7 @@ from gradcode.storage import service
 from gradcode.storage.entry import BlobUnavailable
 from gradcode.storage.retention import measure_streams
 from gradcode.storage.rules import RetentionRules
-from gradcode.storage.store import LocalStore
+from gradcode.storage.space import DiskSpace
 
 pytestmark = [pytest.mark.long, pytest.mark.usefixtures("disable_scrubber")]
 
@@ -169,6 +169,6 @@ async def test_recovery_skips_reclaimable_blobs_that_do_not_fit(
     for index in (1, 0):  # A replica that needs no snapshot itself passes it on.
         await cluster.replace_disk(index)
     free_bytes = 500 * 10**6 + 10 * len(create_payload(0))
-    monkeypatch.setattr(LocalStore, "get_free_bytes", lambda _: free_bytes)
+    monkeypatch.setattr(DiskSpace, "get_unused_bytes", lambda _: free_bytes)
     await cluster.replace_disk(2)
     assert list_restorable_indices(cluster, 2) == list(range(first_index, 21))

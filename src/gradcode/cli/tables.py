@@ -52,7 +52,7 @@ def _list_status_rows(status: ClusterStatus) -> list[tuple[str, str]]:
         rows["leader"] = f"{status.leader} (term {status.term})"
         for item in status.coordinators:
             space = "" if item.free_bytes is None else f", {format_bytes(item.free_bytes)} free"
-            rows[item.name] = item.state + space
+            rows[item.name] = item.state + space + (item.warning and f", {item.warning}")
     if (job := status.job) is not None:
         rows["job"] = f"{job.spec.job_id} ({describe_job_state(status)})"
         rows["saved version"] = f"{status.saved_version} of {job.target_version}"

@@ -53,6 +53,10 @@ def estimate_payload_bytes(spec: JobSpec) -> float:
     return spec.inputs.parameter_count * (total_bits + _count_references(spec) * group_bits) / 8
 
 
+def estimate_snapshot_bytes(spec: JobSpec) -> int:
+    return (STATE_BYTES_PER_PARAMETER + 4 * _count_references(spec)) * spec.inputs.parameter_count
+
+
 def count_kept_files(storage: StorageConfig, step_count: int) -> tuple[int, int]:
     """Return the most payloads and snapshots that a job keeps on a disk with enough space."""
     interval, payload_count, snapshot_count = (
@@ -79,6 +83,14 @@ def _count_added_snapshots(storage: StorageConfig, usage: StreamUsage, write_cou
     return max_count
 
 
+def _count_required_payloads(spec: JobSpec, step_count: int) -> int:
+    """Return how many payloads of step_count versions no lack of space may drop."""
+    storage = spec.config.storage
+    if spec.rules.is_prunable and not storage.keep_versions:
+        return min(step_count, 2 * storage.snapshot_interval)
+    return count_kept_files(storage, step_count)[0]
+
+
 def estimate_required_bytes(
     spec: JobSpec, step_count: int, usage: StreamUsage | None = None
 ) -> int:
@@ -87,16 +99,13 @@ def estimate_required_bytes(
     The space of the snapshots in usage is reused once they are replaced.
     """
     storage = spec.config.storage
-    kept_count, snapshot_count = count_kept_files(storage, step_count)
+    snapshot_count = count_kept_files(storage, step_count)[1]
     if usage and usage.snapshot_indices:
         snapshot_count = _count_added_snapshots(storage, usage, snapshot_count)
-    if spec.rules.is_prunable and not storage.keep_versions:  # A lack of space prunes the rest.
-        kept_count = min(kept_count, 2 * storage.snapshot_interval)
-    state_bytes = STATE_BYTES_PER_PARAMETER + 4 * _count_references(spec)
     return int(
         RESERVED_BYTES
-        + kept_count * estimate_payload_bytes(spec)
-        + snapshot_count * state_bytes * spec.inputs.parameter_count
+        + _count_required_payloads(spec, step_count) * estimate_payload_bytes(spec)
+        + snapshot_count * estimate_snapshot_bytes(spec)
     )
 
 
@@ -185,34 +194,59 @@ def check_upload_space(coordinators: Sequence[CoordinatorStatus], upload_bytes: 
         )
 
 
+def estimate_reclaimable_bytes(
+    job: JobRecord, stored_jobs: Sequence[JobRecord], usages: Mapping[str, StreamUsage]
+) -> int:
+    """Return the bytes that the coordinator with these usages can free for job."""
+    spec = job.spec
+    jobs = [*(stored for stored in stored_jobs if stored.spec.job_id != spec.job_id), job]
+    total_bytes = 0
+    for stored in list_reclaimable_jobs(jobs, job):
+        usage = usages.get(stored.spec.job_id, StreamUsage())
+        if stored is not job:  # Its compaction needs a snapshot.
+            added_bytes = 0 if usage.snapshot_indices else estimate_snapshot_bytes(stored.spec)
+            total_bytes += max(usage.blob_bytes - added_bytes, 0)
+        elif usage.blob_bytes:  # Of a resumed job, only the payloads that new ones displace.
+            stored_count = usage.last_index + 1 - max(usage.pruned_before, 1)
+            step_count = max(job.target_version - usage.last_index, 0)
+            kept_count = _count_required_payloads(spec, stored_count + step_count)
+            kept_count -= _count_required_payloads(spec, step_count)
+            total_bytes += usage.blob_bytes * (stored_count - kept_count) // stored_count
+    return total_bytes
+
+
 def check_disk_space(
     job: JobRecord,
     stored_jobs: Sequence[JobRecord],
-    usages: Mapping[str, StreamUsage],
+    usages_by_name: Mapping[str, Mapping[str, StreamUsage]],
     coordinators: Sequence[CoordinatorStatus],
     upload_bytes: int = 0,
 ) -> None:
-    """Raise InputError unless job and upload_bytes of further inputs fit on a majority."""
+    """Raise InputError unless job and upload_bytes of further inputs fit on a majority.
+
+    A coordinator that is absent from usages_by_name has nothing to reclaim.
+    """
     if upload_bytes:
         check_upload_space(coordinators, upload_bytes)
     spec = job.spec
-    usage = usages.get(spec.job_id, StreamUsage())
-    step_count = job.target_version - usage.last_index
-    required_bytes = estimate_required_bytes(spec, step_count, usage) if step_count > 0 else 0
-    jobs = [*(stored for stored in stored_jobs if stored.spec.job_id != spec.job_id), job]
-    reclaimable_bytes = sum(
-        usages.get(stored.spec.job_id, StreamUsage()).blob_bytes
-        for stored in list_reclaimable_jobs(jobs, job)
-    )
-    extra_bytes = reclaimable_bytes - upload_bytes
-    shortages = [
-        f"{item.name} has {format_bytes(item.free_bytes + extra_bytes)}"
-        for item in coordinators
-        if item.free_bytes is not None and item.free_bytes + extra_bytes < required_bytes
-    ]
+    job_usages = [usages.get(spec.job_id, StreamUsage()) for usages in usages_by_name.values()]
+    step_count = job.target_version - max((item.last_index for item in job_usages), default=0)
+    shortages, max_required_bytes = [], 0
+    for item in coordinators:
+        if item.free_bytes is None:
+            continue
+        usages = usages_by_name.get(item.name, {})
+        usage, required_bytes = usages.get(spec.job_id, StreamUsage()), 0
+        if step_count > 0:  # A coordinator that lags has more versions to store.
+            own_count = job.target_version - usage.last_index if usages else step_count
+            required_bytes = estimate_required_bytes(spec, own_count, usage)
+        size = item.free_bytes + estimate_reclaimable_bytes(job, stored_jobs, usages) - upload_bytes
+        if size < required_bytes:
+            shortages.append(f"{item.name} has {format_bytes(size)}")
+            max_required_bytes = max(max_required_bytes, required_bytes)
     if len(coordinators) - len(shortages) < MAJORITY:
         raise InputError(
-            f"{step_count:,} steps need about {format_bytes(required_bytes)} of disk space on "
+            f"{step_count:,} steps need about {format_bytes(max_required_bytes)} of disk space on "
             f"each coordinator, but {' and '.join(shortages)}; lower storage.keep_versions or "
             "storage.snapshot_interval, or free space with `gradcode jobs --delete ID`"
         )

@@ -243,7 +243,7 @@ def describe_coordinator_fault(coordinator: CoordinatorStatus) -> str:
         return f"{coordinator.name} is {coordinator.state}"
     if coordinator.free_bytes is not None and coordinator.free_bytes < LOW_DISK_BYTES:
         return f"{coordinator.name} has only {format_bytes(coordinator.free_bytes)} of disk space"
-    return ""
+    return coordinator.warning and f"{coordinator.name} {coordinator.warning}"
 
 
 def _remove_measurements(node: NodeStatus, is_lagging: bool) -> NodeStatus:

@@ -41,6 +41,7 @@ class CoordinatorStatus(Struct):
     # No leader reports "leaderless", and only a stored run "stopped".
     state: Literal["leader", "follower", "recovering", "unreachable", "leaderless", "stopped"]
     free_bytes: int | None = None  # On the file system of its data directory.
+    warning: str = ""  # A clause without secrets of URLs, such as "cannot load the job: ...".
 
 
 class Incident(Struct):

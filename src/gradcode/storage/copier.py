@@ -1,7 +1,6 @@
 """Reads that fall back on the peers, and catch-up of the local log."""
 
 import asyncio
-import errno
 import logging
 import time
 from collections import defaultdict
@@ -16,6 +15,7 @@ from gradcode.storage.files import CorruptFile, SnapshotId
 from gradcode.storage.messages import EntryRange, Fence, StreamListing
 from gradcode.storage.peers import Peer
 from gradcode.storage.rules import RetentionRules
+from gradcode.storage.space import DiskFull
 from gradcode.storage.store import LocalStore
 from gradcode.storage.upload import BlobStream
 
@@ -29,7 +29,6 @@ SILENT_SOURCE_S = 1.0
 # A peer's snapshot is worth a download if it is this many entries ahead of the local one.
 MIN_SNAPSHOT_LEAD = 64
 MAX_UNCHECKED_LAG = 8  # A replica that lacks more entries checks that their blobs fit on its disk.
-MIN_FREE_BYTES = 160 << 20  # etcd preallocates two log files of 64 MB.
 RESERVED_BYTES = 500 * 10**6  # For etcd, the database and their logs.
 
 
@@ -55,6 +54,9 @@ class Copier:
         self._stream_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._download_slots = asyncio.Semaphore(MAX_DOWNLOAD_COUNT)
         self._rules = rules
+        # The sizes of downloads that did not fit. They are not repeated until there is space.
+        self._refused_blob_size = 0
+        self._refused_snapshot_sizes: dict[str, int] = {}  # By stream.
 
     def list_sources(self) -> list[Peer]:
         """Return the reachable peers that hold no other history, the likeliest to answer first."""
@@ -110,15 +112,19 @@ class Copier:
         data = await self._download(f"blobs/{digest}", digest)
         with suppress(OSError):  # A full disk must not fail a read.
             if digest in store.staged_digests or not await store.find_unreferenced([digest]):
-                await asyncio.to_thread(store.files.write_blob, digest, [data])
+                await asyncio.to_thread(self._repair_blob, digest, data)
                 await store.delete_unused_blobs([digest])  # It may have been pruned meanwhile.
         return data
+
+    def _repair_blob(self, digest: str, data: bytes) -> None:
+        with self._store.space.admit_write([data], len(data)) as buffers:
+            self._store.files.write_blob(digest, buffers)
 
     def _is_arriving(self, digest: str) -> bool:
         stream = self.uploads.get(digest)
         return stream is not None and time.monotonic() - stream.active_at < STALLED_UPLOAD_TIMEOUT_S
 
-    async def copy_blob(self, digest: str) -> None:
+    async def copy_blob(self, digest: str, uses_reserve: bool = False) -> None:
         """Stage a blob, with a download unless its file exists."""
         while self._is_arriving(digest):
             await asyncio.sleep(0.002)
@@ -126,16 +132,15 @@ class Copier:
         self._store.retain_blob(digest)
         if digest in self._store.files.corrupt_digests or not self._store.files.has_blob(digest):
             async with self._download_slots:
+                if self._refused_blob_size and not uses_reserve:
+                    self._store.space.check_blob_space(self._refused_blob_size)
+                    self._refused_blob_size = 0
                 data = await self._download(f"blobs/{digest}", digest)
-                self.check_free_space(MAX_DOWNLOAD_COUNT * len(data))
-                await self._store.write_blob(digest, [data])
-
-    def check_free_space(self, size: int) -> None:
-        """A recovery that filled the disk could not resume, not even to learn of a deletion."""
-        if not self._store.state.generation:
-            free_bytes = self._store.get_free_bytes()
-            if free_bytes - size < MIN_FREE_BYTES:
-                raise OSError(errno.ENOSPC, f"the disk is full: {free_bytes >> 20} MiB are free")
+                try:
+                    await self._store.write_blob(digest, [data], uses_reserve=uses_reserve)
+                except DiskFull:
+                    self._refused_blob_size = len(data)
+                    raise
 
     def _get_pruned_before(self, stream: str) -> int:
         return self._store.database.pruned_before.get(stream, 0)
@@ -145,12 +150,14 @@ class Copier:
             head, self._store.database.heads.get(CONTROL_STREAM)
         )
 
-    async def _download_entry_blobs(self, entries: Sequence[Entry]) -> dict[int, KeyError]:
+    async def _download_entry_blobs(
+        self, entries: Sequence[Entry], uses_reserve: bool
+    ) -> dict[int, KeyError]:
         """Stage the blobs of entries that are not pruned. Return the errors by entry index."""
 
         async def copy(index: int, digest: str) -> None:
             try:
-                await self.copy_blob(digest)
+                await self.copy_blob(digest, uses_reserve)
             except KeyError as error:
                 errors[index] = error
 
@@ -163,12 +170,24 @@ class Copier:
         )
         return errors
 
-    async def _copy_entry_blobs(self, fence: Fence, entries: Sequence[Entry], head: Entry) -> None:
+    async def _copy_entry_blobs(
+        self, fence: Fence, entries: Sequence[Entry], head: Entry, uses_reserve: bool
+    ) -> None:
         """Copy each blob of entries, a snapshot that replaces it, or the entry that deletes it."""
         stream = head.stream
-        if head.index - entries[0].index > MAX_UNCHECKED_LAG:
-            await self._skip_blobs_that_do_not_fit(entries, head)
-        if not (errors := await self._download_entry_blobs(entries)):
+        try:
+            if is_lagging := head.index - entries[0].index > MAX_UNCHECKED_LAG:
+                await self._skip_blobs_that_do_not_fit(entries, head)
+            uses_reserve = (uses_reserve and not is_lagging) or stream == CONTROL_STREAM
+            if not (errors := await self._download_entry_blobs(entries, uses_reserve)):
+                return
+        except DiskFull:
+            listings = await self.list_peer_streams(stream)
+            await self._adopt_deletion(fence, head, listings)
+            if entries[-1].index >= self._get_pruned_before(stream):
+                await self._adopt_pruned_snapshot(entries[0], listings)
+            if entries[-1].index >= self._get_pruned_before(stream):
+                raise
             return
         error, previous_snapshots = errors[last_missing := max(errors)], None
         # The peers' retention may replace a snapshot between its listing and its download.
@@ -204,6 +223,12 @@ class Copier:
         if first_kept_index := self.find_first_kept_index(head):
             await self._store.prune_blobs(head.stream, first_kept_index)
 
+    async def _adopt_pruned_snapshot(self, entry: Entry, listings: Sequence[StreamListing]) -> None:
+        """If no peer keeps the blobs of entry, space for them would not help."""
+        first = max(entry.index, self._get_pruned_before(entry.stream))
+        if listings and all(listing.pruned_before > first for listing in listings):
+            await self.adopt_snapshot(entry.stream, first, listings)
+
     async def _skip_blobs_that_do_not_fit(self, entries: Sequence[Entry], head: Entry) -> None:
         """Start from a recent snapshot if the blobs up to head would take half the free space."""
         store, stream, first = self._store, head.stream, entries[0].index
@@ -217,7 +242,9 @@ class Copier:
                     break
         first = max(first, self._get_pruned_before(stream))
         missing_bytes = (head.index + 1 - first) * entry_bytes
-        is_short = store.get_free_bytes() - missing_bytes < max(missing_bytes, RESERVED_BYTES)
+        is_short = store.space.get_unused_bytes() - missing_bytes < max(
+            missing_bytes, RESERVED_BYTES
+        )
         if is_short and await self._rules.is_reclaimable(stream):
             listings = await self.list_peer_streams(stream)
             recent_indices = (index for item in listings for index, _ in item.snapshots[:2])
@@ -261,20 +288,24 @@ class Copier:
                 self.needs_repair = True
             raise
         with suppress(OSError):  # A full disk must not fail a read.
-            await asyncio.to_thread(files.write_snapshot, stream, snapshot[0], [data], True)
+            await self._store.write_snapshot(stream, snapshot[0], [data])
         return data
 
     async def adopt_snapshot(
         self, stream: str, min_index: int, listings: Sequence[StreamListing]
     ) -> int | None:
         """Like copy_snapshot, and then prune the blobs up to the snapshot."""
-        if (index := await self.copy_snapshot(stream, min_index, listings)) is not None:
+        if (index := await self.copy_snapshot(stream, min_index, listings, True)) is not None:
             await self._store.prune_blobs(stream, index + 1)
             logger.info("snapshot %d of %r replaces the blobs up to it", index, stream)
         return index
 
     async def copy_snapshot(
-        self, stream: str, min_index: int, listings: Sequence[StreamListing]
+        self,
+        stream: str,
+        min_index: int,
+        listings: Sequence[StreamListing],
+        replaces_blobs: bool = False,
     ) -> int | None:
         """Store the oldest intact snapshot from min_index on.
 
@@ -285,12 +316,19 @@ class Copier:
         for snapshot in sorted(set(local_snapshots).union(*(item.snapshots for item in listings))):
             if snapshot[0] < min_index:
                 continue
+            self._store.space.check_space(
+                self._refused_snapshot_sizes.get(stream, 0), replaces_blobs
+            )
             try:
                 data = await self.fetch_snapshot(stream, snapshot)
             except KeyError as error:
                 outage = error if isinstance(error, Unavailable) else outage
                 continue
-            await asyncio.to_thread(files.write_snapshot, stream, snapshot[0], [data], True)
+            self._refused_snapshot_sizes[stream] = len(data)
+            await self._store.write_snapshot(
+                stream, snapshot[0], [data], uses_reserve=replaces_blobs
+            )
+            self._refused_snapshot_sizes.pop(stream, None)
             return snapshot[0]
         if outage:
             raise outage
@@ -353,8 +391,21 @@ class Copier:
             entries += await self._read_batch(stream, range(start, min(start + BATCH_SIZE, stop)))
         return entries
 
-    async def advance_log(self, fence: Fence, head: Entry) -> None:
-        """Extend the local log to the committed entry head, each entry after its blobs."""
+    async def replace_blobs_by_snapshot(self, stream: str, before_index: int) -> None:
+        """Adopt the newest snapshot of a peer below before_index, if it precedes the local head."""
+        listings, first = await self.list_peer_streams(stream), self._get_pruned_before(stream)
+        stop = min(before_index, get_index(self._store.database.heads.get(stream)) + 1)
+        indices = [
+            index for item in listings for index, _ in item.snapshots if first <= index < stop
+        ]
+        if indices:
+            await self.adopt_snapshot(stream, max(indices), listings)
+
+    async def advance_log(self, fence: Fence, head: Entry, uses_reserve: bool = False) -> None:
+        """Extend the local log to the committed entry head, each entry after its blobs.
+
+        With uses_reserve, the blobs of up to MAX_UNCHECKED_LAG entries may take reserved space.
+        """
         stream = head.stream
         async with self._stream_locks[stream]:
             while (first := get_index(self._store.database.heads.get(stream)) + 1) <= head.index:
@@ -362,7 +413,7 @@ class Copier:
                 entries = await self._download_entries(stream, indices) if indices else []
                 if indices.stop == head.index:
                     entries.append(head)
-                await self._copy_entry_blobs(fence, entries, head)
+                await self._copy_entry_blobs(fence, entries, head, uses_reserve)
                 await self._store.append_entries(fence, entries, self.accepts_data_loss)
                 await self._store.delete_expired_blobs(stream, entries[-1].index)
         if self._store.database.heads.get(stream) != head:

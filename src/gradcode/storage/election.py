@@ -145,17 +145,22 @@ class Election:
         has_peer = any(peer.status for peer in self._peers.values())
         is_writable = time.monotonic() - self._store.failed_write_at > FAILED_WRITE_BACKOFF_S
         is_connected = has_peer and not self._membership.is_cut_off(ledger.name)
-        return is_connected and is_writable and lag <= MAX_CANDIDATE_LAG
+        max_lag = 0 if self._is_disk_full() else MAX_CANDIDATE_LAG
+        return is_connected and is_writable and lag <= max_lag
+
+    def _is_disk_full(self) -> bool:
+        """Such a replica can still lead, to store the control entries that free space."""
+        return self._store.space.has_refused_recently()
 
     def get_health(self) -> Health | None:
         workload, ledger, now = self.workload, self._membership.ledger, time.monotonic()
         if workload is None or ledger is None:
             return None
         is_running = ledger.has_quorum and now - self.application_ran_at < MAX_APPLICATION_SILENCE_S
-        ends = self._term_end_times
+        ends, is_prepared = self._term_end_times, workload.is_prepared and not self._is_disk_full()
         return self._monitor.get_health(
             workload,
-            is_eligible=workload.is_prepared and is_running and self._is_eligible(ledger),
+            is_eligible=is_prepared and is_running and self._is_eligible(ledger),
             is_in_cooldown=bool(ends) and now - ends[-1] < compute_cooldown(len(ends)),
             link=self._link_monitor.get_health(),
         )
@@ -201,7 +206,10 @@ class Election:
 
     def _has_better_candidate(self, ledger: Ledger) -> bool:
         # No probe shows whether the fault that stalled its etcd member is over.
-        if time.monotonic() - self._membership.suspended_at < TERM_HISTORY_S:
+        if (
+            time.monotonic() - self._membership.suspended_at < TERM_HISTORY_S
+            or self._is_disk_full()
+        ):
             return True
         healths = self._collect_follower_healths(ledger)
         own = healths.get(ledger.name)

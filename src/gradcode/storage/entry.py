@@ -11,6 +11,8 @@ from gradcode.errors import GradcodeError, InputError
 MAX_BODY_SIZE = 1 << 20
 MAX_NOTE_SIZE = 4 << 20
 MAX_BLOB_SIZE = 2 << 30
+# A blob that is staged for a stream is kept for this many appends to it.
+STAGING_ENTRY_COUNT = 8
 STREAM_PATTERN = r"\w[\w.-]{0,127}"
 DIGEST_PATTERN = r"[0-9a-f]{64}"
 # Reserved. Its version is (0, 1 + the entry count at the last recovery with accept_data_loss).

@@ -67,6 +67,12 @@ def read_etcd_identity(data_directory: Path) -> str:
     return f"{status.st_ino}-{status.st_ctime_ns}"
 
 
+def delete_member_directory(data_directory: Path) -> None:
+    (data_directory / ETCD_DIRECTORY / "sentinel").unlink(missing_ok=True)
+    if (data_directory / ETCD_DIRECTORY).exists():
+        shutil.rmtree(data_directory / ETCD_DIRECTORY)
+
+
 class EtcdProcess:
     def __init__(
         self, executable: Path, credentials: Credentials, data_directory: Path, listen_ip: str
@@ -108,11 +114,6 @@ class EtcdProcess:
     def create_member_directory(self) -> None:
         create_directory(self._directory)
         FileStore(self._data_directory).write_atomically(self._directory / "sentinel", [])
-
-    def delete_member_directory(self) -> None:
-        (self._directory / "sentinel").unlink(missing_ok=True)
-        if self._directory.exists():
-            shutil.rmtree(self._directory)
 
     def limit_log_size(self) -> None:
         if self.log_path.exists() and self.log_path.stat().st_size > MAX_LOG_SIZE:

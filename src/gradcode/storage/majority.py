@@ -6,6 +6,7 @@ from collections.abc import Awaitable
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from gradcode.common.formatting import format_bytes
 from gradcode.common.hashing import Buffer, compute_joint_digest
 from gradcode.common.spans import measure_span
 from gradcode.storage.copier import Copier, run_all
@@ -14,12 +15,14 @@ from gradcode.storage.ledger import Holder
 from gradcode.storage.link import LinkMonitor
 from gradcode.storage.messages import EntryWrite, Fence, HolderRequest, Inventory, NoteWrite
 from gradcode.storage.peers import Peer, call_fastest
-from gradcode.storage.store import LocalStore
+from gradcode.storage.space import DiskFull
+from gradcode.storage.store import LocalStore, is_control_blob
 
 T = TypeVar("T")
 BlobData = Buffer | list[memoryview]  # A list stands for its concatenation.
 PROMISE_TIMEOUT_S = 10.0
 HOLDER_TIMEOUT_S = 1.5  # For a follower that is still computing a blob, but is late.
+SPACE_TIMEOUT_S = 2.0  # For the retention of a peer whose disk is full.
 
 
 def list_buffers(blob: BlobData) -> list[memoryview]:
@@ -62,11 +65,44 @@ class MajorityWriter:
             return peer.name, await _measure_write(upload, peer.name)
 
         async def replicate_blob() -> Holder:
-            with self._link_monitor.track_upload(sum(map(len, buffers))):
-                return await call_fastest(self._peers, upload_blob)
+            with self._link_monitor.track_upload(size):
+                return await call_fastest(self._peers, upload_blob_if_it_fits)
 
+        async def upload_blob_if_it_fits(peer: Peer) -> Holder:
+            """A wait for space would block `stop`, which waits for the pending version."""
+            try:
+                return await upload_blob(peer)
+            except Unavailable:
+                if time.monotonic() - started_at > SPACE_TIMEOUT_S and not is_control_blob(expiry):
+                    required_bytes = self._store.estimate_staging_bytes(size, expiry)
+                    available_sizes = self._list_available_bytes().values()
+                    if available_sizes and max(available_sizes) < required_bytes:
+                        raise DiskFull("the disk of each reachable peer is full") from None
+                raise
+
+        size, started_at = sum(map(len, buffers)), time.monotonic()
         local_write = self._store.write_blob(digest, buffers, expiry)
         return await self._write_both(local_write, replicate_blob())
+
+    def _list_available_bytes(self) -> dict[str, int]:
+        """Return Status.available_bytes of each peer that has an etcd member."""
+        statuses = (peer.status for peer in self._peers)
+        return {item.name: item.available_bytes for item in statuses if item and item.generation}
+
+    def find_space_shortage(self, own_name: str, size: int) -> str:
+        """Name the full disks, or return "" if size bytes of blobs fit here and on a peer.
+
+        Raise DiskFull if they fit only on the peers, of which one should then lead.
+        """
+        sizes = self._list_available_bytes()
+        peer_count = sum(available_bytes >= size for available_bytes in sizes.values())
+        if peer_count == len(self._peers):
+            self._store.space.check_blob_space(size)
+        sizes[own_name] = self._store.space.get_available_bytes()
+        if peer_count and sizes[own_name] >= size:
+            return ""
+        names = " and ".join(sorted(name for name in sizes if sizes[name] < size))
+        return names and f"the disk of {names} is full: {format_bytes(size)} do not fit"
 
     async def find_holder(self, request: HolderRequest) -> Holder | None:
         """Return a peer that has written the same local blob as this replica, unless none will."""
@@ -99,9 +135,11 @@ class MajorityWriter:
     async def write_entry(self, fence: Fence, entry: Entry) -> Entry | None:
         """Record a committed entry. Return the peer's head if it is further."""
         reply_type: Any = Entry | None
-        request = EntryWrite(fence, entry)
+        started_at = time.monotonic()
 
         def send_entry(peer: Peer) -> Awaitable[Any]:
+            # No read of the stream, and no takeover, completes before a peer has recorded entry.
+            request = EntryWrite(fence, entry, time.monotonic() - started_at > SPACE_TIMEOUT_S)
             return _measure_write(peer.call("entry", request, reply_type), peer.name)
 
         further_head = await self._write_both(

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.records import CONTROL_STREAM
-from gradcode.storage.copier import MIN_FREE_BYTES, Copier, run_all
+from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.decisions import (
     Action,
     compute_generation,
@@ -30,7 +30,7 @@ from gradcode.storage.entry import (
     Unavailable,
 )
 from gradcode.storage.etcd_client import EtcdClient
-from gradcode.storage.etcd_process import EtcdProcess, get_peer_url
+from gradcode.storage.etcd_process import EtcdProcess, delete_member_directory, get_peer_url
 from gradcode.storage.ledger import Ledger
 from gradcode.storage.messages import Fence, Inventory, Status
 from gradcode.storage.peers import Peer
@@ -38,6 +38,7 @@ from gradcode.storage.pins import PinReplicator
 from gradcode.storage.progress import MIN_RAFT_STALL_S, decide_suspension, is_cut_off
 from gradcode.storage.raft_monitor import RaftMonitor
 from gradcode.storage.repair import StreamRepairer
+from gradcode.storage.space import MIN_FREE_BYTES, MIN_UNALLOCATED_BYTES, DiskFull
 from gradcode.storage.starvation import Starvation
 from gradcode.storage.store import LocalStore
 
@@ -73,6 +74,8 @@ class Membership:
         self.bootstrap = False
         self.accept_data_loss = False
         self.reason = "Starting."
+        self.warning = ""  # From the application, for Status.
+        self.awaits_space = False  # The last recovery has failed with DiskFull.
         self.fatal_error: str | None = None
         self.ledger: Ledger | None = None  # Present while this replica is a voting member.
         self.suspended_at = -math.inf
@@ -105,7 +108,8 @@ class Membership:
 
     def get_status(self) -> Status:
         database = self._store.database
-        state = database.state
+        state, available_bytes = database.state, self._store.space.get_available_bytes()
+        is_full = available_bytes <= 0 or self._store.space.has_refused_recently()
         return Status(
             name=self._name,
             incarnation=state.incarnation,
@@ -121,7 +125,9 @@ class Membership:
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
             bootstrap=self.bootstrap,
             accept_data_loss=self.accept_data_loss,
-            free_bytes=self._store.get_free_bytes(),
+            free_bytes=self._store.space.get_unused_bytes(),
+            available_bytes=available_bytes,
+            warning="has a full disk" if is_full else self.warning,
             linked_names=self._list_linked_names(),
             time_factor=self._starvation.time_factor,
         )
@@ -149,6 +155,7 @@ class Membership:
     async def start(self) -> None:
         """Resume the etcd member or discard it. Peers must not see a status before this."""
         if self._store.state.generation and self._process.can_resume():
+            await asyncio.to_thread(self._store.space.release_reserve, MIN_FREE_BYTES)
             self._process.start(self._store.state.generation, "existing")
             self._open_ledger()
         else:
@@ -164,7 +171,9 @@ class Membership:
         if self.fatal_error is None:
             try:
                 await self._run_cycle()
+                self.awaits_space = False
             except (OSError, Unavailable) as error:
+                self.awaits_space = isinstance(error, DiskFull)
                 self._set_reason(f"Recovery failed and will be retried: {error}.")
                 raise
 
@@ -181,10 +190,7 @@ class Membership:
             await self._store.reset_database()
             await self._discard_member()
         if not self._process.is_running:
-            if (free_bytes := self._store.get_free_bytes()) < MIN_FREE_BYTES:
-                await self.stop_member()
-                self._set_reason(f"The disk is full: {free_bytes >> 20} MiB are free.")
-                return
+            await self._check_member_fits()
             if self._store.state.generation:
                 await self._restart_member()
         own = self.get_status()
@@ -211,6 +217,22 @@ class Membership:
                 raise
             finally:
                 self._is_joining = False
+
+    async def _check_member_fits(self) -> None:
+        """Raise DiskFull unless etcd can start. Until then, copy the deletions that free space."""
+        store = self._store
+        required_bytes = MIN_UNALLOCATED_BYTES if store.state.generation else MIN_FREE_BYTES
+        if (unused_bytes := store.space.get_unused_bytes()) >= required_bytes:
+            return
+        if store.state.generation:  # Its files are the only space that is left for the database.
+            await self._discard_member()
+        for peer in self._copier.list_sources():
+            with suppress(Unavailable):
+                inventory = await peer.call("inventory", None, Inventory)
+                status, head = inventory.status, inventory.heads.get(CONTROL_STREAM)
+                if head and status.has_quorum and status.history == store.state.history:
+                    await self._copier.advance_log(_NO_GENERATION, head)
+        raise DiskFull(f"the disk is full: {unused_bytes >> 20} MiB are free")
 
     def _open_ledger(self) -> None:
         state = self._store.state
@@ -245,7 +267,7 @@ class Membership:
     async def _discard_member(self) -> None:
         """Stop acknowledging writes, and become a new incarnation that has never voted."""
         await self.stop_member()
-        await asyncio.to_thread(self._process.delete_member_directory)
+        await asyncio.to_thread(delete_member_directory, self._store.directory)
         await self._store.update_state(generation="", incarnation=secrets.token_hex(16))
         self._pins.reset()
         self._stuck_s = self._restart_count = 0
@@ -291,12 +313,14 @@ class Membership:
         heads.sort(key=lambda head: (head.stream == CONTROL_STREAM, head.stream, head.index))
         self._copier.accepts_data_loss = any(item.status.accept_data_loss for item in sources)
         try:
+            for head in (head for head in reversed(heads) if head.stream == CONTROL_STREAM):
+                await self._copier.advance_log(_NO_GENERATION, head)  # The pins may not fit.
             for inventory in inventories:
                 (peer,) = (peer for peer in self._peers if peer.name == inventory.status.name)
                 await self._store.merge_notes(_NO_GENERATION, list(inventory.notes.values()))
                 await self._pins.copy_pins(_NO_GENERATION, peer, inventory.status)
             for head in reversed(heads):
-                await self._copier.advance_log(_NO_GENERATION, head)
+                await self._copier.advance_log(_NO_GENERATION, head, uses_reserve=True)
             await self._repairer.repair_streams()
         finally:
             self._copier.accepts_data_loss = False

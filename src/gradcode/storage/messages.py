@@ -58,6 +58,8 @@ class Status(Struct, frozen=True):
     accept_data_loss: bool = False
     health: Health | None = None  # None unless a job is running.
     free_bytes: int | None = None
+    available_bytes: int = 0  # See DiskSpace.get_available_bytes.
+    warning: str = ""  # From the application; see CoordinatorStatus.
     linked_names: tuple[str, ...] = ()  # See progress.py.
     time_factor: float = 1.0  # See starvation.py.
 
@@ -78,6 +80,7 @@ class Fence(Struct, frozen=True):
 class EntryWrite(Struct, frozen=True):
     fence: Fence
     entry: Entry
+    uses_reserve: bool = False  # For the blobs that the receiver lacks; see Copier.advance_log.
 
 
 class NoteWrite(Struct, frozen=True):

@@ -126,10 +126,7 @@ class StreamRepairer:
         """This replica has every blob, but a peer with a smaller disk recovers from a snapshot."""
         with suppress(OSError):
             if snapshot := await self._copier.read_snapshot(stream, None):
-                index, data = snapshot
-                self._copier.check_free_space(len(data))
-                write = self._store.files.write_snapshot
-                await asyncio.to_thread(write, stream, index, [data], keeps_older=True)
+                await self._store.write_snapshot(stream, snapshot[0], [snapshot[1]])
 
     async def _repair_blobs(self, head: Entry, indices: list[int]) -> None:
         copier, stream = self._copier, head.stream

@@ -42,6 +42,7 @@ from gradcode.storage.peers import Traffic
 from gradcode.storage.pins import PinPolicy
 from gradcode.storage.rules import RetentionRules
 from gradcode.storage.service import ServiceOptions, StorageService
+from gradcode.storage.space import DiskFull
 from gradcode.storage.term import LeaderTerm
 
 __all__ = ["BlobUnavailable", "Entry", "Leadership", "LeadershipLost", "Replica", "Unavailable"]
@@ -120,6 +121,14 @@ class Leadership:
         check_size("the body of an entry", len(body), MAX_BODY_SIZE)
         return await self._run(self._term.append(stream, bytes(body), list(blobs)))
 
+    async def check_space(self, size: int) -> None:
+        """Raise DiskFull unless size bytes of blobs fit on this replica and on a peer.
+
+        An append that does not fit ends the term. So does this call, if only the peers have room.
+        """
+        if shortage := await self._run(self._term.find_space_shortage(size)):
+            raise DiskFull(shortage)
+
     async def put_note(self, key: str, value: bytes) -> None:
         """Overwrite the note key on a majority. Of concurrent calls, the last one wins."""
         check_size(f"note {key!r}", len(key) + len(value), MAX_NOTE_SIZE)
@@ -161,7 +170,7 @@ class Replica:
             raise InputError(f"the cluster has {count} coordinators; it needs {REPLICA_COUNT}")
         if (role := credentials.identity.role) != "coordinator":
             raise InputError(f"{credentials.directory} holds the role {role}, not coordinator")
-        self.traffic = Traffic()
+        self.name, self.traffic = credentials.identity.name, Traffic()
         self._credentials = credentials
         self._etcd_path = etcd_path
         self._options = ServiceOptions(
@@ -258,6 +267,19 @@ class Replica:
         return self._service is not None and self._service.membership.is_ready
 
     @property
+    def awaits_space(self) -> bool:
+        """Whether a full disk keeps this replica from recovering. It still copies deletions."""
+        return self._service is not None and self._service.membership.awaits_space
+
+    def get_unused_bytes(self) -> int:
+        """See DiskSpace.get_unused_bytes."""
+        return self._get_service().store.space.get_unused_bytes()
+
+    def set_warning(self, warning: str) -> None:
+        """Set CoordinatorStatus.warning of this coordinator."""
+        self._get_service().membership.warning = warning
+
+    @property
     def data_loss_id(self) -> int | None:
         """Changes with each recovery by accept_data_loss, which may roll entries back."""
         note = self._get_service().store.database.notes.get(DATA_LOSS_NOTE_KEY)
@@ -351,16 +373,22 @@ class Replica:
         self._get_service().store.pending_entries = frozenset((stream, i) for i in indexes)
 
     async def write_snapshot(
-        self, stream: str, index: int, buffers: Iterable[Buffer], keeps_older: bool = False
+        self,
+        stream: str,
+        index: int,
+        buffers: Iterable[Buffer],
+        keeps_older: bool = False,
+        size: int | None = None,
+        uses_reserve: bool = False,
     ) -> None:
         """Store, locally, the state after the committed entry index.
 
         buffers is consumed before the slow part, the flush to the disk. Without keeps_older, only
-        the two newest snapshots stay, and the one to which the oldest blobs apply.
+        the two newest snapshots stay, and the one to which the oldest blobs apply. An iterator
+        needs an estimate of its size. uses_reserve is for a snapshot that will replace blobs.
         """
-        write = self._get_service().store.files.write_snapshot
-        base_index = self.get_pruned_before(stream) - 1
-        await asyncio.to_thread(write, stream, index, buffers, keeps_older, base_index)
+        store = self._get_service().store
+        await store.write_snapshot(stream, index, buffers, keeps_older, size, uses_reserve)
 
     async def read_snapshot(
         self, stream: str, max_index: int | None = None
@@ -377,6 +405,11 @@ class Replica:
         """See retention.prune_to_snapshot."""
         store = self._get_service().store
         await self._bridge.run(retention.prune_to_snapshot(store, stream, before_index))
+
+    async def replace_blobs_by_snapshot(self, stream: str, before_index: int) -> None:
+        """Like prune_blobs, for a replica that writes no snapshots. It copies one from a peer."""
+        copier = self._get_service().copier
+        await self._bridge.run(copier.replace_blobs_by_snapshot(stream, before_index))
 
     async def delete_blobs(self, stream: str, before_index: int) -> None:
         """Like prune_blobs, for a stream whose blobs no snapshot has to replace."""
@@ -404,7 +437,7 @@ class Replica:
         """Return the blobs whose local copy did not match its digest at the last read."""
         return self._service.store.files.corrupt_digests.copy() if self._service else set()
 
-    async def fetch_peer_usages(self) -> list[dict[str, retention.StreamUsage]]:
+    async def fetch_peer_usages(self) -> dict[str, dict[str, retention.StreamUsage]]:
         return await self._bridge.run(self._get_service().fetch_peer_usages())
 
     def list_coordinators(self) -> list[CoordinatorStatus]:
@@ -414,6 +447,7 @@ class Replica:
             item = CoordinatorStatus(address.name, address.site, "unreachable")
             if status := statuses[address.name]:
                 item.state, item.free_bytes = "recovering", status.free_bytes
+                item.warning = status.warning
                 if status.generation and status.has_quorum:
                     item.state = "leader" if address.name == self.leader_name else "follower"
                     if self._get_service().membership.is_cut_off(address.name):

@@ -165,7 +165,7 @@ class StorageServer:
     async def _write_entry(self, request: EntryWrite) -> Entry | None:
         """Record a committed entry. Return the local head if it is further."""
         self._membership.get_ready_ledger()
-        await self._copier.advance_log(request.fence, request.entry)
+        await self._copier.advance_log(request.fence, request.entry, request.uses_reserve)
         self._store.check_fence(request.fence)
         head = self._store.database.heads[request.entry.stream]
         return head if head.index > request.entry.index else None
@@ -204,7 +204,9 @@ class StorageServer:
             write = asyncio.create_task(asyncio.to_thread(write_probe_blob, directory, chunks))
         else:
             chunks = self._link_monitor.count_received_bytes(chunks)
-            write = asyncio.create_task(self._store.write_blob(digest, chunks, upload.expiry))
+            write = asyncio.create_task(
+                self._store.write_blob(digest, chunks, upload.expiry, upload.size)
+            )
         uploads[digest] = stream
         try:
             while not (await asyncio.wait([write], timeout=UPLOAD_IDLE_TIMEOUT_S))[0]:

@@ -15,7 +15,14 @@ from gradcode.errors import GradcodeError
 from gradcode.pki.credentials import Credentials
 from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
-from gradcode.storage.entry import DivergedLog, Entry, Expiry, Unavailable, get_index
+from gradcode.storage.entry import (
+    STAGING_ENTRY_COUNT,
+    DivergedLog,
+    Entry,
+    Expiry,
+    Unavailable,
+    get_index,
+)
 from gradcode.storage.health import SAMPLE_INTERVAL_S, STEAL_SAMPLE_INTERVAL_S, HealthMonitor
 from gradcode.storage.ledger import Ledger
 from gradcode.storage.link import LINK_SAMPLE_INTERVAL_S, LinkMonitor
@@ -31,8 +38,8 @@ from gradcode.storage.rules import RetentionRules
 from gradcode.storage.scrubber import ORPHAN_AGE_S, SCRUB_INTERVAL_S, Scrubber
 from gradcode.storage.server import StorageServer
 from gradcode.storage.shared_reads import SharedReader
+from gradcode.storage.space import DiskFull
 from gradcode.storage.store import LocalStore
-from gradcode.storage.term import STAGING_ENTRY_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +49,7 @@ FAILED_TASK_BACKOFF_S = 0.5
 PIN_COPY_INTERVAL_S = 0.5
 SCRUB_DELAY_S = 5.0
 REPAIR_INTERVAL_S = 2.0
+RESERVE_INTERVAL_S = 0.25
 
 
 @dataclass(frozen=True)
@@ -112,6 +120,7 @@ class StorageService:
                 *((peer.poll_status, 0.0) for peer in self._peers),
                 *((peer.send_probe, 0.0) for peer in self._peers),
                 (self.membership.run_cycle, CYCLE_INTERVAL_S),
+                (self._resize_reserve, RESERVE_INTERVAL_S),
                 (self.membership.sample_raft_status, RAFT_SAMPLE_INTERVAL_S),
                 (self._monitor.add_sample, SAMPLE_INTERVAL_S),
                 (self._monitor.add_steal_sample, STEAL_SAMPLE_INTERVAL_S),
@@ -150,18 +159,22 @@ class StorageService:
         while not self.membership.is_ready:
             await asyncio.sleep(CYCLE_INTERVAL_S / 2)
 
+    async def _resize_reserve(self) -> None:
+        ledger = self.membership.ledger  # Until it has a quorum, etcd may be allocating its files.
+        await asyncio.to_thread(self.store.space.resize_reserve, bool(ledger and ledger.has_quorum))
+
     async def _copy_committed_entries(self) -> None:
         await self.wait_until_ready()
         ledger = self.membership.get_ready_ledger()
         heads = list(ledger.heads.values())
         await asyncio.sleep(RENEWAL_INTERVAL_S)  # The leader usually delivers them meanwhile.
-        outage = None
+        outage: Exception | None = None
         for head in heads:
             local = self.store.database.heads.get(head.stream)
             try:
                 if get_index(local) <= head.index and local != head:
                     await self.copier.advance_log(ledger.fence, head)
-            except Unavailable as error:  # The other streams may not need the missing peer.
+            except (Unavailable, DiskFull) as error:  # Another stream may need no peer or space.
                 outage = error
         if outage:
             raise outage
@@ -237,11 +250,11 @@ class StorageService:
         own = self.membership.get_status()
         return {own.name: own} | {peer.name: peer.status for peer in self._peers}
 
-    async def fetch_peer_usages(self) -> list[dict[str, StreamUsage]]:
-        """Return inspect_streams of each peer that answers."""
-        usages = []
+    async def fetch_peer_usages(self) -> dict[str, dict[str, StreamUsage]]:
+        """Return inspect_streams of each peer that answers, by its name."""
+        usages = {}
         for peer in self.copier.list_sources():
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(POLL_TIMEOUT_S):
-                    usages.append(await peer.call("usages", None, dict[str, StreamUsage]))
+                    usages[peer.name] = await peer.call("usages", None, dict[str, StreamUsage])
         return usages

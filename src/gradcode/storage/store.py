@@ -4,7 +4,6 @@ import asyncio
 import fcntl
 import logging
 import math
-import shutil
 import sqlite3
 import threading
 import time
@@ -17,15 +16,28 @@ from typing import TypeVar
 
 from gradcode.common.hashing import Buffer
 from gradcode.errors import InputError
+from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.commit_count import CommitCountError, read_commit_count
 from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
 from gradcode.storage.decisions import DiskState, assess_disk
-from gradcode.storage.entry import Entry, Expiry, LeadershipLost, Note, Unavailable, get_index
-from gradcode.storage.etcd_process import read_etcd_identity
+from gradcode.storage.entry import (
+    STAGING_ENTRY_COUNT,
+    Entry,
+    Expiry,
+    LeadershipLost,
+    Note,
+    Unavailable,
+    get_index,
+)
+from gradcode.storage.etcd_process import (
+    delete_member_directory,
+    read_etcd_identity,
+)
 from gradcode.storage.file_identity import read_file_identity
 from gradcode.storage.files import FileStore, create_directory, delete_file
 from gradcode.storage.mark import Mark, MarkFile
 from gradcode.storage.messages import EntryRange, Fence, PinPage
+from gradcode.storage.space import MIN_UNALLOCATED_BYTES, DiskFull, DiskSpace
 
 logger = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -47,11 +59,17 @@ def _check_no_foreign_files(directory: Path) -> None:
             )
 
 
+def is_control_blob(expiry: Expiry | None) -> bool:
+    """Such a blob may use the reserve, because `stop` and a deletion are control entries."""
+    return expiry is not None and expiry.stream == CONTROL_STREAM
+
+
 class LocalStore:
     def __init__(self, directory: Path, owner: str, mark_directory: Path) -> None:
         """Lock, open and assess the data directory. This blocks."""
         self.directory = directory
         self.files = FileStore(directory)
+        self.space = DiskSpace(directory, lambda: bool(self.state.generation))
         self.is_damaged = False
         self.failed_write_at = -math.inf
         self.head_changed = asyncio.Event()  # Set and cleared at once.
@@ -99,6 +117,9 @@ class LocalStore:
         return self.state.write_count < (commit_count or 0)
 
     def _open(self, mark_directory: Path) -> None:
+        self.space.release_reserve()
+        if self.space.get_unused_bytes() < MIN_UNALLOCATED_BYTES:  # The database needs its space.
+            delete_member_directory(self.directory)
         if has_lost_commits := self._open_database():
             logger.error("the WAL of %s is corrupt or truncated", self.database.path)
         if self.state.owner not in ("", self._owner):
@@ -360,17 +381,63 @@ class LocalStore:
         self.release_blobs(expired)
         await self.delete_unused_blobs(expired)
 
+    def estimate_staging_bytes(self, size: int, expiry: Expiry | None) -> int:
+        """Return the space for the entry of a blob of size bytes, and for the missing ones before.
+
+        A commit that counted on a replica without that space could not be recorded on a majority.
+        """
+        if expiry is None:
+            return size
+        head = self.database.heads.get(expiry.stream)
+        missing_count = max(expiry.last_index - STAGING_ENTRY_COUNT - get_index(head), 0)
+        return (missing_count + 1) * size * max(len(head.blobs) if head else 0, 1)
+
     async def write_blob(
-        self, digest: str, chunks: Iterable[Buffer], expiry: Expiry | None = None
+        self,
+        digest: str,
+        chunks: Iterable[Buffer],
+        expiry: Expiry | None = None,
+        size: int | None = None,
+        uses_reserve: bool = False,
     ) -> None:
+        """Raise DiskFull if the blob does not fit. Without size, chunks is iterated twice."""
+        blob_size = sum(memoryview(chunk).nbytes for chunk in chunks) if size is None else size
+        uses_reserve |= is_control_blob(expiry)
+
+        def write() -> None:
+            required_bytes = self.estimate_staging_bytes(blob_size, expiry)
+            self.space.check_blob_space(blob_size if uses_reserve else required_bytes, uses_reserve)
+            with self.space.admit_write(chunks, blob_size, uses_reserve) as buffers:
+                self.files.write_blob(digest, buffers)
+
         self.retain_blob(digest, expiry)
         try:
-            await asyncio.to_thread(self.files.write_blob, digest, chunks)
-        except OSError:
-            self.failed_write_at = time.monotonic()
+            await asyncio.to_thread(write)
+        except OSError as error:
+            if not isinstance(error, DiskFull):
+                self.failed_write_at = time.monotonic()
             raise
 
-    async def write_local_blob(self, digest: str, chunks: Iterable[Buffer], expiry: Expiry) -> None:
+    async def write_snapshot(
+        self,
+        stream: str,
+        index: int,
+        buffers: Iterable[Buffer],
+        keeps_older: bool = True,
+        size: int | None = None,
+        uses_reserve: bool = False,
+    ) -> None:
+        """See FileStore.write_snapshot, and write_blob for size. An estimate suffices for it."""
+        total_size = sum(memoryview(buffer).nbytes for buffer in buffers) if size is None else size
+        base_index = self.database.pruned_before.get(stream, 0) - 1
+
+        def write() -> None:
+            with self.space.admit_write(buffers, total_size, uses_reserve) as admitted_buffers:
+                self.files.write_snapshot(stream, index, admitted_buffers, keeps_older, base_index)
+
+        await asyncio.to_thread(write)
+
+    async def write_local_blob(self, digest: str, chunks: Sequence[Buffer], expiry: Expiry) -> None:
         write = self.local_writes[digest] = asyncio.create_task(
             self.write_blob(digest, chunks, expiry)
         )
@@ -397,6 +464,3 @@ class LocalStore:
         await self.delete_unused_blobs(digests)
         await asyncio.to_thread(self.files.delete_snapshots_before, stream, before_index - 1)
         await self.wait_for_deletions()
-
-    def get_free_bytes(self) -> int:
-        return shutil.disk_usage(self.directory).free

@@ -14,6 +14,7 @@ from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.copier import Copier, run_all
 from gradcode.storage.entry import (
     RESERVED_NOTE_KEYS,
+    STAGING_ENTRY_COUNT,
     DivergedLog,
     Entry,
     Expiry,
@@ -34,8 +35,6 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 STAGING_LIFETIME_S = ORPHAN_AGE_S / 4
-# A blob that is staged for a stream is kept for this many appends to it.
-STAGING_ENTRY_COUNT = 8
 
 
 class Staging(NamedTuple):
@@ -182,6 +181,10 @@ class LeaderTerm:
             if blobs and stream != CONTROL_STREAM:  # The entry is a version.
                 record_span("save", entry.index, started_at, time.monotonic(), "commit")
             return entry
+
+    async def find_space_shortage(self, size: int) -> str:
+        """See MajorityWriter.find_space_shortage. Its exception ends the term."""
+        return self._writer.find_space_shortage(self.record.name, size)
 
     async def put_note(self, key: str, value: bytes) -> None:
         version = (self.record.term, next(self._note_sequence))

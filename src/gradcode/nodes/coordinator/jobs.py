@@ -43,6 +43,7 @@ from gradcode.schema.records import (
 )
 from gradcode.storage.entry import get_index
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
+from gradcode.storage.space import DiskFull
 from gradcode.stores.blobs import has_remote_dataset
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.numerics import TrainingState
@@ -449,10 +450,22 @@ class JobManager:
             data = state.weights.data.cast("B")
             offsets = range(0, len(data), WEIGHTS_BLOB_SIZE)
             blobs = [data[offset : offset + WEIGHTS_BLOB_SIZE] for offset in offsets]
+            await await_while(
+                is_needed, self._wait_for_space(2 * len(data)), "the wait for disk space"
+            )
         body = msgspec.msgpack.encode(record)
         await self._leadership.append(job.spec.job_id + VALIDATION_SUFFIX, body, blobs)
         self._outage_started_at.pop(job.spec.job_id, None)
         return [*records, record]
+
+    async def _wait_for_space(self, size: int) -> None:
+        """An append that does not fit would end this term and the next, and so block `stop`."""
+        while True:
+            try:
+                return await self._leadership.check_space(size)
+            except DiskFull as error:
+                logger.warning("the best weights wait for space: %s", error)
+            await asyncio.sleep(RETRY_SECONDS)
 
     async def _validate_version(
         self, job: JobRecord, version: int

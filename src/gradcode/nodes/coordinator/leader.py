@@ -16,6 +16,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.queue import check_control_size, remove_job
 from gradcode.jobs.reader import check_checkpoint, decode_entry
 from gradcode.jobs.resume_check import check_saved_step
+from gradcode.jobs.retention import estimate_payload_bytes
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.denials import UNMERGED, list_aliases
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
@@ -37,6 +38,7 @@ from gradcode.protocol.leader.status import (
 )
 from gradcode.protocol.messages import (
     HOSTED_RELAY_SUFFIX,
+    MAX_UNSAVED_STEPS,
     Dismissal,
     FollowerReport,
     JobOffer,
@@ -58,10 +60,12 @@ from gradcode.schema.revocations import RevocationRecord
 from gradcode.schema.status import ClusterStatus, NodeStatus
 from gradcode.storage.entry import get_index
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
+from gradcode.storage.space import DiskFull
 from gradcode.verification.rule import has_vote
 
 # How long a leader that cannot load the job serves status, stop and submit before it resigns.
 LOAD_FAILURE_TERM_SECONDS = 5.0
+SPACE_POLL_SECONDS = 0.5
 MAX_INCOMPATIBLE_READMISSIONS = 500  # Each submission can add one for every worker.
 STOP_MESSAGE = "an operator stopped the job"
 DATA_LOSS_MESSAGE = (
@@ -337,7 +341,7 @@ class Leader:
             status.projected_finish = project_finish(core.pipeline, time.time())
         else:
             if self._load_error:
-                status.activity = f"{self._name} cannot load the job: {self._load_error}"
+                status.activity = self._describe_load_error(self._load_error)
                 status.waiting = True
             elif state.job and state.job.state == "running":
                 status.activity = "loading the job"
@@ -480,8 +484,11 @@ class Leader:
             if not self._has_running_job():
                 return
             self._load_error = error
-            message = truncate_message(f"{self._name} cannot load the job: {error}")
+            message = truncate_message(self._describe_load_error(error))
             self.events.add_event("stall", self._get_saved_version(), message)
+            if isinstance(error, DiskFull):
+                self._environment.start_task(self._start_job_once_it_fits(error), lambda: None)
+                return
             self._environment.start_task(self._resign_unless_resolved(error), lambda: None)
             if is_takeover:
                 return
@@ -497,6 +504,32 @@ class Leader:
         self._meter.take_bytes()
         self._offer_job()
         self._environment.start_task(self._run_ticks(self._core), lambda: None)
+
+    def _describe_load_error(self, error: Exception) -> str:
+        if isinstance(error, DiskFull):
+            return f"{error}; free space, or delete a job with `gradcode jobs --delete ID`"
+        return f"{self._name} cannot load the job: {error}"
+
+    async def _check_space(self) -> None:
+        """Raise DiskFull unless the next versions of the running job fit on a majority."""
+        job = self.control.saved.job
+        if job and self._get_saved_version() < job.target_version:
+            size = (MAX_UNSAVED_STEPS + 1) * estimate_payload_bytes(job.spec)
+            await self._leadership.check_space(int(size))
+
+    async def _start_job_once_it_fits(self, shortage: DiskFull) -> None:
+        """A deletion needs _job_lock, so the wait does not hold it."""
+        while self._load_error is shortage:
+            await asyncio.sleep(SPACE_POLL_SECONDS)
+            try:
+                await self._check_space()
+            except DiskFull as error:
+                if self._load_error is shortage:
+                    self._load_error = shortage = error
+                continue
+            async with self._job_lock:
+                if self._load_error is shortage:
+                    await self._start_job(is_takeover=True)
 
     async def _resign_unless_resolved(self, load_error: Exception) -> None:
         """End the term so that another coordinator tries, unless a stop or a submit intervenes."""
@@ -519,6 +552,7 @@ class Leader:
             await asyncio.to_thread(
                 check_checkpoint, job.checkpoint, decode_entry(head, VersionRecord)
             )
+        await self._check_space()  # After the load, so that this coordinator writes snapshots.
         notes = await self._leadership.read_notes()
         self._set_job(job)
         return JobStart(job.resources, job.checkpoint, job.probe_scales, notes, is_takeover)

@@ -124,7 +124,7 @@ class Coordinator:
         )
         self.standby = Standby(self.replica, lambda: self.control, device)
         self._sessions.is_uploaded_input = self.standby.is_uploaded_input
-        self.retention = Retention(self.replica, data_directory)
+        self.retention = Retention(self.replica, data_directory, self.standby.get_loaded_version)
         self.job_index = JobIndex(self.replica)  # Of saved entries only.
         self._meter = TrafficMeter(self.replica)
         self._leader: Leader | None = None
@@ -353,6 +353,7 @@ class Coordinator:
         while True:
             await asyncio.sleep(REPORT_SECONDS)
             self.replica.set_workload(self._measure_workload())
+            self.replica.set_warning(self.standby.describe_load_failure())
             link = self._peers.links.get(self.replica.leader_name or "")
             if link and not self._leader:
                 validation, self.standby.validation = self.standby.validation, None

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import shutil
 import sqlite3
 import threading
 import time
@@ -71,7 +70,14 @@ class Restore:
 
 
 class Retention:
-    def __init__(self, replica: Replica, data_directory: Path) -> None:
+    def __init__(
+        self,
+        replica: Replica,
+        data_directory: Path,
+        get_loaded_version: Callable[[JobRecord], int] = lambda job: job.target_version,
+    ) -> None:
+        """get_loaded_version returns the version of a job that could be written as a snapshot."""
+        self._get_loaded_version = get_loaded_version
         replica.set_retention_rules(RetentionRules(find_first_kept_index, self._is_reclaimable))
         self._replica, self._data_directory = replica, data_directory
         self._index = JobIndex(replica)
@@ -103,7 +109,16 @@ class Retention:
     async def check_job_fits(self, job: JobRecord, upload_bytes: int = 0) -> None:
         await self._read_local_control()
         jobs, usages = self._index.list_undeleted_jobs(), await self._measure_streams()
-        check_disk_space(job, jobs, usages, self._replica.list_coordinators(), upload_bytes)
+        coordinators, usages_by_name = (
+            self._replica.list_coordinators(),
+            {self._replica.name: usages},
+        )
+        try:
+            check_disk_space(job, jobs, usages_by_name, coordinators, upload_bytes)
+        except InputError:  # The peers list all their blobs for an answer, so they are asked last.
+            usages_by_name |= await self._replica.fetch_peer_usages()
+            coordinators = self._replica.list_coordinators()
+            check_disk_space(job, jobs, usages_by_name, coordinators, upload_bytes)
 
     async def check_inputs_are_stored(self, spec: JobSpec) -> None:
         """Raise InputError if an input of spec has been deleted since its upload."""
@@ -154,7 +169,7 @@ class Retention:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(PASS_SECONDS)
-            if self._replica.is_ready:
+            if self._replica.is_ready or self._replica.awaits_space:
                 await self._try_operation("apply the retention policy", self.apply_policy)
 
     async def apply_policy(self) -> None:
@@ -162,7 +177,7 @@ class Retention:
         control, jobs = self._index.control, self._index.list_undeleted_jobs()
         current, deleted_ids = control.job, control.deleted_job_ids
         usages = await self._measure_streams()
-        plan = plan_retention(jobs, current, usages, shutil.disk_usage(self._data_directory).free)
+        plan = plan_retention(jobs, current, usages, self._replica.get_unused_bytes())
         for job_id in usages.keys() & deleted_ids:
             if (usage := usages[job_id]).snapshot_indices or _has_payloads(usage):
                 await self._replica.compact_stream(job_id, keeps_last_snapshot=False)
@@ -175,10 +190,8 @@ class Retention:
                 operation = partial(self._compact_job, jobs_by_id[job_id], usage)
                 await self._try_operation(_format_compaction_name(job_id), operation)
         if current:
-            submission = current.spec.job_id, current.submitted_at
-            if plan.prunes_current_job or submission == self._pruned_submission:
-                self._pruned_submission = submission
-                await self._replica.prune_blobs(current.spec.job_id, current.target_version + 1)
+            usage = usages.get(current.spec.job_id, StreamUsage())
+            await self._prune_current_job(current, usage, plan.prunes_current_job)
         # Until a job has its last snapshot and its verdict, it may need its inputs to compute them.
         compacted_ids = {
             job_id
@@ -191,6 +204,20 @@ class Retention:
         if compacted_ids or deleted_ids or control.dequeued or control.upload_cancelled_at:
             operation = partial(self._delete_inputs, compacted_ids)
             await self._try_operation("delete unused inputs", operation)
+
+    async def _prune_current_job(self, job: JobRecord, usage: StreamUsage, is_short: bool) -> None:
+        job_id, storage = job.spec.job_id, job.spec.config.storage
+        if is_short or (job_id, job.submitted_at) == self._pruned_submission:
+            self._pruned_submission = job_id, job.submitted_at
+            await self._replica.prune_blobs(job_id, before_index := job.target_version + 1)
+        elif storage.keep_versions:  # The standby prunes after each snapshot that it writes.
+            before_index = usage.last_index - storage.keep_versions + 1
+        else:
+            return
+        own_index = max([self._get_loaded_version(job), *usage.snapshot_indices])
+        if own_index + storage.snapshot_interval < usage.last_index:  # It cannot follow the job.
+            operation = partial(self._replica.replace_blobs_by_snapshot, job_id, before_index)
+            await self._try_operation(f"copy a snapshot of job {job_id}", operation)
 
     async def _prune_best_weights(self, usages: dict[str, StreamUsage]) -> None:
         """Keep the weights of each job's best version, until the job is deleted."""
@@ -228,7 +255,7 @@ class Retention:
         usages = await self._measure_streams(checks_blobs=True)
         if not any(item.pruned_before > 1 or item.incomplete_indices for item in usages.values()):
             return usages
-        return merge_peer_usages(usages, await self._replica.fetch_peer_usages())
+        return merge_peer_usages(usages, [*(await self._replica.fetch_peer_usages()).values()])
 
     async def _is_reclaimable(self, job_id: str) -> bool:
         await self._read_local_control()
@@ -286,7 +313,7 @@ class Retention:
                 self._retry_times[_format_compaction_name(job_id)] = retry_time
             return
         buffers = await asyncio.to_thread(encode_checkpoint, Numerics(spec), checkpoint)
-        await self._replica.write_snapshot(job_id, version, buffers)
+        await self._replica.write_snapshot(job_id, version, buffers, uses_reserve=True)
         await self._compact_unless_resumed(job)
 
     async def _compact_unless_resumed(self, job: JobRecord) -> None:

@@ -20,6 +20,7 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from gradcode.common.formatting import truncate_message
 from gradcode.common.hashing import Buffer, compute_parallel_digest
 from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError
@@ -32,12 +33,14 @@ from gradcode.jobs.reader import (
     read_records,
     restore_checkpoint,
 )
+from gradcode.jobs.retention import estimate_snapshot_bytes
 from gradcode.nodes.coordinator.audit_pool import OffloadingJobResources
-from gradcode.nodes.coordinator.cancellation import await_while
+from gradcode.nodes.coordinator.cancellation import OperationCancelled, await_while
 from gradcode.nodes.probe import check_coordinator, compute_probe
 from gradcode.nodes.runtime import trim_heap, yield_to_steps
 from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.protocol.owner.core import OwnedStep
+from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec, redact_dataset_location
 from gradcode.schema.records import ControlState, JobRecord, VersionRecord
 from gradcode.schema.task import BlobReader, FloatArray
@@ -58,6 +61,7 @@ MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snap
 MIN_VALIDATION_INTERVAL_SECONDS = 5.0
 VALIDATION_DUTY_CYCLE = 0.1
 MAX_STANDBY_LAG_SECONDS = 5.0
+MAX_WARNING_LENGTH = 240  # It is in each reply to a peer's poll.
 ADOPTION_TIMEOUT_SECONDS, ADOPTION_POLL_SECONDS = 2.0, 0.01
 
 
@@ -157,6 +161,7 @@ class Standby:
         self._lock = asyncio.Lock()
         self._next_validation_at = -math.inf
         self._validation_executor = ThreadPoolExecutor(1, "validation", yield_to_steps)
+        self._load_failure: tuple[JobSpec, str] | None = None  # Of the last load as a follower.
         self._has_led = False  # At the last poll.
         self.is_following = True  # The leader stores its checkpoints in LoadedJob itself.
         self.led_job: LoadedJob | None = None  # It outlives _job if the load of a resume fails.
@@ -288,6 +293,19 @@ class Standby:
             await asyncio.sleep(ADOPTION_POLL_SECONDS)
         return None
 
+    def get_loaded_version(self, record: JobRecord) -> int:
+        """Return the version of the job that is in memory, or 0."""
+        job = self._find_loaded_job(record)
+        return job.checkpoint.state.version if job else 0
+
+    def describe_load_failure(self) -> str:
+        """Return why this follower cannot load the running job, or ""."""
+        control, failure = self._get_control(), self._load_failure
+        job = control.job if control and self.is_following else None
+        return (
+            failure[1] if failure and job and not job.has_ended and job.spec == failure[0] else ""
+        )
+
     def is_prepared(self, record: JobRecord) -> bool:
         """Return whether this coordinator could continue the job without a long catch-up."""
         job = self._find_loaded_job(record)
@@ -346,8 +364,18 @@ class Standby:
             record.state == "running" or self._find_loaded_job(record)
         ):
             return
-        job = await await_while(self._is_load_needed, self.get_job(record.spec), "the job's load")
-        check_coordinator("this coordinator", record, job.probe_digest, job.probe_checks)
+        try:
+            job = await await_while(
+                self._is_load_needed, self.get_job(record.spec), "the job's load"
+            )
+            check_coordinator("this coordinator", record, job.probe_digest, job.probe_checks)
+        except Exception as error:
+            if not isinstance(error, OperationCancelled):
+                last_line = redact_text(str(error)).strip().rpartition("\n")[2]
+                cause = truncate_message(last_line, MAX_WARNING_LENGTH)
+                self._load_failure = record.spec, f"cannot load the job: {cause}"
+            raise
+        self._load_failure = None
         while self.is_following:
             head, read_at = self._replica.get_local_head(record.spec.job_id), time.monotonic()
             if head is None or head.index <= job.checkpoint.state.version:
@@ -371,6 +399,7 @@ class Standby:
                 version,
                 buffers,
                 keeps_older=storage.keep_versions is not None,
+                size=estimate_snapshot_bytes(record.spec),
             )
             job.snapshot_version = version
             if storage.keep_versions is not None:

@@ -1,0 +1,21 @@
+# A full disk blocked the commands that free it
+
+- **Found by:** an independent test of storage.
+- **How it showed:** a coordinator that a job had filled stayed `recovering` after `jobs --delete`, and could not
+  restart. With two full disks, neither `stop` nor `jobs --delete` worked.
+- **Cause:** blobs could take the last byte, so etcd exited and the database could not commit. etcd restarted only
+  with 160 MiB free, and retention ran only with etcd. A leader whose peers were full retried its upload for good,
+  and `stop` waits for the pending version.
+- **Fix:**
+  - Every blob and snapshot is admitted against a limit of 160 MiB, which counts the writes in progress. A file of
+    96 MiB holds a part of that against other programs, and shrinks in steps when the disk has no free byte.
+  - A replica that refuses blobs still votes, records control entries, and applies deletions, also during a recovery.
+  - A blob that fits on no majority ends the term, which is the only safe way to abandon a pending append. The next
+    leader starts no step until two disks have room, and serves commands meanwhile.
+  - Three kinds of write may go down to 48 MiB, because refusing them would deadlock: a control entry's blobs, a
+    snapshot that replaces payloads, and the blobs of a committed entry that no other peer records.
+  - A replica acknowledges a staged blob only if the entries that it lacks fit too.
+- **Test:** `tests/storage/test_disk_space.py`; `tests/cli/test_full_disks.py` fills one, two and three file systems.
+- **Cost:** 96 MiB of each disk, within the 500 MB that `submit` already required, and a few `statvfs` calls for each
+  blob. A program that keeps writing takes the reserve too. If two disks fill between the staging and the recording
+  of a payload above about 48 MiB that no single follower holds, that job cannot be read until there is space.

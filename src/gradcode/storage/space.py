@@ -1,0 +1,140 @@
+"""Keeps disk space for etcd and the database, so that a full disk still takes control entries.
+
+Blobs and snapshots leave MIN_FREE_BYTES unused. A part of that is allocated to a reserve file,
+which other programs cannot take (journal/bugs/storage/full-disk-stops-the-cluster.md).
+"""
+
+import errno
+import math
+import os
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from gradcode.common.formatting import format_bytes
+from gradcode.common.hashing import Buffer
+from gradcode.storage.etcd_process import ETCD_DIRECTORY
+from gradcode.storage.files import sum_file_sizes
+
+RESERVE_FILE = f"{ETCD_DIRECTORY}/reserve"  # It is deleted with the member, for the next one.
+ETCD_BYTES = 128 * 10**6  # A new member preallocates two log files.
+MIN_FREE_BYTES = 160 << 20  # Including the reserve file. A new etcd member needs as much.
+HARD_MIN_FREE_BYTES = 48 << 20  # The same limit for a write with uses_reserve.
+RESERVE_FILE_BYTES = 96 << 20
+# The file shrinks by one step at a time, because the other program may still be writing.
+RESERVE_STEP_BYTES = 16 << 20
+MIN_UNALLOCATED_BYTES = 4 << 20
+RECENT_REFUSAL_S = 10.0
+
+
+class DiskFull(OSError):
+    """A write was refused before it had started. The disk has not failed."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(errno.ENOSPC, message)
+
+    def __str__(self) -> str:
+        return str(self.strerror)
+
+
+class DiskSpace:
+    """Thread-safe."""
+
+    def __init__(self, data_directory: Path, has_member: Callable[[], bool]) -> None:
+        """has_member returns whether the files of an etcd member are allocated."""
+        self._refused_at = -math.inf  # When a blob last did not fit.
+        self._directory = data_directory
+        self._reserve_path = data_directory / RESERVE_FILE
+        self._has_member = has_member
+        self._pending_bytes = 0  # Admitted, and not yet written.
+        self._pending_lock = threading.Lock()
+        self._reserve_lock = threading.Lock()
+
+    def _get_reserve_bytes(self) -> int:
+        return sum_file_sizes([self._reserve_path])
+
+    def _get_free_bytes(self) -> int:
+        return shutil.disk_usage(self._directory).free
+
+    def get_unused_bytes(self) -> int:
+        """Return the free bytes and those of the reserve file."""
+        with suppress(FileNotFoundError):  # Its size lags behind an allocation in progress.
+            return self._get_free_bytes() + os.stat(self._reserve_path).st_blocks * 512
+        return self._get_free_bytes()
+
+    def get_available_bytes(self, uses_reserve: bool = False) -> int:
+        """Return the bytes that further blobs and snapshots may take. It can be negative."""
+        min_bytes = HARD_MIN_FREE_BYTES if uses_reserve else MIN_FREE_BYTES
+        min_bytes += 0 if self._has_member() else ETCD_BYTES
+        return self.get_unused_bytes() - self._pending_bytes - min_bytes
+
+    def check_space(self, size: int, uses_reserve: bool = False) -> None:
+        if size > (available_bytes := self.get_available_bytes(uses_reserve)):
+            raise DiskFull(
+                f"the disk is full: {format_bytes(size)} are needed, and "
+                f"{format_bytes(max(available_bytes, 0))} are available"
+            )
+
+    def check_blob_space(self, size: int, uses_reserve: bool = False) -> None:
+        """Like check_space. A refusal makes this replica the last choice for the lease."""
+        try:
+            self.check_space(size, uses_reserve)
+        except DiskFull:
+            self._refused_at = time.monotonic()
+            raise
+
+    def has_refused_recently(self) -> bool:
+        return time.monotonic() - self._refused_at < RECENT_REFUSAL_S
+
+    @contextmanager
+    def admit_write(
+        self, buffers: Iterable[Buffer], size: int, uses_reserve: bool = False
+    ) -> Iterator[Iterator[Buffer]]:
+        """Yield buffers, whose size bytes count as used until they are written. This blocks."""
+        pending_bytes = size
+
+        def release_bytes(count: int) -> None:
+            nonlocal pending_bytes
+            with self._pending_lock:
+                count = min(count, pending_bytes)
+                pending_bytes -= count
+                self._pending_bytes -= count
+
+        def count_buffers() -> Iterator[Buffer]:
+            for buffer in buffers:
+                yield buffer
+                release_bytes(memoryview(buffer).nbytes)
+
+        with self._pending_lock:
+            self.check_space(size, uses_reserve)
+            self._pending_bytes += size
+        try:
+            self.release_reserve(self._pending_bytes + MIN_UNALLOCATED_BYTES)
+            yield count_buffers()
+        finally:
+            release_bytes(size)
+
+    def release_reserve(self, required_bytes: int = MIN_UNALLOCATED_BYTES) -> None:
+        """Shrink the reserve file until required_bytes are free, or it is empty. This blocks."""
+        if self._get_free_bytes() >= required_bytes:
+            return
+        with self._reserve_lock, suppress(FileNotFoundError):
+            if (missing_bytes := required_bytes - self._get_free_bytes()) > 0:
+                size = self._get_reserve_bytes() - max(missing_bytes, RESERVE_STEP_BYTES)
+                os.truncate(self._reserve_path, max(size, 0))
+
+    def resize_reserve(self, may_grow: bool) -> None:
+        """Shrink the reserve file on a full disk, or grow it into the free space. This blocks."""
+        self.release_reserve()
+        with self._reserve_lock:
+            if not may_grow or (size := self._get_reserve_bytes()) >= RESERVE_FILE_BYTES:
+                return
+            spare_bytes = self._get_free_bytes() - self._pending_bytes - RESERVE_STEP_BYTES
+            if spare_bytes >= RESERVE_STEP_BYTES:
+                self._reserve_path.touch(0o600)
+                with self._reserve_path.open("r+b") as file:
+                    added_bytes = min(spare_bytes, RESERVE_FILE_BYTES - size)
+                    os.posix_fallocate(file.fileno(), size, added_bytes)

@@ -1,0 +1,132 @@
+"""Replicas whose disks have room for only a few blobs. See also cli/test_full_disks.py."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from storage.replica_cluster import ALL, STREAM, create_payload, wait_until
+from storage.test_retention_policy import create_job
+
+from gradcode.jobs.retention import find_first_kept_index
+from gradcode.nodes.coordinator.retention import Retention
+from gradcode.schema.records import CONTROL_STREAM, ControlState
+from gradcode.storage.files import sum_file_sizes
+from gradcode.storage.replica import LeadershipLost
+from gradcode.storage.rules import RetentionRules
+from gradcode.storage.space import MIN_FREE_BYTES, DiskFull, DiskSpace
+
+long = pytest.mark.long
+pytestmark = pytest.mark.usefixtures("disable_scrubber")
+PAYLOAD_SIZE = len(create_payload(0))
+
+
+@pytest.fixture
+def capacities(monkeypatch):
+    """By the name of a data directory: the bytes for blobs and snapshots, beyond MIN_FREE_BYTES."""
+    sizes = {}
+
+    def measure_disk_usage(directory):
+        patterns = ("blobs/*", "snapshots/*/*")
+        used_bytes = sum(sum_file_sizes(directory.glob(pattern)) for pattern in patterns)
+        return SimpleNamespace(free=MIN_FREE_BYTES + sizes.get(directory.name, 10**10) - used_bytes)
+
+    monkeypatch.setattr("gradcode.storage.space.RESERVE_FILE_BYTES", 0)
+    monkeypatch.setattr(shutil, "disk_usage", measure_disk_usage)
+    return sizes
+
+
+def count_blobs(cluster, index):
+    return len(list((cluster.get_data_directory(index) / "blobs").iterdir()))
+
+
+async def write_control(leadership, **fields):
+    return await leadership.append(CONTROL_STREAM, msgspec.msgpack.encode(ControlState(**fields)))
+
+
+def test_writes_in_progress_count_as_used(tmp_path, capacities):
+    capacities[tmp_path.name], space = 100, DiskSpace(tmp_path, lambda: True)
+    with space.admit_write([bytes(30), bytes(30)], 60) as buffers:
+        with pytest.raises(DiskFull, match="40 B are available"), space.admit_write([], 60):
+            pass
+        assert [len(next(buffers)), len(next(buffers))] == [30, 30]
+        assert space.get_available_bytes() == 70
+    assert space.get_available_bytes() == 100
+
+
+@long
+async def test_full_follower_records_a_deletion_and_catches_up(cluster, capacities):
+    cluster.rules = RetentionRules(find_first_kept_index)
+    leadership = await cluster.bootstrap(3)
+    capacities["data-2"] = 3 * PAYLOAD_SIZE
+    await cluster.append(leadership, 12)
+    entry = await write_control(leadership)
+    assert await cluster[2].wait_for_entry(CONTROL_STREAM, 1) == entry
+    assert (count_blobs(cluster, 2), cluster[2].get_local_head(STREAM).index) == (3, 3)
+    await wait_until(lambda: cluster[0].list_coordinators()[2].warning == "has a full disk")
+    await write_control(leadership, deleted_job_ids=(STREAM,))
+    await cluster[2].wait_for_entry(STREAM, 15)
+    assert count_blobs(cluster, 2) == 0
+
+
+@long
+@pytest.mark.parametrize("full_indices", [(0, 1), (1, 2), ALL])
+async def test_majority_without_space_ends_the_term_and_takes_control_entries(
+    cluster, capacities, full_indices
+):
+    leadership = await cluster.bootstrap(3)
+    capacities.update({f"data-{index}": 3 * PAYLOAD_SIZE for index in full_indices})
+    with pytest.raises(LeadershipLost, match="is full"):
+        await asyncio.wait_for(cluster.append(leadership), 60)
+    leadership = await cluster[0].campaign()
+    names = " and ".join(f"coordinator-{index}" for index in full_indices)
+    with pytest.raises(DiskFull, match=f"the disk of {names} is full"):
+        await leadership.check_space(PAYLOAD_SIZE)
+    await leadership.append(CONTROL_STREAM, b"", [b"evidence"])
+    capacities.clear()
+    await cluster.append(leadership)
+    for index in ALL:
+        await cluster.check_saved_entries(index)
+
+
+@long
+async def test_leader_resigns_if_only_its_peers_have_space(cluster, capacities):
+    leadership = await cluster.bootstrap(1)
+    await wait_until(
+        lambda: all(item.state != "recovering" for item in cluster[0].list_coordinators())
+    )
+    capacities["data-0"] = PAYLOAD_SIZE
+    with pytest.raises(LeadershipLost, match="is full"):
+        await leadership.check_space(PAYLOAD_SIZE)
+
+
+@long
+async def test_committed_entry_is_recorded_although_its_holder_is_gone(cluster, capacities):
+    leadership = await cluster.bootstrap(3)
+    capacities["data-2"] = 3 * PAYLOAD_SIZE
+    await cluster.append(leadership)
+    await cluster.stop(1)
+    assert await cluster[0].read_head(STREAM) == cluster.saved[-1]
+    await cluster.check_saved_entries(2)
+
+
+@long
+@pytest.mark.parametrize(
+    ("overrides", "capacity", "expected_first"),
+    [((), 10**6, 9), (("storage.keep_versions=3",), 10**10, 5), ((), 10**12, 0)],
+)
+async def test_follower_without_the_job_prunes_up_to_a_snapshot_of_a_peer(
+    cluster, capacities, overrides, capacity, expected_first
+):
+    leadership = await cluster.bootstrap(10)
+    job = create_job(STREAM, "storage.snapshot_interval=4", *overrides, state="running")
+    await write_control(leadership, job=job)
+    await cluster[2].wait_for_entry(CONTROL_STREAM, 1)
+    for index in (4, 8):
+        await cluster[0].write_snapshot(STREAM, index, [b"%d" % index])
+    await wait_until(lambda: len(cluster[2]._service.copier.list_sources()) == 2)
+    capacities["data-2"] = capacity
+    await Retention(cluster[2], cluster.get_data_directory(2), lambda _: 0).apply_policy()
+    assert cluster[2].get_pruned_before(STREAM) == expected_first
+    assert count_blobs(cluster, 2) == 11 - max(expected_first, 1)
