@@ -123,6 +123,12 @@ class RevocationRun:
         (self._directory / "backup").rename(self.cluster.run.replicas)
         self.cluster._delete_volatile_state()  # A reboot, after which no mark shows the restore.
 
+    def delete_positions(self):
+        """Without them, as after an upgrade, the restored cluster starts by itself."""
+        for path in list(self._directory.glob("**/position-*.txt")):
+            path.unlink()
+        self.client = Client(self.client.directory, self.client.timeout)
+
     def count_copies(self, text):
         """Return how many coordinators have a revocation record with text in their own file."""
         paths = self.cluster.run.credentials.glob("*/revocations-*.jsonl")
@@ -161,6 +167,8 @@ def test_restore_lifts_no_revocation_that_the_authority_lacks(run, accept_data_l
     wait_until(lambda: run.count_copies('"revoked_name","worker"') == 3)
     run.stop_coordinators()
     run.restore_disks()
+    if not accept_data_loss:
+        run.delete_positions()
     run.start_coordinators(accept_data_loss=accept_data_loss)
     run.wait_for_status("valid", 428)
     run.merge_authority()
@@ -180,6 +188,7 @@ def test_restore_without_accept_data_loss_keeps_a_replaced_key_invalid(run):
     wait_until(lambda: run.count_copies("replaced_key") == 3)
     run.stop_coordinators()
     run.restore_disks()
+    run.delete_positions()
     run.start_coordinators()
     run.merge_authority()
     assert run.is_worker_dismissed("worker", run.client.get_status().leader)

@@ -19,6 +19,7 @@ def create_coordinator(cluster, index):
         data_directory=cluster.get_data_directory(index),
         listen_host=LISTEN_HOST,
         replica=cluster[index],
+        control=None,
         revocations=SimpleNamespace(find_denial=lambda peer, control: None),
     )
 

@@ -52,7 +52,7 @@ async def test_restore_without_accept_data_loss_serves_no_revoked_operator(clust
         await cluster[0].campaign()
         credentials = Credentials.load(cluster.get_credentials_directory(0))
         revocations = CoordinatorRevocations(credentials, cluster[0])
-        await authorization.Authorizer(cluster[0], revocations).check_request(Mock())
+        await authorization.Authorizer(cluster[0], revocations).check_request(Mock(headers={}))
 
     async def save_control(leadership, **fields):
         control = ControlState(revocations_founding_id=cluster[0].founding_id, **fields)

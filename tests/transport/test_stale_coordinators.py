@@ -20,6 +20,7 @@ from gradcode.pki.authority import create_cluster
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.messages import Denylist, Dismissal, Hello, JobOffer
 from gradcode.schema.cluster import CoordinatorAddress
+from gradcode.schema.position import LogPosition
 from gradcode.schema.records import ControlState, Exclusion
 from gradcode.storage.entry import Unavailable
 
@@ -47,6 +48,7 @@ def test_stale_follower_authorizes_by_the_current_log(tmp_path, current_head, ex
 
     replica = AsyncMock(is_ready=True, data_loss_id=None, founding_id="", read_head=read_head)
     replica.get_local_head = lambda stream: create_control_entry(1)
+    replica.get_position = lambda streams: LogPosition((), {})
     replica.read_blob.return_value = b"data"
     replica.read_entries.return_value = [create_control_entry(1), current_head]
 

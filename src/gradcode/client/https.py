@@ -6,6 +6,7 @@ import threading
 import time
 import weakref
 from collections import deque
+from collections.abc import Mapping
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 
@@ -38,15 +39,22 @@ class HttpsServer:
         weakref.finalize(self, _close_connections, self._idle_connections)
 
     def send_request(
-        self, method: str, path: str, body: Buffer | None, timeout: float
+        self,
+        method: str,
+        path: str,
+        body: Buffer | None,
+        timeout: float,
+        headers: Mapping[str, str] | None = None,
     ) -> tuple[HTTPResponse, bytes]:
         """Return the response and its body. The request must be idempotent."""
         if time.monotonic() - self._response_time > MAX_IDLE_SECONDS:
             _close_connections(self._idle_connections)
         # There may be no idle connection, or the server may have closed it.
         with suppress(IndexError, ConnectionError, ssl.SSLError):
-            return self._exchange(self._idle_connections.pop(), method, path, body, timeout)
-        return self._exchange(self._open_connection(), method, path, body, timeout)
+            return self._exchange(
+                self._idle_connections.pop(), method, path, body, timeout, headers
+            )
+        return self._exchange(self._open_connection(), method, path, body, timeout, headers)
 
     def _open_connection(self) -> HTTPConnection:
         connection = HTTPConnection(*self._endpoint)
@@ -80,6 +88,7 @@ class HttpsServer:
         path: str,
         body: Buffer | None,
         timeout: float,
+        headers: Mapping[str, str] | None,
     ) -> tuple[HTTPResponse, bytes]:
         is_done = threading.Event()
         if self._ping_path and timeout > MAX_FAILED_PING_COUNT * PING_INTERVAL_SECONDS:
@@ -89,7 +98,7 @@ class HttpsServer:
             ).start()
         try:
             connection.sock.settimeout(timeout)
-            connection.request(method, path, body)
+            connection.request(method, path, body, headers or {})
             response = connection.getresponse()
             data = response.read()
         except BaseException:

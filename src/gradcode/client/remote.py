@@ -13,9 +13,11 @@ from gradcode.client.https import HttpsServer
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE, Credentials
+from gradcode.pki.position_file import PositionFile
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, JobListing, Ledger
+from gradcode.schema.position import POSITION_HEADER, decode_position, encode_position
 from gradcode.schema.records import ValidationRecord, VersionRecord
 from gradcode.schema.status import ClusterStatus, CoordinatorStatus
 
@@ -54,6 +56,7 @@ class RemoteCluster:
                 f"{credentials_directory} holds credentials of the role {role}, not operator"
             )
         self._preferred_name = ""
+        self._position_file = PositionFile(self.credentials)
         context = self.credentials.client_context
         self._servers = {
             address.name: HttpsServer(
@@ -150,18 +153,21 @@ class RemoteCluster:
     ) -> bytes:
         """Return the response's body. Raise KeyError if the resource does not exist."""
         pending = {address.name: address for address in self.credentials.cluster.coordinators}
-        name, causes = self._preferred_name, []
+        name, causes, position = self._preferred_name, [], self._position_file.position
+        headers = {POSITION_HEADER: encode_position(position)} if position else {}
         while pending:
             address = pending.pop(name if name in pending else next(iter(pending)))
             try:
                 response, data = self._servers[address.name].send_request(
-                    method, path, body, timeout
+                    method, path, body, timeout, headers
                 )
             except (OSError, HTTPException) as error:
                 causes.append(f"{address.name} at {address.host}:{address.api_port}: {error}")
                 continue
             if response.status == HTTPStatus.OK:
                 self._preferred_name = address.name
+                if position := decode_position(response.getheader(POSITION_HEADER, "")):
+                    self._position_file.advance_position(position)
                 return data
             message = data.decode(errors="replace")
             _raise_unless_transient(response.status, message)

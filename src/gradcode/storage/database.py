@@ -15,6 +15,7 @@ import msgspec
 from gradcode.common.hashing import compute_digest
 from gradcode.common.spans import measure_span
 from gradcode.errors import InputError
+from gradcode.schema.position import LogPosition
 from gradcode.storage.commit_count import CommitCountWriter
 from gradcode.storage.connection import open_connection
 from gradcode.storage.entry import DivergedLog, Entry, Note, get_digest, get_index
@@ -50,7 +51,10 @@ class ReplicaState(msgspec.Struct, frozen=True):
     is_complete: bool = False  # No acknowledged write is known to be missing.
     write_count: int = 0
     file_identity: str = ""  # read_file_identity of the database when it was last opened.
-    is_copy: bool = False  # That has changed since the last recovery, so this may be a backup.
+    is_copy: bool = False  # An identity has changed since the last recovery, as in a backup.
+    # Of the commit count's file. Between checkpoints, rsync skips the unchanged database file.
+    count_file_identity: str = ""
+    lost_position: LogPosition | None = None  # The log lacks it, so this replica does not vote.
 
 
 def encode_row(value: object) -> tuple[bytes, str]:

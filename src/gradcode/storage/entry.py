@@ -15,7 +15,8 @@ MAX_BLOB_SIZE = 2 << 30
 STAGING_ENTRY_COUNT = 8
 STREAM_PATTERN = r"\w[\w.-]{0,127}"
 DIGEST_PATTERN = r"[0-9a-f]{64}"
-# Reserved. Its version is (0, 1 + the entry count at the last recovery with accept_data_loss).
+# Reserved. Its value lists the generation of each founding with accept_data_loss. Its version
+# grows with each, to at least (0, 1 + the entry count).
 DATA_LOSS_NOTE_KEY = "storage/data-loss"
 # Reserved. Its value is the generation of the last founding without an intact majority.
 FOUNDING_NOTE_KEY = "storage/founding"

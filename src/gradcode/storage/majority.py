@@ -147,6 +147,7 @@ class MajorityWriter:
             call_fastest(self._peers, send_entry),
         )
         self._store.check_fence(fence)
+        self._store.mark_saved(entry)
         return further_head
 
     async def write_note(self, fence: Fence, note: Note) -> None:

@@ -35,6 +35,7 @@ from gradcode.storage.ledger import Ledger
 from gradcode.storage.messages import Fence, Inventory, Status
 from gradcode.storage.peers import Peer
 from gradcode.storage.pins import PinReplicator
+from gradcode.storage.positions import EntriesLost, PositionTracker
 from gradcode.storage.progress import MIN_RAFT_STALL_S, decide_suspension, is_cut_off
 from gradcode.storage.raft_monitor import RaftMonitor
 from gradcode.storage.repair import StreamRepairer
@@ -56,6 +57,7 @@ MAX_RESTART_COUNT = 3
 STABLE_UPTIME_S = 60.0
 _LOOPBACK_ADDRESSES = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 _NO_GENERATION = Fence("")
+_RECOVERED_STATE = {"is_complete": True, "is_copy": False, "lost_position": None}
 
 
 class Membership:
@@ -67,6 +69,7 @@ class Membership:
         copier: Copier,
         pins: PinReplicator,
         repairer: StreamRepairer,
+        positions: PositionTracker,
         executable: Path,
         listen_ip: str,
         starvation: Starvation,
@@ -87,6 +90,7 @@ class Membership:
         self._copier = copier
         self._pins = pins
         self._repairer = repairer
+        self._positions = positions
         self._process = EtcdProcess(executable, credentials, store.directory, listen_ip)
         self._local_ip = _LOOPBACK_ADDRESSES.get(listen_ip, listen_ip)
         self._renewal_task: asyncio.Task[None] | None = None
@@ -120,6 +124,7 @@ class Membership:
             has_data=bool(state.term or database.heads or database.pin_count),
             is_complete=state.is_complete,
             is_copy=state.is_copy,
+            lost_position=state.lost_position,
             is_joining=self._is_joining,
             is_halted=self.fatal_error is not None,
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
@@ -150,7 +155,8 @@ class Membership:
 
     def get_inventory(self) -> Inventory:
         # The status comes first, so the heads and notes are at least as new.
-        return Inventory(self.get_status(), self._store.database.heads, self._store.database.notes)
+        status, database = self.get_status(), self._store.database
+        return Inventory(status, database.heads, database.notes, self._positions.file.position)
 
     async def start(self) -> None:
         """Resume the etcd member or discard it. Peers must not see a status before this."""
@@ -172,6 +178,11 @@ class Membership:
             try:
                 await self._run_cycle()
                 self.awaits_space = False
+            except EntriesLost as error:
+                self._set_reason(str(error))
+                if self._store.state.generation:
+                    await self._discard_member()
+                raise
             except (OSError, Unavailable) as error:
                 self.awaits_space = isinstance(error, DiskFull)
                 self._set_reason(f"Recovery failed and will be retried: {error}.")
@@ -195,6 +206,8 @@ class Membership:
                 await self._restart_member()
         own = self.get_status()
         statuses = [peer.status for peer in self._peers if peer.status]
+        if own.generation:  # All three give up their members, and the founding then waits.
+            await self._positions.check_positions(item.lost_position for item in (own, *statuses))
         stall, link_count = self._raft_monitor.stall, len(own.linked_names)
         if own.generation and (cause := decide_suspension(stall, own.has_quorum, link_count)):
             return await self._suspend_member(cause)
@@ -202,7 +215,8 @@ class Membership:
         is_stuck = own.generation and not own.has_quorum and not has_faulty_link
         self._stuck_s = self._stuck_s + CYCLE_INTERVAL_S if is_stuck else 0.0
         action, reason = decide_recovery(own, statuses, self._stuck_s)
-        self._set_reason(reason)
+        if not (own.lost_position and action in (Action.FOUND, Action.JOIN)):  # They repeat it.
+            self._set_reason(reason)
         if action is Action.DISCARD:
             await self._discard_member()
         elif action is Action.FOUND:
@@ -270,6 +284,7 @@ class Membership:
         await asyncio.to_thread(delete_member_directory, self._store.directory)
         await self._store.update_state(generation="", incarnation=secrets.token_hex(16))
         self._pins.reset()
+        self._store.saved_indices.clear()
         self._stuck_s = self._restart_count = 0
 
     async def _suspend_member(self, cause: str) -> None:
@@ -338,6 +353,22 @@ class Membership:
         }
         return [inventory for inventory in inventories if inventory.status.name != name]
 
+    async def _record_data_loss(self, generation: str) -> None:
+        database = self._store.database
+        previous = database.notes.get(DATA_LOSS_NOTE_KEY, Note(DATA_LOSS_NOTE_KEY, (0, 0), b""))
+        if generation.encode() not in previous.value.split():  # Else it is another founder's.
+            entry_count = sum(head.index for head in database.heads.values())
+            version = (0, max(entry_count, previous.version[1]) + 1)
+            note = Note(DATA_LOSS_NOTE_KEY, version, previous.value + f" {generation}".encode())
+            await self._store.merge_notes(_NO_GENERATION, [note])
+
+    async def _check_positions(self, inventories: list[Inventory]) -> None:
+        """Raise EntriesLost unless the copied log has what the three replicas have seen."""
+        sources = [self.get_inventory(), *inventories]
+        await self._positions.check_positions(
+            [*(item.status.lost_position for item in sources), *(item.position for item in sources)]
+        )
+
     async def _found_cluster(self) -> None:
         inventories = await self._read_inventories(Action.FOUND)
         statuses = [self.get_status(), *(inventory.status for inventory in inventories)]
@@ -347,16 +378,15 @@ class Membership:
         # If a peer has founded already, its note has been copied and its log may have grown.
         is_first_founder = not any(status.generation for status in statuses)
         if is_first_founder and any(status.accept_data_loss for status in statuses):
-            entry_count = sum(head.index for head in self._store.database.heads.values())
-            note = Note(DATA_LOSS_NOTE_KEY, (0, entry_count + 1), b"")
-            await self._store.merge_notes(_NO_GENERATION, [note])
+            await self._record_data_loss(generation)
+        await self._check_positions(inventories)
         if is_first_founder and not has_intact_majority(statuses):
             previous = self._store.database.notes.get(FOUNDING_NOTE_KEY)
             version = (0, previous.version[1] + 1 if previous else 1)
             note = Note(FOUNDING_NOTE_KEY, version, generation.encode())
             await self._store.merge_notes(_NO_GENERATION, [note])
         await asyncio.to_thread(self._process.create_member_directory)
-        await self._store.update_state(generation=generation, is_complete=True, is_copy=False)
+        await self._store.update_state(generation=generation, **_RECOVERED_STATE)
         await asyncio.sleep(FOUNDING_STAGGER_S * sum(p.name < self._name for p in self._peers))
         self._process.start(generation, "new")
         self._open_ledger()
@@ -373,7 +403,8 @@ class Membership:
             if inventories[0].status.generation != target.generation:
                 raise Unavailable("the peers have founded a new etcd cluster")
             await self._copy_data(target.history, inventories, ledger.heads.values())
-            await self._store.update_state(is_complete=True, is_copy=False)
+            await self._check_positions(inventories)
+            await self._store.update_state(**_RECOVERED_STATE)
             member_id = await self._replace_member(client)
             await asyncio.to_thread(self._process.create_member_directory)
             self._process.start(target.generation, "existing")

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from gradcode.schema.position import LogPosition
 from gradcode.storage.entry import DIGEST_PATTERN, MAX_BLOB_SIZE, Entry, Expiry, Note, get_index
 
 # A replica of 0.2.0 uses /v1/. As the leader, it would drop the control state's newer fields.
@@ -51,6 +52,7 @@ class Status(Struct, frozen=True):
     has_data: bool = False
     is_complete: bool = False
     is_copy: bool = False  # See ReplicaState.
+    lost_position: LogPosition | None = None  # Likewise.
     is_joining: bool = False
     is_halted: bool = False  # Its log contradicts a committed entry.
     has_quorum: bool = False
@@ -68,6 +70,7 @@ class Inventory(Struct, frozen=True):
     status: Status
     heads: dict[str, Entry]
     notes: dict[str, Note]
+    position: LogPosition | None = None  # From the credentials directory.
 
 
 class Fence(Struct, frozen=True):

@@ -20,6 +20,7 @@ import uvloop
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.credentials import Credentials
+from gradcode.schema.position import LogPosition
 from gradcode.schema.status import CoordinatorStatus
 from gradcode.storage import retention
 from gradcode.storage.entry import (
@@ -336,6 +337,18 @@ class Replica:
     def get_local_head(self, stream: str) -> Entry | None:
         """Return the last committed entry in the local log. It may be behind, or not yet saved."""
         return self._service.store.database.heads.get(stream) if self._service else None
+
+    def get_position(self, streams: Iterable[str]) -> LogPosition:
+        """Return entries of streams that are saved, and no older than any that a call returned."""
+        return self._get_service().positions.get_position(streams)
+
+    async def store_position(self, position: LogPosition) -> None:
+        """Write position to the credentials directory. No recovery completes without it."""
+        await asyncio.to_thread(self._get_service().positions.file.advance_position, position)
+
+    async def check_position(self, position: LogPosition) -> None:
+        """Raise Unavailable unless the cluster has position. If it is lost, the replicas stop."""
+        await self._bridge.run(self._get_service().check_position(position))
 
     def get_pruned_before(self, stream: str) -> int:
         """Return the index below which this replica keeps no blobs of stream."""

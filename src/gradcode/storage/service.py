@@ -13,6 +13,8 @@ from weakref import WeakValueDictionary
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
 from gradcode.pki.credentials import Credentials
+from gradcode.pki.position_file import PositionFile
+from gradcode.schema.position import LogPosition
 from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
 from gradcode.storage.entry import (
@@ -31,6 +33,7 @@ from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Me
 from gradcode.storage.messages import Status
 from gradcode.storage.peers import POLL_TIMEOUT_S, Peer, Traffic
 from gradcode.storage.pins import PinReplicator
+from gradcode.storage.positions import PositionTracker
 from gradcode.storage.raft_monitor import RAFT_SAMPLE_INTERVAL_S
 from gradcode.storage.repair import StreamRepairer
 from gradcode.storage.retention import StreamUsage
@@ -83,6 +86,7 @@ class StorageService:
         self.copier = copier = Copier(store, peers, options.rules)
         self.pins = PinReplicator(store, peers, copier)
         repairer = StreamRepairer(store, peers, copier)
+        self.positions = PositionTracker(store, copier, PositionFile(credentials))
         self.scrubber = Scrubber(store, copier, repairer)
         self._link_monitor = link_monitor = LinkMonitor(store.files.sync_timer)
         self._writer = MajorityWriter(store, peers, copier, link_monitor)
@@ -93,6 +97,7 @@ class StorageService:
             copier,
             self.pins,
             repairer,
+            self.positions,
             etcd,
             self._listen_ip,
             starvation,
@@ -218,8 +223,16 @@ class StorageService:
         head = max(ledger.heads.get(stream), self.store.database.heads.get(stream), key=get_index)
         if head and (further_head := await self._writer.write_entry(ledger.fence, head)):
             await self.copier.advance_log(ledger.fence, further_head)
+            self.store.mark_saved(further_head)
             return further_head
         return head
+
+    async def check_position(self, position: LogPosition) -> None:
+        self.membership.get_ready_ledger()
+        if await self.positions.describe_lost_entry(position):  # The local log may only lag.
+            for stream in position.entries:
+                await self.read_head(stream)
+            await self.positions.check_positions([position])
 
     async def wait_for_entry(self, stream: str, index: int) -> Entry:
         while get_index(head := self.store.database.heads.get(stream)) < index:

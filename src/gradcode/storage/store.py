@@ -17,7 +17,7 @@ from typing import TypeVar
 from gradcode.common.hashing import Buffer
 from gradcode.errors import InputError
 from gradcode.schema.records import CONTROL_STREAM
-from gradcode.storage.commit_count import CommitCountError, read_commit_count
+from gradcode.storage.commit_count import COMMIT_COUNT_SUFFIX, CommitCountError, read_commit_count
 from gradcode.storage.database import DATABASE_FILE, Database, ReplicaState, is_corruption
 from gradcode.storage.decisions import DiskState, assess_disk
 from gradcode.storage.entry import (
@@ -73,6 +73,7 @@ class LocalStore:
         self.is_damaged = False
         self.failed_write_at = -math.inf
         self.head_changed = asyncio.Event()  # Set and cleared at once.
+        self.saved_indices: dict[str, int] = {}  # By stream: known to be recorded on a majority.
         # The time at which each blob was staged that no entry or pin references yet.
         self.staged_digests: dict[str, float] = {}
         self._expiries: dict[str, Expiry] = {}  # Of some of staged_digests.
@@ -134,19 +135,29 @@ class LocalStore:
         logger.info("disk is %s: %s", disk.name.lower(), reason)
         if disk is DiskState.INCOMPLETE:
             self._delete_unsupported_snapshots()
-        file_identity = read_file_identity(self.directory / DATABASE_FILE)
-        is_copy = self.state.is_copy or self.state.file_identity not in ("", file_identity)
+        identities = self._read_file_identities()
+        is_copy = self.state.is_copy or any(
+            getattr(self.state, key) not in ("", identity) for key, identity in identities.items()
+        )
         # This commit also fsyncs whatever a crashed process left in the page cache.
         self._execute(
             lambda database: database.update_state(
                 owner=self._owner,
                 is_complete=disk is not DiskState.INCOMPLETE,
-                file_identity=file_identity,
                 is_copy=is_copy and disk is not DiskState.CURRENT,
                 generation=self.state.generation if disk is DiskState.CURRENT else "",
                 write_count=max(self.state.write_count, mark.write_count if mark else 0) + 1,
+                **identities,
             )
         )
+
+    def _read_file_identities(self) -> dict[str, str]:
+        """Return the fields of ReplicaState that tell the directory from a copy."""
+        path = self.directory / DATABASE_FILE
+        return {
+            "file_identity": read_file_identity(path),
+            "count_file_identity": read_file_identity(Path(f"{path}{COMMIT_COUNT_SUFFIX}")),
+        }
 
     def _delete_unsupported_snapshots(self) -> None:
         """A snapshot beyond the log may belong to an entry that recovery will not restore."""
@@ -208,7 +219,7 @@ class LocalStore:
             self.database.update_state(
                 owner=self._owner,
                 write_count=write_count,
-                file_identity=read_file_identity(self.directory / DATABASE_FILE),
+                **self._read_file_identities(),
             )
             self._delete_unsupported_snapshots()
             self.is_damaged = False
@@ -263,6 +274,9 @@ class LocalStore:
         for digest in digests:
             if not self.files.has_blob(digest):
                 raise Unavailable(f"blob {digest} is missing in {self.directory}")
+
+    def mark_saved(self, entry: Entry) -> None:
+        self.saved_indices[entry.stream] = max(self.saved_indices.get(entry.stream, 0), entry.index)
 
     def _publish_entries(self, entries: Sequence[Entry]) -> None:
         self.release_blobs(digest for entry in entries for digest in entry.blobs)

@@ -20,8 +20,10 @@ from gradcode.jobs.retention import check_upload_space
 from gradcode.jobs.validation import read_best_weights, read_validations
 from gradcode.nodes.coordinator.authorization import PING_PATH, Authorizer, get_request_identity
 from gradcode.nodes.coordinator.cancellation import await_while
+from gradcode.nodes.coordinator.position import list_position_streams
 from gradcode.pki.credentials import AUTHORITY_NAME
 from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
+from gradcode.schema.position import POSITION_HEADER, encode_position
 from gradcode.schema.records import JobRecord
 from gradcode.schema.revocations import RevocationRecord
 from gradcode.schema.task import FloatArray
@@ -116,7 +118,13 @@ class OperatorApi:
                 web.get(f"/v1/blobs/{{digest:{DIGEST_PATTERN}}}", self._get_blob),
             ]
         )
+        application.on_response_prepare.append(self._add_position)
         return application
+
+    async def _add_position(self, request: web.Request, response: web.StreamResponse) -> None:
+        if response.status == web.HTTPOk.status_code:
+            position = self._replica.get_position(list_position_streams(self._coordinator.control))
+            response.headers[POSITION_HEADER] = encode_position(position)
 
     async def _stream_response(self, request: web.Request, data: Buffer) -> web.StreamResponse:
         await self.authorizer.check_request(request)

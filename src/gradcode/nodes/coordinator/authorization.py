@@ -11,6 +11,7 @@ from gradcode.nodes.coordinator.denials import UNMERGED
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.pki.credentials import Identity, get_peer_identity
 from gradcode.schema.ledger import LEADER_HEADER
+from gradcode.schema.position import POSITION_HEADER, decode_position
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.entry import Entry, Unavailable
 from gradcode.storage.replica import Replica
@@ -63,7 +64,10 @@ class Authorizer:
         return response
 
     async def check_request(self, request: web.Request) -> None:
-        """Raise an HTTP error unless a linearizable read shows that the operator is valid."""
+        """Raise an HTTP error unless a linearizable read shows that the operator is valid.
+
+        The log must also have the entries that the operator has seen earlier.
+        """
         peer = get_request_identity(request)
         try:
             async with asyncio.timeout(PING_TIMEOUT_SECONDS if request.path == PING_PATH else None):
@@ -74,6 +78,11 @@ class Authorizer:
             raise web.HTTPServiceUnavailable(text=text, headers={LEADER_HEADER: ""}) from error
         if (refusal := self._find_error(peer, control)) is not None:
             raise refusal
+        if position := decode_position(request.headers.get(POSITION_HEADER, "")):
+            try:
+                await self._replica.check_position(position)
+            except (Unavailable, OSError) as error:
+                raise web.HTTPServiceUnavailable(text=str(error)) from error
 
     def _find_error(self, peer: Identity, control: ControlState) -> web.HTTPError | None:
         if peer.role != "operator":

@@ -24,6 +24,7 @@ from gradcode.nodes.coordinator.environment import TrafficMeter
 from gradcode.nodes.coordinator.follower import Follower
 from gradcode.nodes.coordinator.jobs import JobManager
 from gradcode.nodes.coordinator.leader import Leader
+from gradcode.nodes.coordinator.position import follow_position
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.nodes.coordinator.sessions import LIMITS_BY_ROLE, Sessions
@@ -280,6 +281,7 @@ class Coordinator:
                 tasks.create_task(self._send_reports())
                 tasks.create_task(self._follow_revocations())
                 tasks.create_task(self._follow_control())
+                tasks.create_task(follow_position(self.replica, lambda: self.control))
                 tasks.create_task(self.retention.run())
                 tasks.create_task(self._campaign())
                 tasks.create_task(self._follower.run())

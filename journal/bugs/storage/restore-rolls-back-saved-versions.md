@@ -1,0 +1,21 @@
+# A restore of all three volumes rolled saved versions back
+
+- **Found by:** an independent test of operations.
+- **How it showed:** after all three data directories went back in place, a job that had finished at version 150
+  was running at version 6, and 144 versions got a second record.
+- **Cause:** the high-water mark is volatile, and a volume snapshot keeps the birth time of `log.sqlite`. Nothing
+  durable outside the data directories knew how far the log had come.
+- **Fix:** coordinators and operators keep a position of saved entries in their credentials directories. A founding
+  or a join that lacks one stores it in the replica's state and waits. An operator's request carries its position;
+  if a linearizable read does not find it, all three replicas give up their etcd members and reach the same wait.
+  - A position has digests, because a restored cluster can pass the lost index before an operator calls.
+  - It has only saved entries. A committed entry that only one lost disk had recorded would be a false alarm.
+  - It lists the history and each accepted loss. It is superseded once the log has one that it does not list, so a
+    second restore of the same backup needs a second acceptance.
+- **Rejected by reasoning:** a durable copy of the high-water mark. It counts one replica's writes, so the
+  credentials of one coordinator or of an operator could not reveal a restore of all three. Waiting for an operator
+  after every reboot would cover the rest, but ends unattended recovery.
+- **Test:** `tests/storage/test_positions.py`, `tests/cli/test_restored_cluster.py`.
+- **Cost:** up to four atomic writes a second in each coordinator's credentials directory, one header on each
+  request, and a wait for `--accept-data-loss` after a file-level restore too. If only an operator has the position,
+  the restored cluster runs, and can save a version again, until that operator's first request.
