@@ -33,9 +33,11 @@ def addresses(tmp_path):
 
 
 @contextmanager
-def serve_blob(credentials_directory, port, on_request=lambda: None):
+def serve_blob(credentials_directory, port, on_request=lambda: None, ping_status=None):
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
+            if ping_status and self.path == "/v1/ping":
+                return self.send_error(ping_status)
             on_request()
             with suppress(ConnectionError, ssl.SSLError):
                 self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: 4\r\n\r\ndata")
@@ -51,10 +53,12 @@ def serve_blob(credentials_directory, port, on_request=lambda: None):
 
 
 @pytest.mark.long
-def test_long_request_fails_over_from_a_frozen_coordinator(addresses, tmp_path):
+@pytest.mark.parametrize("ping_status", [None, 503])
+def test_long_request_fails_over_from_a_frozen_coordinator(addresses, tmp_path, ping_status):
+    """A coordinator whose disk hangs answers each ping with 503."""
     (frozen, healthy), is_resumed = addresses, threading.Event()
     with (
-        serve_blob(tmp_path / frozen.name, frozen.api_port, is_resumed.wait),
+        serve_blob(tmp_path / frozen.name, frozen.api_port, is_resumed.wait, ping_status),
         serve_blob(tmp_path / healthy.name, healthy.api_port),
         ThreadPoolExecutor(1) as executor,
     ):

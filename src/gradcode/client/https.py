@@ -8,6 +8,7 @@ import weakref
 from collections import deque
 from collections.abc import Mapping
 from contextlib import suppress
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 
 from gradcode.common.hashing import Buffer
@@ -23,6 +24,7 @@ class HttpsServer:
     """The server at endpoint whose certificate has server_name. Thread-safe.
 
     With ping_path, a request with a long timeout fails once the server stops answering that path.
+    Until the response starts, status 503 is no answer either.
     """
 
     def __init__(
@@ -69,12 +71,15 @@ class HttpsServer:
             )
         return connection
 
-    def _abort_if_unresponsive(self, tls_socket: socket.socket, is_done: threading.Event) -> None:
+    def _abort_if_unresponsive(
+        self, tls_socket: socket.socket, has_response: threading.Event, is_done: threading.Event
+    ) -> None:
         failed_count = 0
         while not is_done.wait(PING_INTERVAL_SECONDS):
             try:
-                self.send_request("GET", self._ping_path, None, PING_INTERVAL_SECONDS)
-                failed_count = 0
+                ping, _ = self.send_request("GET", self._ping_path, None, PING_INTERVAL_SECONDS)
+                is_serving = ping.status != HTTPStatus.SERVICE_UNAVAILABLE or has_response.is_set()
+                failed_count = 0 if is_serving else failed_count + 1
             except (OSError, HTTPException):
                 failed_count += 1
             if failed_count >= MAX_FAILED_PING_COUNT and not is_done.is_set():
@@ -90,9 +95,9 @@ class HttpsServer:
         timeout: float,
         headers: Mapping[str, str] | None,
     ) -> tuple[HTTPResponse, bytes]:
-        is_done = threading.Event()
+        has_response, is_done = threading.Event(), threading.Event()
         if self._ping_path and timeout > MAX_FAILED_PING_COUNT * PING_INTERVAL_SECONDS:
-            arguments = (connection.sock, is_done)
+            arguments = (connection.sock, has_response, is_done)
             threading.Thread(
                 target=self._abort_if_unresponsive, args=arguments, daemon=True
             ).start()
@@ -100,6 +105,7 @@ class HttpsServer:
             connection.sock.settimeout(timeout)
             connection.request(method, path, body, headers or {})
             response = connection.getresponse()
+            has_response.set()
             data = response.read()
         except BaseException:
             connection.close()
