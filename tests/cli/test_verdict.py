@@ -1,11 +1,14 @@
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from gradcode.cli.progress import format_progress
 from gradcode.cli.verdict import judge_results
+from gradcode.client import export
 from gradcode.client.summary import compute_summary
-from gradcode.errors import GradcodeError
+from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.schema.ledger import Ledger
@@ -85,3 +88,12 @@ def test_versions_that_a_late_conflict_proved_wrong_are_not_exportable():
     for version in (3, 4, None):
         with pytest.raises(GradcodeError, match="versions from 3 on are invalid"):
             ledger.check_exportable(version)
+
+
+@pytest.mark.parametrize("failing_method", ["list_validations", "get_ledger"])
+def test_export_of_a_job_that_is_deleted_meanwhile_gets_no_verdict(monkeypatch, failing_method):
+    client = Mock(list_validations=Mock(return_value=[]))
+    getattr(client, failing_method).side_effect = InputError("job job has been deleted")
+    monkeypatch.setattr(export, "compute_validation_metrics", Mock(side_effect=KeyError("block")))
+    with pytest.raises(InputError, match="has been deleted"):
+        export.judge_version(client, Ledger(create_job(), create_record(200, 0)), 200, None, None)

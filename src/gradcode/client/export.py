@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -73,18 +74,17 @@ def judge_version(
     """Return the validation metrics and the verdict. A validation that fails has no metrics."""
     job = ledger.get_job()
 
-    def read_or_compute_metrics() -> dict[str, float]:
-        for record in client.list_validations(job.spec.job_id):
-            if record.version == version:
-                return record.metrics
-        return compute_validation_metrics(job, task, weights)
-
     training = job.spec.config.training
+    for record in client.list_validations(job.spec.job_id):
+        if record.version == version:
+            return record.metrics, judge_quality(training, version, record.metrics)
     try:
-        metrics = retry_during_outage(job.spec.inputs, read_or_compute_metrics, outage_timeout)
+        compute_metrics = partial(compute_validation_metrics, job, task, weights)
+        metrics = retry_during_outage(job.spec.inputs, compute_metrics, outage_timeout)
     except ClusterUnavailable:
         raise
     except (Exception, ComputationCancelled) as error:  # The job's own code can raise anything.
+        client.get_ledger(job.spec.job_id)  # It raises if a deletion has removed the inputs.
         cause = redact_text(f"{type(error).__name__}: {error}")[:MAX_CAUSE_LENGTH]
         logger.warning("version %d cannot be validated: %s", version, cause)
         stored = job.quality_gate if version == ledger.saved_version else None
