@@ -1,7 +1,7 @@
 """The list of all jobs of a cluster, and the ledger of one."""
 
 import heapq
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -21,7 +21,7 @@ from gradcode.schema.records import (
     VersionRecord,
 )
 from gradcode.schema.status import ClusterStatus, redact_status
-from gradcode.storage.entry import Unavailable, get_index
+from gradcode.storage.entry import Entry, Unavailable, get_index
 from gradcode.storage.retention import StreamUsage
 
 READ_BATCH_SIZE = 64
@@ -92,12 +92,18 @@ class JobIndex:
 
         The oldest is first, and the queued jobs are last. States and versions are linearizable.
         """
-        await self.read_control(saved_index := get_index(await self.log.read_head(CONTROL_STREAM)))
+        while True:
+            await self.read_control(get_index(await self.log.read_head(CONTROL_STREAM)))
+            index, started_jobs = self._index, list(self.jobs.values())
+            listings = await self._list_known_jobs(usages)
+            # This read also saves an entry that another caller has added to the index.
+            if not await has_resumed_job(self.log, index, started_jobs):
+                return listings
+
+    async def _list_known_jobs(self, usages: Mapping[str, StreamUsage]) -> list[JobListing]:
         dequeued = sorted(self._dequeued_jobs.values(), key=_get_submission_time)
         ended = heapq.merge(self.jobs.values(), dequeued, key=_get_submission_time)
         jobs, deleted_job_ids = [*ended, *self.control.queue], self.control.deleted_job_ids
-        if self._index > saved_index:  # Another caller has read an entry that may not be saved.
-            await self.log.read_head(CONTROL_STREAM)
         listings = []
         for job in jobs:
             if (job_id := job.spec.job_id) in deleted_job_ids:
@@ -132,6 +138,8 @@ class JobIndex:
 
     async def read_job_heads(self, job: JobRecord) -> Ledger:
         """Return a ledger with only job, its last version and its last validation."""
+        if job.state == "queued":  # It may have started since, and saved versions.
+            return Ledger(job)
         validation = None
         if job.has_ended or job.spec.config.training.validation_interval:
             last = await self.log.read_head(job.spec.job_id + VALIDATION_SUFFIX)
@@ -159,13 +167,33 @@ class JobIndex:
         return replace(job, state="failed", message=message, quality_gate=None)
 
 
+async def has_resumed_job(log: Log, control_index: int, jobs: Iterable[JobRecord]) -> bool:
+    """Return whether a control entry after control_index resumes one of jobs.
+
+    The versions that were read since then may belong to the later record.
+    """
+    last_index = get_index(await log.read_head(CONTROL_STREAM))
+    if last_index <= control_index:
+        return False
+    times = {job.spec.job_id: job.submitted_at for job in jobs if job.state != "queued"}
+    entries = await log.read_entries(CONTROL_STREAM, control_index + 1, last_index)
+    later_jobs = filter(None, (decode_entry(entry, ControlState).job for entry in entries))
+    return any(
+        times.get(job.spec.job_id, job.submitted_at) != job.submitted_at for job in later_jobs
+    )
+
+
 async def read_ledger(index: JobIndex, job_id: str | None = None) -> Ledger:
     """Return the committed state of job_id, by default of the most recent undeleted job."""
-    log = index.log
-    entry = await log.read_head(CONTROL_STREAM)
-    if entry is None:
-        return Ledger()
-    control = await read_control_state(log, entry)
+    while entry := await index.log.read_head(CONTROL_STREAM):
+        ledger = await _read_ledger_at(index, entry, job_id)
+        if not (ledger.job and await has_resumed_job(index.log, entry.index, [ledger.job])):
+            return ledger
+    return Ledger()
+
+
+async def _read_ledger_at(index: JobIndex, entry: Entry, job_id: str | None) -> Ledger:
+    control = await read_control_state(index.log, entry)
     if job_id in control.deleted_job_ids:
         raise InputError(f"job {job_id} has been deleted")
     jobs = {job.spec.job_id: job for job in reversed(control.list_jobs())}

@@ -73,6 +73,13 @@ class NotLeader(GradcodeError):
     """This coordinator does not lead."""
 
 
+def _is_same_job(status: ClusterStatus, ledger: Ledger) -> bool:
+    """Another job can start between the two reads. After a deletion, the leader has none."""
+    if status.job is None:
+        return ledger.job is None or ledger.job.state != "running"
+    return ledger.job is not None and status.job.spec.job_id == ledger.job.spec.job_id
+
+
 def _apply_ledger(status: ClusterStatus, ledger: Ledger) -> ClusterStatus:
     """A leader's own view can be ahead of what is saved, or behind what a reader has seen."""
     status.job, status.saved_version = ledger.job, ledger.saved_version
@@ -154,13 +161,15 @@ class Coordinator:
 
     async def read_status(self) -> ClusterStatus:
         """Return the status if this coordinator leads. Its saved state is linearizable."""
-        self._get_leader()
-        ledger = await read_ledger(self.job_index)
-        if ledger.job and ledger.job.state != "running":  # `train` stops the cluster next.
-            await asyncio.shield(self._get_leader().events.flush_changes())
-        if self.replica.leader_name != self.credentials.identity.name:  # As of that read.
-            raise NotLeader(f"{self.credentials.identity.name} is no longer the leader")
-        return _apply_ledger(self._get_leader().get_status(), ledger)
+        while True:
+            self._get_leader()
+            ledger = await read_ledger(self.job_index)
+            if ledger.job and ledger.job.state != "running":  # `train` stops the cluster next.
+                await asyncio.shield(self._get_leader().events.flush_changes())
+            if self.replica.leader_name != self.credentials.identity.name:  # As of that read.
+                raise NotLeader(f"{self.credentials.identity.name} is no longer the leader")
+            if _is_same_job(status := self._get_leader().get_status(), ledger):
+                return _apply_ledger(status, ledger)
 
     async def fetch_status(self) -> ClusterStatus:
         """Return the leader's status from any coordinator."""
@@ -179,7 +188,12 @@ class Coordinator:
         finally:
             self._status_replies.remove(reply)
         status = msgspec.msgpack.decode(data, type=ClusterStatus)
-        return _apply_ledger(status, await read_ledger(self.job_index))
+        ledger = await read_ledger(self.job_index)
+        return (
+            _apply_ledger(status, ledger)
+            if _is_same_job(status, ledger)
+            else await self.fetch_status()
+        )
 
     async def collect_trace(self, step_count: int) -> ClusterTrace:
         self._get_leader()
