@@ -216,3 +216,16 @@ def test_deferred_validation_that_blocks_fails_after_a_timeout(monkeypatch):
         return leader.control.saved.job
 
     assert "the validation failed" in asyncio.run(amend_job()).quality_gate.reason
+
+
+def test_outage_before_a_resume_does_not_shorten_a_later_wait(monkeypatch):
+    async def report_outages():
+        _, manager = create_manager(ControlState(), AsyncMock())
+        job, error = create_job("job", "finished"), StoreUnavailable("HTTP status 503")
+        for now in (0.0, 1000.0):
+            monkeypatch.setattr(jobs, "time", SimpleNamespace(monotonic=lambda now=now: now))
+            with pytest.raises(StoreUnavailable):
+                manager._describe_failure(replace(job, submitted_at=now), error, 600)
+        assert "503" in manager._describe_failure(replace(job, submitted_at=0.0), error, 600)
+
+    asyncio.run(report_outages())

@@ -93,8 +93,9 @@ class JobManager:
         self._index = index
         self._submissions: dict[str, asyncio.Task[str]] = {}  # By JobRecord.submission_id.
         self._polled_at: dict[str, float] = {}  # Likewise.
-        self._outage_started_at: dict[str, float] = {}  # By job id.
-        self._archive_retry_times: dict[str, float] = {}  # Likewise.
+        # By job id and submitted_at, because a resume may read another store.
+        self._outage_started_at: dict[tuple[str, float | None], float] = {}
+        self._archive_retry_times: dict[str, float] = {}  # By job id.
 
     async def run(self) -> None:
         while True:
@@ -306,7 +307,8 @@ class JobManager:
         if isinstance(error, LeadershipLost | Unavailable):
             raise error
         if _is_transient(error):
-            started_at = self._outage_started_at.setdefault(job.spec.job_id, time.monotonic())
+            key = job.spec.job_id, job.submitted_at
+            started_at = self._outage_started_at.setdefault(key, time.monotonic())
             if time.monotonic() - started_at < outage_timeout:
                 raise error
         if not isinstance(error, OperationCancelled):
@@ -455,7 +457,7 @@ class JobManager:
             )
         body = msgspec.msgpack.encode(record)
         await self._leadership.append(job.spec.job_id + VALIDATION_SUFFIX, body, blobs)
-        self._outage_started_at.pop(job.spec.job_id, None)
+        self._outage_started_at.pop((job.spec.job_id, job.submitted_at), None)
         return [*records, record]
 
     async def _wait_for_space(self, size: int) -> None:
