@@ -136,3 +136,23 @@ async def test_record_that_only_the_local_log_has_is_not_reported_as_saved():
     writes = [writer.save_records(create_records({"worker": 1})) for _ in range(2)]
     results = await asyncio.gather(*writes, return_exceptions=True)
     assert list(map(type, results)) == [LeadershipLost] * 2
+
+
+async def test_validations_add_no_entry_and_survive_a_failover(cluster):
+    leadership, job = await cluster.bootstrap(entry_count=0), create_job("a")
+    log = ControlLog(cluster[0], leadership)
+    for version in range(10):
+        state = ControlState(replace(job, validated_version=version), queue=(create_job("b"),))
+        await log.write_state(state, [])
+    assert cluster[0].get_local_head(CONTROL_STREAM).index == 1
+    await cluster.stop(0)
+    log = ControlLog(cluster[1], await cluster[1].campaign())
+    assert await log.read_state() == state
+
+    await log.write_state(state, [])
+    stopped_early = replace(job, validated_version=10, target_version=10)
+    await log.write_state(replace(state, job=stopped_early), [])
+    head = cluster[1].get_local_head(CONTROL_STREAM)
+    assert msgspec.msgpack.decode(head.body, type=ControlState).job == stopped_early
+    await log.write_state(state := ControlState(replace(job, submitted_at=9.0)), [])
+    assert await log.read_state() == state

@@ -1,6 +1,7 @@
-"""Stores the control state so that replaced workers add no entry to the control stream.
+"""Stores the control state so that replaced workers and validations add no control entry.
 
-The groups are a note, which is overwritten (journal/design/control-log.md).
+The groups and the validated version are notes, which are overwritten
+(journal/design/control-log.md).
 """
 
 import msgspec
@@ -11,11 +12,26 @@ from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.replica import Leadership, Replica
 
 GROUPS_NOTE_KEY = "control/groups"
+VALIDATION_NOTE_KEY = "control/validation"
 
 
 class GroupsNote(msgspec.Struct, frozen=True):
     job_id: str | None
     groups: dict[str, int]
+
+
+class ValidationNote(msgspec.Struct, frozen=True):
+    job_id: str
+    submitted_at: float | None
+    validated_version: int
+
+
+def _apply_validation_note(state: ControlState, note: ValidationNote) -> ControlState:
+    job = state.job
+    if job is None or (job.spec.job_id, job.submitted_at) != (note.job_id, note.submitted_at):
+        return state
+    version = max(job.validated_version, note.validated_version)
+    return replace(state, job=replace(job, validated_version=version))
 
 
 def _get_job_id(state: ControlState) -> str | None:
@@ -28,18 +44,34 @@ class ControlLog:
     def __init__(self, replica: Replica, leadership: Leadership) -> None:
         self._replica, self._leadership = replica, leadership
         self._written_note: GroupsNote | None = None
+        self._written_state: ControlState | None = None
         self._written_blob: bytes | None = None  # An earlier entry references it, which keeps it.
 
     async def read_state(self) -> ControlState:
         head = self._replica.get_local_head(CONTROL_STREAM)  # The campaign has saved it.
         state = await read_control_state(self._replica, head)
-        if data := (await self._leadership.read_notes()).get(GROUPS_NOTE_KEY):
+        notes = await self._leadership.read_notes()
+        if data := notes.get(VALIDATION_NOTE_KEY):
+            state = _apply_validation_note(state, msgspec.msgpack.decode(data, type=ValidationNote))
+        if data := notes.get(GROUPS_NOTE_KEY):
             note = msgspec.msgpack.decode(data, type=GroupsNote)
             if note.job_id == _get_job_id(state):
                 return replace(state, groups=note.groups)
         return state  # Releases up to 0.2.0 stored the groups in the entry.
 
     async def write_state(self, state: ControlState, blobs: list[bytes]) -> None:
+        previous = self._written_state
+        # An early stop or a rate reduction shares one entry with its validated version.
+        if previous and (job := state.job) and not blobs and state != previous:
+            note = ValidationNote(job.spec.job_id, job.submitted_at, job.validated_version)
+            if _apply_validation_note(previous, note) == state:
+                await self._leadership.put_note(VALIDATION_NOTE_KEY, msgspec.msgpack.encode(note))
+                self._written_state = state
+                return
+        await self._write_groups_and_entry(state, blobs)
+        self._written_state = state
+
+    async def _write_groups_and_entry(self, state: ControlState, blobs: list[bytes]) -> None:
         note = GroupsNote(_get_job_id(state), state.groups)
         body, blob = encode_control_state(state)
         if blob and blob != self._written_blob:
