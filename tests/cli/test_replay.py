@@ -1,6 +1,7 @@
 """`replay` on stored histories that are damaged, or forged with valid digests."""
 
 import dataclasses
+import itertools
 import json
 from contextlib import closing
 
@@ -178,6 +179,29 @@ def test_replay_starts_after_the_pruned_payloads(spec, tmp_path, call_main):
     report = json.loads(call_main("replay", tmp_path, "--json").out)
     assert (report["first_version"], report["last_version"]) == (SNAPSHOT_VERSION + 1, STEP_COUNT)
     assert "version 9" in call_main("replay", tmp_path, "--versions=3:9", expected_status=2).err
+
+
+@pytest.mark.parametrize(
+    ("read_count", "expected_range"), [(0, (3, 4)), (3 * STEP_COUNT, (3, 4)), (13, (1, 1))]
+)
+def test_pruning_during_a_replay_is_no_violation(
+    spec, tmp_path, call_main, monkeypatch, read_count, expected_range
+):
+    """The check of the copies reads each payload on three replicas, and the replay then on one."""
+    replicas, entries = write_history(tmp_path, spec)
+    read_blob, counter = FileStore.read_blob, itertools.count()
+
+    def read_blob_after_pruning(store, digest):
+        if any(digest in entry.blobs for entry in entries) and next(counter) == read_count:
+            for replica in replicas:
+                with closing(Database(replica)) as database:
+                    for pruned_digest in database.prune_references("job", SNAPSHOT_VERSION + 1):
+                        (replica / "blobs" / pruned_digest).unlink()
+        return read_blob(store, digest)
+
+    monkeypatch.setattr(FileStore, "read_blob", read_blob_after_pruning)
+    report = json.loads(call_main("replay", tmp_path, "--json").out)
+    assert (report["first_version"], report["last_version"]) == expected_range
 
 
 @pytest.mark.parametrize("has_stale_snapshot", [False, True])

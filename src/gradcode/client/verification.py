@@ -22,6 +22,8 @@ from gradcode.storage.run_directory import RunDirectory
 from gradcode.tasks.registry import create_task
 from gradcode.training.numerics import Numerics
 
+MAX_ATTEMPT_COUNT = 5
+
 
 class _ReportedVersion(msgspec.Struct):
     job_id: str
@@ -37,7 +39,25 @@ def verify_directory(
     on_version: Callable[[int], None],
     device: str = "cpu",
 ) -> ReplayReport:
-    """Check every stored copy of the job's history, then replay versions first to last."""
+    """Check every stored copy of the job's history, then replay versions first to last.
+
+    The retention of a running job can end the replay early, or prune its first step.
+    """
+    for _ in range(MAX_ATTEMPT_COUNT):
+        report = _verify_once(directory, first, last, job_id, on_version, device)
+        if report.violations or report.first_version <= report.last_version:
+            return report
+    raise InputError(f"{RETENTION_CAUSES} removed each step before its replay; stop the job first")
+
+
+def _verify_once(
+    directory: Path,
+    first: int,
+    last: int | None,
+    job_id: str | None,
+    on_version: Callable[[int], None],
+    device: str,
+) -> ReplayReport:
     run = RunDirectory(directory)
     if not run.list_data_directories():
         raise InputError(f"{directory} holds neither a run nor a coordinator's data")
@@ -66,8 +86,14 @@ def verify_directory(
         else:
             report.add_unchecked_exclusion(item, "that version is outside the replayed range")
     list_keys = partial(list_enrolled_keys, run.credentials / AUTHORITY_DIRECTORY)
+
+    def is_pruned(version: int) -> bool:
+        return version < _find_first_replayable_version(run, StoredCluster(run), spec.job_id)
+
     asyncio.run(
-        replay_versions(spec, task, stored.log, exclusions, list_keys, report, on_version, device)
+        replay_versions(
+            spec, task, stored.log, exclusions, list_keys, report, on_version, device, is_pruned
+        )
     )
     return report
 

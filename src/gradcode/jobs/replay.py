@@ -3,10 +3,10 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -39,6 +39,7 @@ from gradcode.training.numerics import Numerics, Payload
 from gradcode.training.shard import JobResources
 
 # A step in flight holds a checkpoint, two payloads, a gradient and float64 sums.
+Result = TypeVar("Result")
 STEP_BYTES_PER_PARAMETER = 112
 # A shard of this many parameters times samples spends as long in kernels as it holds the GIL.
 SHARD_SIZE_PER_CORE = 10_000_000
@@ -131,11 +132,13 @@ async def replay_versions(
     report: ReplayReport,
     on_version: Callable[[int], None],
     device: str = "cpu",
+    is_pruned: Callable[[int], bool] = lambda _: False,
 ) -> None:
     """Check the versions that report names and the proofs of exclusions. Add violations to report.
 
     The replay continues after an exceeded bound or a failed proof; any other violation ends it.
     The saved payloads give each step's parent cheaply, so the steps are recomputed concurrently.
+    If is_pruned(version) shows that retention has overtaken the replay, report ends before it.
     """
     job = JobResources(spec, task, partial(create_replay_backend, device))
     numerics, loop = job.numerics, asyncio.get_running_loop()
@@ -197,16 +200,29 @@ async def replay_versions(
             except HistoryError as error:
                 report.violations.append(f"{_describe_exclusion(exclusion)} is unproven: {error}")
 
+    async def read_unless_pruned(version: int, read: Awaitable[Result]) -> Result | None:
+        try:
+            return await read
+        except HistoryError as error:
+            if not (isinstance(error.__cause__, KeyError) and is_pruned(version)):
+                raise
+        report.last_version = version - 1
+        for exclusion in (item for item in exclusions if item.version > version):
+            report.add_unchecked_exclusion(exclusion, "that version was pruned during the replay")
+        return None
+
     try:
-        parent = await restore_checkpoint(
-            numerics, task, log, spec.job_id, report.first_version - 1
-        )
+        restore = restore_checkpoint(numerics, task, log, spec.job_id, report.first_version - 1)
+        if (parent := await read_unless_pruned(report.first_version, restore)) is None:
+            return
         for entry in entries:
             record = decode_entry(entry, VersionRecord)
             if record.version != entry.index:
                 raise HistoryError(f"entry {entry.index} holds version {record.version}")
+            payload = await read_unless_pruned(entry.index, read_payload(numerics, log, entry))
+            if payload is None:
+                break
             await check_exclusions(parent)
-            payload = await read_payload(numerics, log, entry)
             child = advance_checkpoint(numerics, parent, payload)
             future = loop.run_in_executor(executor, check_version, parent, child, payload, record)
             pending.append((entry.index, future))

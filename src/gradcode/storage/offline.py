@@ -234,11 +234,16 @@ class OfflineLog:
             if copy.error or len(entries) != max([copy.last_index, *entries]) or not is_consistent:
                 paths.append(copy.path)
             retained = [entry for index, entry in entries.items() if index >= pruned_before]
-            for digest in dict.fromkeys(digest for entry in retained for digest in entry.blobs):
+            unreadable = {}
+            for digest, index in {blob: e.index for e in retained for blob in e.blobs}.items():
                 try:
                     store.read_blob(digest)
                 except OSError:
-                    paths.append(store.get_blob_path(digest))
+                    unreadable[store.get_blob_path(digest)] = index
+            if unreadable:  # A running replica may have pruned them meanwhile.
+                streams = _read_database(copy.path.parent, DatabaseReader.read_streams) or {}
+                _, pruned_before = streams.get(stream, (0, 0))
+                paths += [path for path, index in unreadable.items() if index >= pruned_before]
             for snapshot in store.list_snapshots(stream):
                 try:
                     store.read_snapshot(stream, snapshot)
