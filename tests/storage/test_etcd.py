@@ -58,3 +58,15 @@ async def test_state_explains_a_crash_loop(cluster, tmp_path):
     await wait_until(lambda: "absent.pem: no such file" in cluster[0].state)
     assert "etcd exited with status 1" in cluster[0].state
     assert "etcd.log" in cluster[0].state
+
+
+@pytest.mark.long
+async def test_replica_with_an_older_etcd_makes_its_peers_found_a_new_cluster(cluster, monkeypatch):
+    await cluster.bootstrap()
+    generation = cluster.get_state(0).generation
+    monkeypatch.setattr("gradcode.storage.membership.read_version", lambda _: "2.9.0")
+    await cluster.replace_disk(2)
+    await wait_until(lambda: len({cluster.get_state(index).generation for index in ALL}) == 1)
+    assert cluster.get_state(0).generation != generation
+    await cluster.append(await cluster[2].campaign())
+    await cluster.check_saved_entries(2)

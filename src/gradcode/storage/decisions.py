@@ -104,6 +104,10 @@ def decide_recovery(own: Status, peers: Sequence[Status], stuck_s: float = 0.0) 
 
     stuck_s is the time for which etcd has had no quorum, and no faulty link has explained that.
     """
+    if own.generation and len(peers) == MAJORITY:
+        names = [peer.name for peer in peers if peer.unjoinable_generation == own.generation]
+        if names and decide_founding([own, *peers]).action is Action.FOUND:
+            return Decision(Action.DISCARD, f"The older etcd of {names[0]} needs a new cluster.")
     if own.generation and own.has_quorum:
         return Decision(Action.SERVE, "Serving as a voting member.")
     if len(peers) < MAJORITY:

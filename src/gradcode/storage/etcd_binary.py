@@ -37,8 +37,12 @@ async def _install_etcd(prefix: Path, download_cache: Path) -> None:
     await rattler.install(records, prefix, download_cache / "packages", show_progress=False)
 
 
-def _check_version(executable: str | Path) -> Path:
-    """Return the absolute path of executable. Raise InputError unless it is a supported etcd."""
+def parse_series(version: str) -> tuple[int, ...]:
+    """Return the major and the minor number of version, or () if it has none."""
+    return tuple(map(int, re.findall(r"\d+", version)[:2]))
+
+
+def read_version(executable: str | Path) -> str:
     try:
         result = subprocess.run(
             [executable, "--version"],
@@ -50,18 +54,24 @@ def _check_version(executable: str | Path) -> Path:
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise InputError(f"cannot run `{executable} --version`: {error}") from error
-    match = re.search(r"etcd Version: ((\d+)\.(\d+)\.(\d+))", result.stdout)
+    match = re.search(r"etcd Version: (\d+\.\d+\.\d+)", result.stdout)
     if match is None:
         output = (result.stdout + result.stderr).strip()[:200]
         raise InputError(f"`{executable} --version` printed {output!r}; expected etcd's version")
-    if (version := tuple(map(int, match.groups()[1:]))) in INCONSISTENT_VERSIONS:
+    return match[1]
+
+
+def _check_version(executable: str | Path) -> Path:
+    """Return the absolute path of executable. Raise InputError unless it is a supported etcd."""
+    text = read_version(executable)
+    if (version := tuple(map(int, text.split(".")))) in INCONSISTENT_VERSIONS:
         raise InputError(
-            f"{executable} is etcd {match[1]}, whose members can hold different data after a "
+            f"{executable} is etcd {text}, whose members can hold different data after a "
             f"crash; expected {SUPPORTED_VERSIONS}"
         )
     if not MIN_VERSION <= version < FIRST_UNSUPPORTED_VERSION:
-        raise InputError(f"{executable} is etcd {match[1]}; expected {SUPPORTED_VERSIONS}")
-    logger.info("using etcd %s at %s", match[1], executable)
+        raise InputError(f"{executable} is etcd {text}; expected {SUPPORTED_VERSIONS}")
+    logger.info("using etcd %s at %s", text, executable)
     return Path(executable).absolute()
 
 

@@ -10,6 +10,7 @@ import msgspec
 
 from gradcode.pki.credentials import Credentials
 from gradcode.storage.entry import Unavailable
+from gradcode.storage.etcd_binary import parse_series
 from gradcode.storage.etcd_process import format_url
 from gradcode.storage.starvation import Starvation
 
@@ -60,12 +61,20 @@ class EtcdClient:
     async def aclose(self) -> None:
         await self._session.close()
 
+    async def fetch_cluster_version(self) -> tuple[int, ...]:
+        """Return the release series below which etcd refuses a member, or () if it is undecided."""
+        return parse_series((await self._send("GET", "/version", None, 5.0))["etcdcluster"])
+
     async def call(self, method: str, request: Json, timeout_s: float = 5.0) -> Json:
+        return await self._send("POST", f"/v3/{method}", msgspec.json.encode(request), timeout_s)
+
+    async def _send(self, verb: str, path: str, data: bytes | None, timeout_s: float) -> Json:
+        method = path.removeprefix("/v3/")
         try:
             async with (
                 asyncio.timeout(timeout_s * self._starvation.time_factor),
-                self._session.post(
-                    f"/v3/{method}", data=msgspec.json.encode(request), server_hostname=self._name
+                self._session.request(
+                    verb, path, data=data, server_hostname=self._name
                 ) as response,
             ):
                 body = await response.read()

@@ -10,6 +10,7 @@ from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
 
+from gradcode.common.formatting import truncate_message
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.records import CONTROL_STREAM
 from gradcode.storage.copier import Copier, run_all
@@ -29,10 +30,11 @@ from gradcode.storage.entry import (
     Note,
     Unavailable,
 )
+from gradcode.storage.etcd_binary import parse_series, read_version
 from gradcode.storage.etcd_client import EtcdClient
 from gradcode.storage.etcd_process import EtcdProcess, delete_member_directory, get_peer_url
 from gradcode.storage.ledger import Ledger
-from gradcode.storage.messages import Fence, Inventory, Status
+from gradcode.storage.messages import MAX_WARNING_LENGTH, Fence, Inventory, Status
 from gradcode.storage.peers import Peer
 from gradcode.storage.pins import PinReplicator
 from gradcode.storage.positions import EntriesLost, PositionTracker
@@ -95,7 +97,9 @@ class Membership:
         self._local_ip = _LOOPBACK_ADDRESSES.get(listen_ip, listen_ip)
         self._renewal_task: asyncio.Task[None] | None = None
         self._raft_monitor = RaftMonitor()
+        self._executable = executable
         self._is_joining = False
+        self._unjoinable_generation = ""
         self._stuck_s = 0.0
         self._restart_count = 0
         self._restarted_at = 0.0
@@ -126,16 +130,22 @@ class Membership:
             is_copy=state.is_copy,
             lost_position=state.lost_position,
             is_joining=self._is_joining,
+            unjoinable_generation=self._unjoinable_generation,
             is_halted=self.fatal_error is not None,
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
             bootstrap=self.bootstrap,
             accept_data_loss=self.accept_data_loss,
             free_bytes=self._store.space.get_unused_bytes(),
             available_bytes=available_bytes,
-            warning="has a full disk" if is_full else self.warning,
+            warning="has a full disk" if is_full else self._describe_warning(),
             linked_names=self._list_linked_names(),
             time_factor=self._starvation.time_factor,
         )
+
+    def _describe_warning(self) -> str:
+        if self.is_ready:
+            return self.warning
+        return f"reports: {truncate_message(self.reason, MAX_WARNING_LENGTH)}"
 
     def record_probe(self, sender_name: str) -> None:
         for peer in self._peers:
@@ -405,12 +415,20 @@ class Membership:
             await self._copy_data(target.history, inventories, ledger.heads.values())
             await self._check_positions(inventories)
             await self._store.update_state(**_RECOVERED_STATE)
+            await self._check_etcd_version(client, target.generation)
             member_id = await self._replace_member(client)
             await asyncio.to_thread(self._process.create_member_directory)
             self._process.start(target.generation, "existing")
             await self._promote_learner(client, member_id)
         await self._store.update_state(generation=target.generation)
         self._open_ledger()
+
+    async def _check_etcd_version(self, client: EtcdClient, generation: str) -> None:
+        """A new cluster takes the version of its oldest member, so the peers then found one."""
+        version = await asyncio.to_thread(read_version, self._executable)
+        if parse_series(version) < await client.fetch_cluster_version():
+            self._unjoinable_generation = generation
+            raise Unavailable(f"etcd {version} is older than the peers' etcd cluster")
 
     async def _wait_for_unblocked_streams(self) -> None:
         deadline = time.monotonic() + BLOCKED_STREAM_TIMEOUT_S

@@ -11,6 +11,7 @@ from gradcode.storage.entry import DIGEST_PATTERN, MAX_BLOB_SIZE, Entry, Expiry,
 PATH_PREFIX = "/v2/"
 PROBE_PATH = "probe"
 PROBE_SIZE = 10_000  # More than a jumbo frame, and less than TCP's initial window.
+MAX_WARNING_LENGTH = 240  # Of Status.warning, which is in each reply to a poll.
 
 
 class LinkHealth(Struct, frozen=True):
@@ -54,6 +55,7 @@ class Status(Struct, frozen=True):
     is_copy: bool = False  # See ReplicaState.
     lost_position: LogPosition | None = None  # Likewise.
     is_joining: bool = False
+    unjoinable_generation: str = ""  # That cluster's version is above that of this replica's etcd.
     is_halted: bool = False  # Its log contradicts a committed entry.
     has_quorum: bool = False
     bootstrap: bool = False

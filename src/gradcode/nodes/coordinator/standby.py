@@ -45,6 +45,7 @@ from gradcode.schema.job import JobSpec, redact_dataset_location
 from gradcode.schema.records import ControlState, JobRecord, VersionRecord
 from gradcode.schema.task import BlobReader, FloatArray
 from gradcode.storage.entry import Entry
+from gradcode.storage.messages import MAX_WARNING_LENGTH
 from gradcode.storage.replica import Replica
 from gradcode.tasks.registry import create_task, list_blobs
 from gradcode.tasks.validation import compute_validation_metrics
@@ -61,7 +62,6 @@ MAX_INCREMENTAL_VERSIONS = 8  # A larger gap may be shorter to close from a snap
 MIN_VALIDATION_INTERVAL_SECONDS = 5.0
 VALIDATION_DUTY_CYCLE = 0.1
 MAX_STANDBY_LAG_SECONDS = 5.0
-MAX_WARNING_LENGTH = 240  # It is in each reply to a peer's poll.
 ADOPTION_TIMEOUT_SECONDS, ADOPTION_POLL_SECONDS = 2.0, 0.01
 
 
