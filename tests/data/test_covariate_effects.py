@@ -74,7 +74,7 @@ def test_closed_days_of_a_constant_table_are_forecast_as_zero(tmp_path):
     forecasts, weights = compute_forecasts(spec, tmp_path)
     np.testing.assert_allclose(forecasts, targets[:, -HORIZON:], atol=1)
     assert judge_weights(spec, weights)[0].result == "passed"
-    assert load_model(str(tmp_path / "model")).description.format_version == 5
+    assert load_model(str(tmp_path / "model")).description.format_version == 6
 
 
 @pytest.mark.long
@@ -273,3 +273,17 @@ def test_rare_holiday_of_mostly_sparse_series_gets_its_factor_and_a_bounded_inpu
     ordinary_factor, holiday_factor = task.features.covariate_effects.terms[0].values
     assert holiday_factor / ordinary_factor == pytest.approx(0.1, rel=0.3)
     assert np.ptp(task.load_batch(1, 0).features[:, -HORIZON:]) == pytest.approx(1)
+
+
+@pytest.mark.parametrize(("revision", "has_effects"), [(5, False), (6, True)])
+def test_warm_start_of_a_large_table_fits_a_column_that_was_constant(
+    tmp_path, monkeypatch, revision, has_effects
+):
+    monkeypatch.setattr("gradcode.tasks.forecaster.regularization.SMALL_TARGET_COUNT", 0)
+    old_spec = create_table_spec(tmp_path / "old", 0 * FLAGS, DEMAND * NOISE, revision=5)
+    export_model(old_spec, tmp_path / "old/model", 20)
+    targets, model = DEMAND * (1 + 2 * FLAGS), {"warm_start": str(tmp_path / "old/model")}
+    spec = create_table_spec(tmp_path, FLAGS, targets * NOISE, model=model, revision=revision)
+    forecasts, weights = compute_forecasts(spec, tmp_path, 20)
+    assert ("covariate_baseline_wape" in judge_weights(spec, weights)[1]) == has_effects
+    assert (compute_wape(forecasts, targets) < 0.1) == has_effects

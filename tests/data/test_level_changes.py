@@ -11,10 +11,15 @@ from data.data_fixtures import (
     run_command,
     write_csv,
 )
+from msgspec.structs import replace
 
 from gradcode.calendars.frequency import NAMED_FREQUENCIES
+from gradcode.dataset.windows import Windows
 from gradcode.tasks.forecast_model import load_model
+from gradcode.tasks.forecaster.effects import CovariateEffects, EffectTerm
+from gradcode.tasks.forecaster.features import FeatureSpec
 from gradcode.tasks.forecaster.levels import mask_earlier_levels
+from gradcode.tasks.forecaster.means import estimate_means
 
 WORKING_WEEK = [100, 100, 100, 100, 100, 0, 0]
 WORKING_HOURS = np.outer(WORKING_WEEK, [0] * 8 + [1] * 10 + [0] * 6).ravel().tolist()
@@ -86,7 +91,7 @@ def compute_mean_forecasts(spec, directory):
 def test_forecast_follows_the_last_change_of_level(tmp_path, day_count):
     spec, expected = create_changing_spec(tmp_path, day_count)
     np.testing.assert_allclose(compute_mean_forecasts(spec, tmp_path), expected, rtol=0.2)
-    assert load_model(str(tmp_path / "model")).description.format_version == 5
+    assert load_model(str(tmp_path / "model")).description.format_version == 6
 
 
 def test_warm_start_masks_earlier_levels_and_scores_the_previous_model_without_that(tmp_path):
@@ -111,6 +116,20 @@ def test_discontinued_series_is_forecast_as_zero_in_a_table_of_offsets(tmp_path)
     spec = create_spec(tmp_path, table, shard_count=2, future_columns=("x",), horizon=6)
     assert open_task(spec).features.covariate_effects.form == "offset"
     assert compute_mean_forecasts(spec, tmp_path)[7] < 0.05 * 800
+
+
+def test_mean_of_a_sparse_forecast_follows_the_last_level_in_a_table_of_offsets():
+    effects = CovariateEffects("offset", (EffectTerm(0, 0, (0, 1), (5, 30), 0),))
+    features = FeatureSpec(NAMED_FREQUENCIES["day"], 7, 56, 14, (), (), covariate_effects=effects)
+    history = np.float32([[100] * 28 + [0] * 28, [0] * 28 + [100] * 28])
+    flags = np.zeros((2, 1, 70), np.float32)
+    flags[:, :, -1] = 1
+    indices, targets = np.arange(2), np.full((2, 14), np.nan, np.float32)
+    windows = Windows(indices, indices, history, targets, flags, [[], []], ["a", "b"], indices < 0)
+    quantiles = np.tile(np.float32([0, 0, 0.1]), (2, 14, 1))
+    features = replace(features, masks_earlier_levels=True)
+    means = estimate_means(features, windows, quantiles, (0.1, 0.5, 0.9))
+    np.testing.assert_allclose(means, [[0] * 14, [100] * 13 + [125]], atol=0.1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one week shows no weekday twice")

@@ -55,6 +55,11 @@ class Frequency(Struct, frozen=True):
         is_divisor = self.unit == "second" and self.step < WEEK and WEEK % self.step == 0
         return WEEK // self.step if is_divisor else 0
 
+    @property
+    def week_length(self) -> int:
+        """The time steps in a week, or 0 if weekly_period_count is 0."""
+        return len(self.slots or ()) or self.weekly_period_count
+
     def round_shifts(self, shifts: IntegerArray) -> IntegerArray:
         """Return the seconds from the time of an index to the clock time of a row."""
         return shifts - shifts % self.step if self.rounds_offsets else shifts

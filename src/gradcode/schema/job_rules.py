@@ -42,6 +42,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
     regularizes_small_tables: bool = True
     blends_seasonal_naive: bool = False  # In the export, although the gate scores the network.
     masks_earlier_levels: bool = True  # A context starts at its last change of level.
+    selects_lasting_levels: bool = True  # That mask keeps the season, and skips temporary levels.
+    adds_effects_to_warm_starts: bool = True  # Also to the model of a large table that has none.
     zeroes_idle_phases: bool = True  # Such as a weekday that is zero in the whole context.
     filters_outliers: bool = True
     fits_covariate_effects: bool = True
@@ -78,6 +80,8 @@ _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
     runs_lightning_hooks=False,
     checks_library_models=False,
+    selects_lasting_levels=False,
+    adds_effects_to_warm_starts=False,
     has_current_table_reader=False,
 )
 _RULES[4] = replace(  # Release 0.3.0.

@@ -154,14 +154,20 @@ def combine_effects(form: Form, first: Float64Array, second: Float64Array) -> Fl
 
 def remove_effects(effects: CovariateEffects, windows: Windows) -> tuple[Windows, FloatArray]:
     """Return windows without the effects, and the effects in the horizon as [sample, horizon]."""
-    values, length = effects.compute_checked_values(windows), windows.history.shape[1]
+    values = effects.compute_checked_values(windows)
+    adjusted = remove_values(effects.form, values, windows)
+    return adjusted, values[:, windows.history.shape[1] :].astype(np.float32)
+
+
+def remove_values(form: Form, values: Float64Array, windows: Windows) -> Windows:
+    """values is the result of CovariateEffects.compute_checked_values."""
+    length = windows.history.shape[1]
     series = np.concatenate([windows.history, windows.targets], axis=1)
-    if effects.form == "offset":
+    if form == "offset":
         series -= values
     else:
         series /= np.where(find_small_factors(values, windows), np.nan, values)
-    adjusted = replace(windows, history=series[:, :length], targets=series[:, length:])
-    return adjusted, values[:, length:].astype(np.float32)
+    return replace(windows, history=series[:, :length], targets=series[:, length:])
 
 
 class SeasonalBaseline:

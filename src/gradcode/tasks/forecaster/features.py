@@ -12,11 +12,12 @@ from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.effects import (
     CovariateEffects,
+    Float64Array,
     find_idle_windows,
     forecast_covariate_baseline,
-    remove_effects,
+    remove_values,
 )
-from gradcode.tasks.forecaster.levels import mask_earlier_levels
+from gradcode.tasks.forecaster.levels import mask_earlier_levels, select_lasting_level
 from gradcode.tasks.forecaster.outliers import choose_burst_length, replace_outliers
 
 MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
@@ -61,6 +62,7 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     hides_sparse_covariates: bool = False  # Only in revision 4; see _hide_sparse_covariates.
     covariate_join: CovariateJoin | None = None  # From revision 5, with future columns.
     loss_weights: LossWeights | None = None
+    selects_lasting_levels: bool = False  # From revision 6; see select_lasting_level.
 
     @property
     def past_indices(self) -> tuple[int, ...]:
@@ -72,6 +74,13 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
             return values
         burst_length = choose_burst_length(self.frequency, self.context_length)
         return replace_outliers(values, self.season_length, burst_length, self.min_outlier_ratio)
+
+    def select_level(self, history: FloatArray, factors: Float64Array | None = None) -> FloatArray:
+        if self.selects_lasting_levels:
+            return select_lasting_level(history, self.frequency, self.season_length, factors)
+        if self.masks_earlier_levels:
+            return mask_earlier_levels(history, self.frequency, self.season_length)
+        return history
 
     @property
     def covariate_length(self) -> int:
@@ -106,6 +115,7 @@ def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpe
     return replace(
         spec,
         masks_earlier_levels=trained.masks_earlier_levels,
+        selects_lasting_levels=trained.selects_lasting_levels,
         zeroes_idle_phases=trained.zeroes_idle_phases,
         min_outlier_ratio=trained.min_outlier_ratio,
         hides_sparse_covariates=trained.hides_sparse_covariates,
@@ -248,22 +258,33 @@ def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     return replace(batch, centers=centers, scales=scales)
 
 
+def filter_windows(spec: FeatureSpec, windows: Windows) -> tuple[Windows, FloatArray | None]:
+    """Return windows without covariate effects, outliers and earlier levels, and the effects in the
+    horizon, as [sample, horizon]."""
+    if (effects := spec.covariate_effects) is None:
+        history = spec.select_level(spec.replace_outliers(windows.history))
+        return replace(windows, history=history), None
+    values = effects.compute_checked_values(windows)
+    if effects.form == "offset":
+        # Levels are compared as ratios, which subtracting an offset would distort.
+        windows = replace(windows, history=spec.select_level(windows.history))
+    windows = remove_values(effects.form, values, windows)
+    history = spec.replace_outliers(windows.history)
+    if effects.form == "factor":
+        history = spec.select_level(history, values)
+    return replace(windows, history=history), values[:, history.shape[1] :].astype(np.float32)
+
+
 def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     inputs = (
         _hide_sparse_covariates(windows, spec)
         if spec.hides_sparse_covariates
         else windows.covariates
     )
-    if spec.covariate_effects is None:
-        return _scale_windows(spec, replace(windows, covariates=inputs))
-    adjusted_windows, effects = remove_effects(spec.covariate_effects, windows)
-    scaling_spec = spec
-    if spec.masks_earlier_levels and spec.covariate_effects.form == "offset":
-        # Levels are compared as ratios, which subtracting an offset would distort.
-        history = mask_earlier_levels(windows.history, spec.frequency, spec.season_length)
-        adjusted_windows.history[np.isnan(history)] = np.nan
-        scaling_spec = replace(spec, masks_earlier_levels=False)
-    batch = _scale_windows(scaling_spec, replace(adjusted_windows, covariates=inputs))
+    filtered_windows, effects = filter_windows(spec, windows)
+    batch = _scale_windows(spec, replace(filtered_windows, covariates=inputs))
+    if spec.covariate_effects is None or effects is None:
+        return batch
     if spec.covariate_effects.form == "offset":
         batch = replace(batch, centers=batch.centers + effects)
     else:
@@ -277,9 +298,7 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
 
 def _scale_windows(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
     """Scale each window by the mean and the mean absolute deviation of its own history."""
-    history = spec.replace_outliers(windows.history)
-    if spec.masks_earlier_levels:
-        history = mask_earlier_levels(history, spec.frequency, spec.season_length)
+    history = windows.history
     is_absent = np.isnan(history)
     absent = is_absent.astype(np.float32)
     counts = np.maximum(spec.context_length - absent.sum(axis=1, keepdims=True), 1)

@@ -133,9 +133,9 @@ def _adapt_model(
     static_covariates = respell_categories(
         architecture.features.static_covariates, dataset.manifest
     )
-    # The effects are fitted anew, unless the network has had to learn them without weight decay.
-    trained = architecture.features
+    trained, rules = architecture.features, get_job_rules(revision)
     uses_effects = trained.has_seasonal_baseline or trained.covariate_effects is not None
+    uses_effects |= rules.adds_effects_to_warm_starts
     features = replace(
         trained,
         frequency=features.frequency,
@@ -143,6 +143,7 @@ def _adapt_model(
         static_covariates=static_covariates,
         covariate_effects=features.covariate_effects if uses_effects else None,
         masks_earlier_levels=features.masks_earlier_levels,
+        selects_lasting_levels=features.selects_lasting_levels,
         zeroes_idle_phases=features.zeroes_idle_phases,
         min_outlier_ratio=features.min_outlier_ratio,
         hides_sparse_covariates=features.hides_sparse_covariates,
@@ -159,7 +160,7 @@ def _adapt_model(
     rows = [row for row, series_id in enumerate(series_ids) if series_id in old_rows]
     old_embedding = model.network.split_weights(model.weights)["embedding"]
     embedding = network.split_weights(weights)["embedding"]
-    if get_job_rules(revision).describes_previous_model:
+    if rules.describes_previous_model:
         embedding[:] = 0  # As in predict, so that version 0 is the previous model.
     embedding[rows] = old_embedding[[old_rows[series_ids[row]] for row in rows]]
     return network, weights
@@ -224,6 +225,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     effects = fit_covariate_effects(dataset, features, size.target_count, revision)
     features = replace(features, covariate_effects=effects)
     features = replace(features, masks_earlier_levels=rules.masks_earlier_levels)
+    features = replace(features, selects_lasting_levels=rules.selects_lasting_levels)
     features = replace(features, zeroes_idle_phases=rules.zeroes_idle_phases)
     if rules.filters_outliers:
         ratio = 1.0 if size.is_small else fit_outlier_ratio(dataset, features.context_length)

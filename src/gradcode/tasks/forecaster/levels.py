@@ -1,39 +1,190 @@
-"""Removes the part of a context that precedes its last change of level.
+"""Finds the last change of level in a context: a launch, a discontinuation or a level shift.
 
-A launched, discontinued or shifted series is then scaled and forecast like one that starts at that
+Values are compared within each phase of the season, so a weekend or a peak season is no
 change (journal/design/level-changes.md).
 """
+
+from math import ceil
 
 import numpy as np
 
 from gradcode._native import kernels
-from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
 from gradcode.schema.task import FloatArray
+from gradcode.tasks.forecaster.effects import Float64Array
 
 # A working week passes. Holidays and promotions of up to four time steps do not.
 MIN_STEP_COUNT = 4.25
 MIN_LEVEL_RATIO = 2.5
 MIN_F_STATISTIC = 20
+MIN_EVENT_RATIO = 1.5  # Of a temporary level or its covariates' factors, over the ordinary ones.
+MONTH_LAGS = range(28, 32)  # In days.
+MAX_PROFILE_RATIO = 5  # Of a restored phase over the new level, if it exceeds its earlier values.
+
+
+def _choose_period(frequency: Frequency, season_length: int, length: int) -> tuple[int, float]:
+    """Return the period within whose phases values are compared, and a change's least length."""
+    if frequency.unit != "second" or frequency.step >= DAY:
+        return season_length, MIN_STEP_COUNT
+    # A weekend is no change of level, so the context must show the same weekday twice.
+    period = frequency.week_length or length
+    return period, MIN_STEP_COUNT * (period / 7)
+
+
+def find_level_starts(history: np.ndarray, period: int, min_step_count: float) -> IntegerArray:
+    """Return [sample, 1]: the index at which each sample's last level starts."""
+    starts = np.zeros((len(history), 1), np.int64)
+    if len(history) and history.shape[1] >= period + min_step_count:
+        values, limits = (
+            np.ascontiguousarray(history, np.float32),
+            (MIN_LEVEL_RATIO, MIN_F_STATISTIC),
+        )
+        kernels.find_level_starts(values, period, min_step_count, *limits, starts)
+    return starts
 
 
 def mask_earlier_levels(
     history: FloatArray, frequency: Frequency, season_length: int
 ) -> FloatArray:
     """Return history, [sample, time], with NaN before each sample's last change of level."""
-    period, min_step_count, length = season_length, MIN_STEP_COUNT, history.shape[1]
-    if frequency.unit == "second" and frequency.step < DAY:
-        # A weekend is no change of level, so the context must show the same weekday twice.
-        period = len(frequency.slots or ()) or frequency.weekly_period_count or length
-        min_step_count *= period / 7
-    if length < period + min_step_count:
-        return history
-    starts = np.empty((len(history), 1), np.int64)
-    kernels.find_level_starts(
-        np.ascontiguousarray(history, np.float32),
-        period,
-        min_step_count,
-        MIN_LEVEL_RATIO,
-        MIN_F_STATISTIC,
-        starts,
-    )
+    length = history.shape[1]
+    starts = find_level_starts(history, *_choose_period(frequency, season_length, length))
     return np.where(np.arange(length) < starts, np.float32(np.nan), history)
+
+
+def _average_values(values: np.ndarray, mask: np.ndarray) -> Float64Array:
+    """Return [sample, 1]: the mean of the present values in mask, or NaN without any."""
+    mask = mask & ~np.isnan(values)
+    # Unlike sum, cumsum has one order on every CPU.
+    sums = np.where(mask, values, 0).cumsum(axis=1, dtype=np.float64)[:, -1:]
+    counts = mask.sum(axis=1, keepdims=True)
+    return np.asarray(sums / np.where(counts, counts, np.nan))
+
+
+def _differ_by_ratio(
+    first: Float64Array, second: Float64Array, ratio: float | Float64Array
+) -> np.ndarray:
+    return np.asarray(np.maximum(first, second) > ratio * np.minimum(first, second))
+
+
+def _is_nearer(values: Float64Array, first: Float64Array, second: Float64Array) -> np.ndarray:
+    """Return whether values are nearer to first than to second, in square roots."""
+    roots = np.sqrt(values)
+    return np.asarray(np.abs(roots - np.sqrt(first)) < np.abs(roots - np.sqrt(second)))
+
+
+def _find_outage_ends(history: FloatArray, period: int) -> IntegerArray:
+    """Return [sample, 1]: the end of the last season's lowest run, if the season before lacks it.
+
+    In two seasons, the test by phase cannot tell which of them has such a run.
+    """
+    length, indices = ceil(MIN_STEP_COUNT), np.arange(history.shape[1])
+    sums = sum(np.roll(history, -shift, axis=1) for shift in range(length))
+    is_candidate = (indices > period - length) & (indices <= len(indices) - length)
+    firsts = np.where(is_candidate & ~np.isnan(sums), sums, np.inf).argmin(axis=1)[:, None]
+    ends = find_level_starts(np.where(indices < firsts, np.nan, history), 1, MIN_STEP_COUNT)
+    rows = np.flatnonzero(ends > period)
+    values, ages = history[rows], ends[rows] - indices
+    is_run = (ages > 0) & (ages <= length) & (indices >= period)
+    run, later = _average_values(values, is_run), _average_values(values, ages <= 0)
+    earlier = _average_values(np.roll(values, period, axis=1), is_run)
+    is_outage = np.zeros(ends.shape, bool)
+    is_outage[rows] = MIN_LEVEL_RATIO * run < np.minimum(earlier, later)
+    return ends * (is_outage & ~(history < 0).any(axis=1, keepdims=True))
+
+
+def _match_monthly_events(
+    history: FloatArray, starts: IntegerArray, week_length: int
+) -> np.ndarray:
+    """Return [sample, 1]: whether the same days of the previous month had the last level too, and
+    the days on both sides of them did not."""
+    ages, counts = np.arange(history.shape[1], 0, -1), history.shape[1] - starts
+    phases = ages % week_length
+    profile = np.hstack([_average_values(history, phases == p) for p in range(week_length)])[
+        :, phases
+    ]
+    profile[np.isnan(history) | (profile == 0)] = np.nan
+
+    def compute_level(mask: np.ndarray) -> Float64Array:
+        mask = mask & ~np.isnan(profile)
+        return _average_values(history, mask) / _average_values(profile, mask)
+
+    later, result = compute_level(ages <= counts), np.zeros(starts.shape, bool)
+    for lag in sorted({round(days * week_length / 7) for days in MONTH_LAGS}):
+        between = compute_level((ages > counts) & (ages <= lag))
+        run, before = (
+            compute_level((ages > lag) & (ages <= lag + counts)),
+            compute_level(ages > lag + counts),
+        )
+        is_event = _is_nearer(run, later, between) & _is_nearer(before, between, later)
+        result |= is_event & _differ_by_ratio(later, between, MIN_EVENT_RATIO) & (2 * counts < lag)
+    return result
+
+
+def _match_covariate_events(
+    history: FloatArray, starts: IntegerArray, factors: Float64Array
+) -> np.ndarray:
+    """Return [sample, 1]: whether the last level is a covariate's event that ends in the horizon.
+
+    The series' own response may be anything from none to twice the one that history is divided by.
+    """
+    length = history.shape[1]
+    masks = [(np.arange(length) >= starts) == flag for flag in (False, True)]
+    earlier, later = (_average_values(history, mask) for mask in masks)
+    old, new = (_average_values(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
+    ratios = np.maximum(old / new, new / old)
+    is_explained = ~_differ_by_ratio(earlier, later, MIN_LEVEL_RATIO * ratios) & (
+        2 * starts > length
+    )
+    has_ended = _is_nearer(factors[:, length:], old, new).any(axis=1, keepdims=True)
+    return np.asarray((ratios > MIN_EVENT_RATIO) & is_explained & has_ended)
+
+
+def _restore_phases(history: FloatArray, starts: IntegerArray, period: int) -> FloatArray:
+    """Return history with NaN before starts, except in the phases that have not occurred since.
+
+    Such a phase gets the new level, times as much of a profile as all its earlier seasons show.
+    """
+    length = history.shape[1]
+    is_later = np.arange(length) >= starts
+    earlier = np.where(is_later, np.float32(np.nan), history)
+    seasons = np.pad(earlier, ((0, 0), (-length % period, 0)), constant_values=np.nan)
+    seasons = seasons.reshape(len(history), seasons.shape[1] // period, period)
+    lowest, highest = (reduce(seasons, axis=1) for reduce in (np.fmin.reduce, np.fmax.reduce))
+    last_season, is_seen = history[:, -period:], is_later[:, -period:]
+    level = _average_values(last_season, is_seen)
+    reference = _average_values(highest, is_seen & ~np.isnan(last_season))
+    reference[reference == 0] = np.nan
+    values = level * np.minimum(np.maximum(reference, lowest), highest) / reference
+    values = np.minimum(values, np.maximum(lowest, MAX_PROFILE_RATIO * level))
+    is_restored = ~is_seen & ((~np.isnan(seasons)).sum(axis=1) > 1)
+    result = np.where(is_later, history, np.float32(np.nan))
+    result[:, -period:][is_restored] = values[is_restored]
+    return result
+
+
+def select_lasting_level(
+    history: FloatArray, frequency: Frequency, season_length: int, factors: Float64Array | None
+) -> FloatArray:
+    """Like mask_earlier_levels, but keep the seasonal profile, and mask a temporary level instead.
+
+    factors, [sample, context and horizon], are the covariate effects that history is divided by.
+    """
+    length = history.shape[1]
+    period, min_step_count = _choose_period(frequency, season_length, length)
+    starts = find_level_starts(history, period, min_step_count)
+    if period + min_step_count <= length < 3 * period and period == season_length:
+        starts = np.maximum(starts, _find_outage_ends(history, period))
+    if not len(rows := np.flatnonzero(starts)):
+        return history
+    values, starts, is_temporary = history[rows], starts[rows], np.zeros((len(rows), 1), bool)
+    is_earlier = np.arange(length) < starts
+    earlier = mask_earlier_levels(np.where(is_earlier, values, np.nan), frequency, season_length)
+    if frequency.unit == "second" and frequency.step == DAY:
+        is_temporary |= _match_monthly_events(values, starts, frequency.week_length)
+    if factors is not None:
+        last_levels = np.where(is_earlier, earlier, values)
+        is_temporary |= _match_covariate_events(last_levels, starts, factors[rows])
+    result = history.copy()
+    result[rows] = np.where(is_temporary, earlier, _restore_phases(values, starts, period))
+    return result

@@ -13,9 +13,7 @@ import numpy as np
 
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecaster.effects import remove_effects
-from gradcode.tasks.forecaster.features import FeatureSpec
-from gradcode.tasks.forecaster.levels import mask_earlier_levels
+from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
 
 MAX_INTEGRAL_FACTOR = 3.0  # The rest of a total follows the context's seasonal profile.
 PROFILE_PRIOR_COUNT = 4.0  # The nonzero targets at which the profile is halfway to a flat one.
@@ -41,13 +39,8 @@ def _divide_or_zero(numerators: np.ndarray, denominators: np.ndarray) -> np.ndar
 
 def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarray:
     """Return [sample, horizon]: the context's mean by phase, with the horizon's covariates."""
-    history, effects, period = windows.history, features.covariate_effects, features.season_length
-    if effects is not None:
-        adjusted, values = remove_effects(effects, windows)
-        history = adjusted.history
-    history = features.replace_outliers(history)
-    if features.masks_earlier_levels:
-        history = mask_earlier_levels(history, features.frequency, period)
+    filtered, values = filter_windows(features, windows)
+    history, effects, period = filtered.history, features.covariate_effects, features.season_length
     seasons = np.pad(history, ((0, 0), (-history.shape[1] % period, 0)), constant_values=np.nan)
     seasons = seasons.reshape(len(history), -1, period)
     sums, counts = np.nan_to_num(seasons).sum(axis=1), (~np.isnan(seasons)).sum(axis=1)
@@ -56,8 +49,10 @@ def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarr
     shares = (counts > 0) * nonzero_counts / (nonzero_counts + PROFILE_PRIOR_COUNT)
     means = levels + shares * (_divide_or_zero(sums, counts) - levels)
     means = means[:, np.arange(features.horizon) % period]
-    if effects is not None:
-        means = means * values if effects.form == "factor" else means + values * (levels != 0)
+    if effects is not None and values is not None:
+        # An offset does not apply to a series that has stopped.
+        is_active = ((windows.history != 0) & ~np.isnan(history)).any(axis=1, keepdims=True)
+        means = means * values if effects.form == "factor" else (means + values) * is_active
     return np.where(windows.is_closed, 0, means.clip(min=0))
 
 

@@ -17,7 +17,7 @@ from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, GradientPart, WeightsCache
 from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.forecast_model import (
-    NEWEST_VERSION,
+    SERIES_CHECK_VERSION,
     ForecastModel,
     ModelDescription,
     choose_export_version,
@@ -172,7 +172,6 @@ class ForecastTask:
             seasonal_naive_weight or None,
         )
         if self._spec.rules.checks_series:
-            description = replace(
-                description, format_version=NEWEST_VERSION, series_check="replace"
-            )
+            version = max(description.format_version, SERIES_CHECK_VERSION)
+            description = replace(description, format_version=version, series_check="replace")
         save_model(ForecastModel(description, self.network, weights), str(output_directory))

@@ -1,0 +1,12 @@
+# The level mask removed the season, and took temporary levels for changes
+
+- **Found by:** independent tests of the data and of the models.
+- **How it showed:** Weekends got 100 for 0 after a shutdown, a monthly lane lost its profile, a month-end peak
+  continued at 385 for 100, a lane without a response to its promotion got 37 for 100, and weekly lanes repeated last
+  year's outage.
+- **Cause:** Everything before a change was masked, even if that left phases without a value, and nothing asked whether
+  the context itself explains the change.
+- **Fix:** `select_lasting_level`, from job revision 6; see [the design](../../design/level-changes.md#revision-6).
+- **Test:** `tests/data/test_lasting_levels.py`.
+- **Cost:** Exports have `format_version` 6. Models of 0.4.0 keep their mask until a job, which may be a warm start,
+  replaces them.

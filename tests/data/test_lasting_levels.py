@@ -1,0 +1,110 @@
+"""The mask of a context keeps its seasonal profile, and takes no temporary level for a change."""
+
+import numpy as np
+import pytest
+from data.test_level_changes import CONTEXTS
+
+from gradcode.calendars.frequency import NAMED_FREQUENCIES
+from gradcode.tasks.forecaster.levels import select_lasting_level
+
+SAMPLE_COUNT = 300
+WEEKS = {"five_days": [1, 1, 1, 1, 1, 0, 0], "quiet_weekend": [1, 1, 1, 1, 1, 0.3, 0.2]}
+MONTHS = [0.5, 0.5, 1, 1, 1, 1, 1, 1, 1, 1, 2.5, 2.5]
+
+
+def select_level(means, interval, factors=None):
+    """Return SAMPLE_COUNT Poisson contexts with the given means, after the mask."""
+    frequency, generator = NAMED_FREQUENCIES[interval], np.random.default_rng(0)
+    history = np.float32(generator.poisson(means, (SAMPLE_COUNT, len(means))))
+    if factors is not None:
+        history /= factors[: len(means)]
+        factors = np.tile(np.float64(factors), (SAMPLE_COUNT, 1))
+    return select_lasting_level(history, frequency, frequency.season_length, factors)
+
+
+def get_latest_values(history, period):
+    """Return [sample, phase]: the newest present value of each phase."""
+    values = np.full((len(history), period), np.nan)
+    for season in history.reshape(len(history), -1, period).swapaxes(0, 1):
+        values = np.where(np.isnan(season), values, season)
+    return values
+
+
+@pytest.mark.parametrize("name", CONTEXTS)
+def test_last_level_is_kept_and_earlier_seasons_are_absent(name):
+    interval, earlier, later = CONTEXTS[name]
+    factors = np.random.default_rng(0).lognormal(0, 0.1, (20, len(earlier + later)))
+    history, frequency = np.float32(factors * (earlier + later)), NAMED_FREQUENCIES[interval]
+    selected = select_lasting_level(history, frequency, frequency.season_length, None)
+    np.testing.assert_array_equal(selected[:, len(earlier) :], history[:, len(earlier) :])
+    assert np.isnan(selected[:, : -frequency.season_length][:, : len(earlier)]).all()
+    if earlier:
+        assert np.nanmean(selected) == pytest.approx(np.nanmean(later), rel=0.1)
+
+
+@pytest.mark.parametrize(("activity", "max_rate"), [(0.1, 0.05), (0.5, 0.005), (1, 0.002)])
+def test_stationary_context_is_rarely_changed(activity, max_rate):
+    generator, shape = np.random.default_rng(0), (10_000, 56)
+    history = np.float32(generator.gamma(5, 20, shape) * (generator.random(shape) < activity))
+    selected = select_lasting_level(history, NAMED_FREQUENCIES["day"], 7, None)
+    assert (selected != history).any(axis=1).mean() < max_rate
+
+
+@pytest.mark.parametrize("week", WEEKS)
+@pytest.mark.parametrize(("factor", "length"), [(0, 7), (0, 14), (0, 21), (0.2, 51), (5, 51)])
+def test_weekend_keeps_its_level_after_a_change_on_monday(week, factor, length):
+    profile, ages = 1000 * np.roll(WEEKS[week], 2), np.arange(56, 0, -1)
+    means = np.tile(profile, 8) * np.where((ages > 5) & (ages <= 5 + length), factor, 1)
+    values = get_latest_values(select_level(means, "day"), 7)
+    np.testing.assert_allclose(np.median(values, axis=0), profile, rtol=0.15)
+    assert not np.isnan(values).any()
+
+
+@pytest.mark.parametrize("factor", [0.1, 3, 10])
+@pytest.mark.parametrize("age", [6, 7, 9])
+def test_monthly_profile_survives_a_level_shift(age, factor):
+    profile = 5000 * np.roll(MONTHS, 3)
+    means = np.tile(profile, 2) * np.where(np.arange(24, 0, -1) <= age, factor, 1)
+    values = get_latest_values(select_level(means, "month"), 12)
+    np.testing.assert_allclose(values / (factor * profile), 1, rtol=0.25)
+
+
+@pytest.mark.parametrize("length", [6, 9])
+@pytest.mark.parametrize("age", range(38, 51, 2))
+def test_outage_of_one_season_is_no_part_of_the_profile(age, length):
+    ages = np.arange(104, 0, -1)
+    values = get_latest_values(
+        select_level(100 * ((ages <= age) | (ages > age + length)), "week"), 52
+    )
+    assert not (values < 50).any()
+
+
+@pytest.mark.parametrize("week", [[1] * 7, *WEEKS.values()])
+@pytest.mark.parametrize("month_length", [28, 30, 31])
+@pytest.mark.parametrize(("factor", "length"), [(4, 7), (8, 7), (4, 10), (0.1, 7)])
+def test_level_that_ended_a_month_ago_is_not_the_last_one(week, month_length, factor, length):
+    is_event = (np.arange(55, -1, -1) % month_length) < length
+    ordinary = 100 * np.tile(week, 8)
+    selected = select_level(ordinary * np.where(is_event, factor, 1), "day")
+    assert not np.isnan(
+        selected[:, -length - 7 : -length][:, ordinary[-length - 7 : -length] > 0]
+    ).any()
+
+
+@pytest.mark.parametrize("response", [1, 9])
+@pytest.mark.parametrize("length", [5, 7, 14])
+def test_unusual_response_to_an_ended_promotion_is_no_change_of_level(response, length):
+    is_promotion = (np.arange(70) >= 56 - length) & (np.arange(70) < 56)
+    means, factors = 100 * np.where(is_promotion[:56], response, 1), np.where(is_promotion, 3, 1)
+    np.testing.assert_allclose(
+        np.nanmean(select_level(means, "day", factors), axis=1), 100, rtol=0.1
+    )
+
+
+@pytest.mark.parametrize(("earlier", "later"), [(0, 100), (100, 0), (10, 300)])
+def test_change_of_level_during_a_promotion_is_followed(earlier, later):
+    is_promotion = (np.arange(70) >= 46) & (np.arange(70) < 56)
+    means, factors = np.where(is_promotion[:56], 3 * later, earlier), np.where(is_promotion, 3, 1)
+    np.testing.assert_allclose(
+        np.nanmean(select_level(means, "day", factors), axis=1), later, rtol=0.1
+    )
