@@ -106,6 +106,7 @@ def run_night(
             tables=tuple(_store_tables(data, "data", directory)),
             overrides=tuple(_list_overrides(settings, covariates, directory)),
             group_columns=_list_columns(group_by),
+            temporary_directory=directory,
             **options,
         )
         return Night(night_options).run_stages()

@@ -7,7 +7,7 @@ from copy import copy
 from pathlib import Path
 from types import SimpleNamespace
 
-from gradcode.cli.main import create_parser
+from gradcode.cli.main import create_parser, main
 from gradcode.cli.options import load_settings
 from gradcode.errors import InputError
 from gradcode.night import commands, runner, training
@@ -55,7 +55,8 @@ class ScriptedNights:
         self.actions, self.submissions = [], []  # Of `submit` and `wait`, without verifications.
         self.metrics, self.refuses_resume, self.export_time = {}, False, None
         self.verifications, self.verification_status = [], 0
-        self.final_state, self.predict_arguments = "finished", []
+        self.final_state, self.predict_arguments, self._decision = "finished", [], "ship"
+        self.dataset_options, self.runs_prepare = ["--dataset=d"], False
         monkeypatch.setattr(commands, "run_command", self._run_command)
         monkeypatch.setattr("signal.signal", lambda *_: None)
         for module in (runner, training):
@@ -69,6 +70,8 @@ class ScriptedNights:
 
     def _run_command(self, command, *arguments, on_poll=lambda: None):
         args = create_parser().parse_args([command, *map(str, arguments)])
+        if command == "prepare" and self.runs_prepare:
+            return self.on_append() or main([command, *map(str, arguments)])
         if command == "prepare":
             text = self.read_table(Path(args.table))
             if not (status := self.on_append()):
@@ -113,9 +116,9 @@ class ScriptedNights:
 
     def run_night(self, day, *options, decision="ship"):
         self._decision = decision
-        arguments = ["night", str(self.job_file), "--cluster=c", "--dataset=d", "--attempts=1"]
+        arguments = ["night", str(self.job_file), "--cluster=c", "--attempts=1"]
         arguments += ["--retry-seconds=0", f"--state-dir={self.state}", f"--night=2030-01-0{day}"]
-        args = create_parser().parse_args([*arguments, *options])
+        args = create_parser().parse_args([*arguments, *self.dataset_options, *options])
         return args.run(args)
 
     def start_job(self, state, *options):

@@ -75,7 +75,7 @@ def test_table_of_an_interrupted_night_is_appended_first(nights, tmp_path):
 def test_file_error_skips_no_later_stage(nights):
     for name in "ab":
         nights.deliver_table(name, name)
-    nights.on_append = (nights.incoming / "b").unlink
+    nights.on_append = lambda: next(nights.incoming.rglob("b")).unlink()
     assert (nights.run_night(1), nights.appended) == (0, ["a"])
     nights.on_append = lambda: 0
     nights.deliver_table("c", "c")
@@ -107,7 +107,7 @@ def test_job_that_contradicts_the_dataset_rejects_no_table(nights, tmp_path):
     nights.deliver_table("b.csv", "valid")
     nights.on_append = lambda: 2
     nights.run_night(1, f"--dataset={tmp_path / 'd'}", "--set=data.duplicates=error")
-    assert (nights.incoming / "b.csv").exists()
+    assert [path.read_text() for path in nights.incoming.rglob("b.csv")] == ["valid"]
 
 
 def test_night_that_met_its_deadline_resumes_after_another_job(nights):

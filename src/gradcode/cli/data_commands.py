@@ -123,6 +123,8 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     # For `night`: exit with ExitStatus.BAD_TABLE after a TableError.
     parser.add_argument("--report-table-errors", action="store_true", help=argparse.SUPPRESS)
+    # For `night`: see ingest/unchanged_files.py. The value is a temporary directory, or empty.
+    parser.add_argument("--skip-unchanged", help=argparse.SUPPRESS)
     stages = parser.add_argument_group(
         "several machines", "run --scan on each of N machines, then --write, then --commit on one"
     ).add_mutually_exclusive_group()
@@ -242,6 +244,8 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
         has_single_writer=arguments.single_writer,
         is_parallel_stage=bool(arguments.scan or arguments.write),
         explicit_keys=settings.explicit_keys,
+        skips_unchanged_files=arguments.skip_unchanged is not None,
+        temporary_path_prefix=arguments.skip_unchanged or "",
     )
     inputs = arguments.table, arguments.dataset, settings.config.data
     if not (arguments.scan or arguments.write or arguments.commit):
@@ -260,6 +264,7 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
 
 def run_prepare(arguments: argparse.Namespace) -> int:
     from gradcode.ingest.sources import describe_table
+    from gradcode.ingest.unchanged_files import TableUnchanged
     from gradcode.stores.blobs import is_http_url
 
     if arguments.replace and not arguments.append:
@@ -274,6 +279,9 @@ def run_prepare(arguments: argparse.Namespace) -> int:
         with _convert_storage_errors(arguments.dataset):
             if (prepared := _run_stages(arguments)) is None:
                 return ExitStatus.DONE
+    except TableUnchanged:
+        print("Skipped the table, which is unchanged since a night appended it from this path.")
+        return ExitStatus.DONE
     except TableError as error:
         if not arguments.report_table_errors:
             raise

@@ -13,6 +13,7 @@ from gradcode.client.base import BaseClient
 from gradcode.client.provenance import Provenance, read_provenance
 from gradcode.common.deadline import compute_stop_time, parse_future_time
 from gradcode.common.hash_seed import call_with_fixed_hash_seed
+from gradcode.dataset.manifest import POINTER_KEYS
 from gradcode.errors import InputError
 from gradcode.job_file import (
     COVARIATE_PATHS_KEY,
@@ -63,6 +64,10 @@ MUTABLE_KEYS = (
     "coding.trusted_audits",
     "coding.routing",
 )
+# Keys that only govern the reading of tables. A resume compares the resulting rows instead.
+APPEND_KEYS = tuple(f"data.{key}" for key in POINTER_KEYS)
+# A resume compares no value of these keys, so neither does the name of a night's job.
+UNCOMPARED_KEYS = frozenset({*MUTABLE_KEYS, *APPEND_KEYS, "data.path", COVARIATE_PATHS_KEY})
 READY_STATES = ("joining", "syncing", "active", "slow", "probation", "hung")
 
 
@@ -101,7 +106,7 @@ def merge_stored_config(job: JobRecord, settings: JobSettings) -> JobConfig:
     """Return the configuration that resumes job.
 
     A key that settings omits keeps its stored value, except a deadline that has passed. PATH_KEYS
-    may change: prepare_resumed_inputs compares their content.
+    and APPEND_KEYS may change: prepare_resumed_inputs compares the content that they select.
     """
     stored = job.spec if job.probe_checks else raise_signer_count(job.spec)  # As in a takeover.
     old_values = flatten_config(stored.config)
@@ -118,7 +123,7 @@ def merge_stored_config(job: JobRecord, settings: JobSettings) -> JobConfig:
     changes = [
         f"{key} was {old_values[key]!r} and is now {value!r}"
         for key, value in new_values.items()
-        if key not in (*MUTABLE_KEYS, *PATH_KEYS, COVARIATE_PATHS_KEY) and value != old_values[key]
+        if key not in (*UNCOMPARED_KEYS, *PATH_KEYS) and value != old_values[key]
     ]
     if changes:
         raise InputError(f"cannot resume job {stored.job_id}: {'; '.join(changes)}")

@@ -104,6 +104,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     pending_deletions: tuple[str, ...] = ()
     # False if release 0.2.0 or earlier began the dataset: conventions lacks its data.time_format.
     records_time_format: bool = False
+    night_file_lists: tuple[str, ...] = ()  # The records of ingest/unchanged_files.py.
 
 
 class PanelHeader(Struct, frozen=True):

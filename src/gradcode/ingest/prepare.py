@@ -75,6 +75,7 @@ from gradcode.ingest.table_scan import (
     TableSummary,
     describe_timestamp_error,
 )
+from gradcode.ingest.unchanged_files import select_changed_files
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import (
     is_http_url,
@@ -107,6 +108,8 @@ class PrepareOptions(Struct, frozen=True):
     explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
+    skips_unchanged_files: bool = False  # See ingest/unchanged_files.py.
+    temporary_path_prefix: str = ""  # The path_prefix of select_changed_files.
 
     def choose_memory_limit(self) -> int:
         available_size = int(MEMORY_FRACTION * get_available_memory())
@@ -122,7 +125,8 @@ class PreparedTable(Struct, frozen=True):
     pruned_blob_count: int = 0
 
     def list_blobs(self) -> list[str]:
-        return [*self.dataset.list_blobs(), *self.pointer.time_summary, *self.pointer.file_lists]
+        file_lists = *self.pointer.file_lists, *self.pointer.night_file_lists
+        return [*self.dataset.list_blobs(), *self.pointer.time_summary, *file_lists]
 
 
 def convert_dataset(
@@ -212,9 +216,17 @@ class Preparation:
         if options.expects_appends:
             check_overlap_settings(config, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
+        self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
+        self._night_files: list[AddedFile] | None = None  # None: the records do not change.
+        if options.skips_unchanged_files:
+            self._night_files = added_files.read_added_files(location, self._night_file_lists)
         # A server may answer for a valid file with an error page, or with status 404.
         with attribute_errors_to_table(options.appends and not is_served_table(table)):
             self.files = list_table_files(table, config, Path(directory), location)
+            if self._night_files is not None:
+                self.files, self._night_files = select_changed_files(
+                    self.files, config, self._night_files, options.temporary_path_prefix
+                )
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
             encoding = self.old_pointer.encoding
             self.files = [replace(file, other_encoding=encoding) for file in self.files]
@@ -493,6 +505,11 @@ class Preparation:
             if is_remote_location(self.location)
             else (),
             records_time_format=self.base is None or self.old_pointer.records_time_format,
+            night_file_lists=self._night_file_lists
+            if self._night_files is None
+            else added_files.write_added_files(
+                self.location, self._night_file_lists, self._night_files
+            ),
         )
         file_count = len({split.key[0] for split in summary.splits})
         prepared = PreparedTable(

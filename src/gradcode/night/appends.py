@@ -5,19 +5,21 @@ import shutil
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from pathlib import Path
 
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import ExitStatus, GradcodeError, get_exit_status
-from gradcode.ingest.sources import merge_dataset_config
-from gradcode.job_file import JobSettings
 from gradcode.night import commands
 from gradcode.night.commands import logger
 from gradcode.night.options import NightOptions
+from gradcode.night.sources import NightSources
 from gradcode.night.state import replace_symlink
 from gradcode.redaction import redact_text
 
 CLAIM_DIRECTORY = ".appending"  # In incoming/, which may be a file system of its own.
+# One run's claims. The dot tells them from the tables that release 0.4.0 claimed without a batch.
+BATCH_PREFIX = ".batch-"
 
 
 def move_table(table: Path, destination: Path, move_file: Callable[[Path, Path], object]) -> None:
@@ -28,95 +30,93 @@ def move_table(table: Path, destination: Path, move_file: Callable[[Path, Path],
         move_file(*(path.with_name(f".{path.name}.crc") for path in (table, destination)))
 
 
-def rename_without_replacing(source: Path, destination: Path) -> None:
-    if source.is_dir() and not source.is_symlink():
-        source.rename(destination)  # This replaces only an empty directory.
-    else:
-        os.link(source, destination, follow_symlinks=False)
-        source.unlink()
+def _list_tables(directory: Path) -> list[Path]:
+    return sorted(directory.glob("[!.]*"))
 
 
 class TableAppender:
-    """With may_create_dataset, the first table creates a dataset that does not exist."""
-
-    def __init__(
-        self, options: NightOptions, settings: JobSettings, dataset: str, may_create_dataset: bool
-    ) -> None:
-        self._options, self._settings = options, settings
-        self._dataset, self._may_create_dataset = dataset, may_create_dataset
+    def __init__(self, options: NightOptions) -> None:
+        self._options = options
         self._state_directory = options.state_directory.resolve()
         self._incoming = self._state_directory / "incoming"
-        self._failed_tables = list[str]()  # Of options.tables.
+        self._failed_tables = list(options.tables)  # Of NightSources.tables.
+
+    def _list_batches(self) -> list[Path]:
+        return sorted((self._incoming / CLAIM_DIRECTORY).glob(f"{BATCH_PREFIX}*"))
+
+    def _list_claimed_tables(self) -> list[Path]:
+        """Return the oldest claim first."""
+        directories = self._incoming / CLAIM_DIRECTORY, *self._list_batches()
+        return [table for directory in directories for table in _list_tables(directory)]
 
     def list_waiting_tables(self) -> list[Path]:
-        """A table that an earlier run has claimed is older than the others."""
-        directories = (self._incoming / CLAIM_DIRECTORY, self._incoming)
-        return [table for directory in directories for table in sorted(directory.glob("[!.]*"))]
+        return [*self._list_claimed_tables(), *_list_tables(self._incoming)]
 
-    def _claim_table(self, table: Path) -> Path | None:
-        """Move table to where no later delivery replaces it. Return None if it was withdrawn."""
-        claimed = self._incoming / CLAIM_DIRECTORY / table.name
-        try:
-            move_table(table, claimed, os.rename)
-        except FileNotFoundError:
-            return None
-        original = self._incoming.resolve() / table.name
+    def claim_tables(self) -> None:
+        """Move the tables of incoming/ to a new batch, where no later delivery replaces them."""
+        batches = self._list_batches()
+        number = int(batches[-1].name.removeprefix(BATCH_PREFIX)) + 1 if batches else 1
+        batch = self._incoming / CLAIM_DIRECTORY / f"{BATCH_PREFIX}{number:06}"
+        for table in _list_tables(self._incoming):
+            with suppress(FileNotFoundError):  # The table has been withdrawn.
+                move_table(table, batch / table.name, os.rename)
+
+    def _resolve_outer_links(self, claimed: Path) -> None:
+        """A relative link that leaves the table refers to the table's path in incoming/."""
+        original = self._incoming.resolve() / claimed.name
         paths = [claimed] if claimed.is_symlink() else list(claimed.rglob("*"))
         for link in filter(Path.is_symlink, paths):
             directory = (original / link.relative_to(claimed)).parent
             target = Path(os.path.normpath(directory / link.readlink()))
             if not target.is_relative_to(original):
                 replace_symlink(link, target)
-        return claimed
 
-    def _run_prepare(self, table: str | Path) -> int:
+    def _archive_table(self, table: Path, outcome: str) -> None:
+        """The table keeps its name, which selects its format and may have a partition's value."""
+        directory = first_directory = self._state_directory / outcome / str(self._options.night)
+        numbers = count(2)
+        while os.path.lexists(directory / table.name):
+            directory = first_directory.with_suffix(f".{next(numbers)}")
+        move_table(table, directory / table.name, shutil.move)
+        logger.info("night: %s %s; it is now in %s", outcome, table.name, directory)
+
+    def _run_prepare(self, sources: NightSources, table: str | Path, *arguments: object) -> int:
         try:
-            is_new = self._may_create_dataset and find_dataset(self._dataset) is None
+            is_new = sources.may_create_dataset and find_dataset(sources.dataset) is None
         except GradcodeError as error:
             logger.warning("night: %s", error)
             return get_exit_status(error)
-        arguments = [*self._options.job_arguments, *["--append"] * (not is_new)]
-        return commands.run_command("prepare", table, self._dataset, *arguments)
+        arguments += (*self._options.job_arguments, *["--append"] * (not is_new))
+        arguments += ("--report-table-errors",)
+        return commands.run_command("prepare", table, sources.dataset, *arguments)
 
-    def _append_table(self, table: str | Path) -> int:
+    def _append_table(self, sources: NightSources, table: str | Path, *arguments: object) -> int:
+        run_attempt = partial(self._run_prepare, sources, table, *arguments)
         stage = f"append of {redact_text(str(table))}"
-        return commands.retry_on_failure(self._options, stage, partial(self._run_prepare, table))
+        return commands.retry_on_failure(self._options, stage, run_attempt)
 
-    def _is_fault_of_table(self, status: int) -> bool:
-        """Return False if the dataset or the job's settings can explain status."""
-        if status != ExitStatus.BAD_INPUT:
-            return False
-        config, keys = self._settings.config.data, self._settings.explicit_keys
-        try:
-            dataset = find_dataset(self._dataset)
-            return bool(dataset and merge_dataset_config(dataset, config, keys))
-        except GradcodeError:
-            return False
-
-    def append_tables(self) -> int:
+    def append_tables(self, sources: NightSources) -> int:
         """After a fault that is not a table's, the remaining ones wait, which keeps their order."""
-        first_status, self._failed_tables = 0, list(self._options.tables)
-        for location in self._options.tables:
-            if not (status := self._append_table(location)):
+        statuses, self._failed_tables = set[int](), list(sources.tables)
+        skip_option = f"--skip-unchanged={self._options.temporary_directory}"
+        for location in sources.tables:
+            statuses.add(status := self._append_table(sources, location, skip_option))
+            if status == ExitStatus.DONE:
                 self._failed_tables.remove(location)
-            elif not self._is_fault_of_table(status):
+            elif status != ExitStatus.BAD_TABLE:
                 return status
-            first_status = first_status or status
-        for table in filter(None, map(self._claim_table, self.list_waiting_tables())):
-            if (status := self._append_table(table)) and not self._is_fault_of_table(status):
-                with suppress(OSError):  # It stays claimed if its name was delivered again.
-                    move_table(table, self._incoming / table.name, rename_without_replacing)
+        for table in filter(os.path.lexists, self._list_claimed_tables()):
+            self._resolve_outer_links(table)
+            statuses.add(status := self._append_table(sources, table))
+            if status not in (ExitStatus.DONE, ExitStatus.BAD_TABLE):
                 return status
-            outcome = "rejected" if status else "appended"
-            destination = self._state_directory / outcome / str(self._options.night) / table.name
-            while destination.exists():
-                destination = destination.with_name(f"_{destination.name}")
-            move_table(table, destination, shutil.move)
-            logger.info("night: %s %s; it is now at %s", outcome, table.name, destination)
-            first_status = first_status or status
-        return first_status
+            self._archive_table(table, "rejected" if status else "appended")
+        for batch in self._list_batches():
+            with suppress(OSError):  # It has the checksum file of a withdrawn table.
+                batch.rmdir()
+        return ExitStatus.BAD_INPUT if ExitStatus.BAD_TABLE in statuses else ExitStatus.DONE
 
     def list_problems(self) -> list[str]:
-        rejected = (self._state_directory / "rejected" / str(self._options.night)).glob("*")
+        rejected = self._state_directory.glob(f"rejected/{self._options.night}*/[!.]*")
         tables = [*self._failed_tables, *sorted([*rejected, *self.list_waiting_tables()])]
         return [redact_text(f"Not in the dataset: {table}") for table in tables]

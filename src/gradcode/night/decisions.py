@@ -1,17 +1,18 @@
 """The decisions of a night, as pure functions: which job is its own, and what it publishes."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from datetime import date
+from itertools import combinations
 from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
 
-from gradcode.client.submission import MUTABLE_KEYS
+from gradcode.client.submission import APPEND_KEYS, UNCOMPARED_KEYS
 from gradcode.common.hashing import compute_digest
-from gradcode.job_file import COVARIATE_PATHS_KEY, JobSettings, flatten_config
+from gradcode.job_file import JobSettings, flatten_config
 from gradcode.jobs.validation import decide_early_stop
-from gradcode.redaction import redact_text
+from gradcode.redaction import redact_text, redact_values
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.ledger import JobListing
 from gradcode.schema.quality import judge_quality
@@ -20,18 +21,30 @@ from gradcode.schema.records import ValidationRecord
 Action = Literal["submit", "resume", "wait", "retry", "refuse"]
 
 
+def _select_settings(settings: JobSettings, ignored_keys: Set[str]) -> tuple[object, object]:
+    values = flatten_config(settings.config)
+    keys = (settings.explicit_keys & values.keys()) - ignored_keys
+    return {key: values[key] for key in keys}, values["model.arguments"]
+
+
 def compute_settings_digest(settings: JobSettings, retraining_count: int) -> str:
     """Cover the keys that a resume cannot change. A new default or password changes nothing."""
-    values = flatten_config(settings.config)
-    keys = (settings.explicit_keys & values.keys()) - {
-        *MUTABLE_KEYS,
-        "data.path",
-        COVARIATE_PATHS_KEY,
-    }
-    document = {key: values[key] for key in keys}, values["model.arguments"], retraining_count
-    return compute_digest(
-        redact_text(msgspec.json.encode(document, order="sorted").decode()).encode()
-    )
+    document = *_select_settings(settings, UNCOMPARED_KEYS), retraining_count
+    return compute_digest(msgspec.json.encode(redact_values(document), order="sorted"))
+
+
+def list_legacy_digests(settings: JobSettings, retraining_count: int) -> list[str]:
+    """Return the digests that release 0.4.0 may have stored, before APPEND_KEYS were added.
+
+    It covered those keys, and redacted the encoded document as one text.
+    """
+    digests = []
+    for size in range(len(APPEND_KEYS) + 1):
+        for keys in combinations(APPEND_KEYS, size):
+            document = *_select_settings(settings, UNCOMPARED_KEYS - set(keys)), retraining_count
+            text = msgspec.json.encode(document, order="sorted").decode()
+            digests.append(compute_digest(redact_text(text).encode()))
+    return digests
 
 
 def derive_job_name(night: date, dataset_digest: str, settings_digest: str) -> str:

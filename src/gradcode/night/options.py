@@ -24,6 +24,7 @@ class NightOptions(Struct, frozen=True, kw_only=True):
     retry_seconds: int = 60
     kept_night_count: int = 14
     tokens: tuple[tuple[str, str], ...] = ()  # A name, and the options of `gradcode token`.
+    temporary_directory: str = ""  # Has the tables that run_night was given in memory.
 
     @property
     def job_arguments(self) -> list[object]:

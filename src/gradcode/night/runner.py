@@ -4,18 +4,17 @@ import json
 import shlex
 import subprocess
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gradcode.client import Client
 from gradcode.common.atomic_files import write_atomically
 from gradcode.common.deadline import parse_future_time
 from gradcode.dataset.reader import find_dataset
-from gradcode.errors import ExitStatus, GradcodeError, InputError, StoreUnavailable
+from gradcode.errors import ExitStatus, GradcodeError, InputError, StoreUnavailable, get_exit_status
 from gradcode.job_file import check_early_stopping, load_job_settings
 from gradcode.monitoring.report import write_failure_report
 from gradcode.night import commands
@@ -23,8 +22,10 @@ from gradcode.night.appends import TableAppender
 from gradcode.night.commands import logger, retry_on_failure
 from gradcode.night.decisions import Candidate, decide_publication
 from gradcode.night.options import NightOptions
+from gradcode.night.sources import NightSources, resolve_sources
 from gradcode.night.state import UNFINISHED_FILE, StateDirectory
 from gradcode.night.training import ClusterTraining, JobStopped, LocalTraining, Training
+from gradcode.redaction import redact_text
 from gradcode.storage.run_directory import RunDirectory, write_json
 from gradcode.tasks.prediction.inputs import check_group_columns
 
@@ -51,32 +52,48 @@ class Night:
 
     def __init__(self, options: NightOptions) -> None:
         self._settings = load_job_settings(options.job_file, options.overrides)
-        check_early_stopping(config := self._settings.config)
+        check_early_stopping(self._settings.config)
         self._state = StateDirectory(options.state_directory, options.night)
         if options.cluster is not None:
             Client(options.cluster)
         elif options.tokens:
             raise InputError("--token requires --cluster")
-        dataset, tables = options.dataset, options.tables
-        if dataset is None and not tables and (path := config.data.path):
-            dataset, tables = (path, ()) if find_dataset(path) else (None, (path,))
-        self._options = options = replace(options, tables=tables)
-        self._dataset = dataset or str(self._state.path / "dataset")
-        may_create_dataset = dataset is None or bool(tables)
-        self._appender = TableAppender(options, self._settings, self._dataset, may_create_dataset)
-        has_tables = tables or self._appender.list_waiting_tables()
-        if dataset is None and not has_tables and find_dataset(self._dataset) is None:
-            raise InputError(
-                f"{self._dataset} does not exist; give the history with --data TABLE, or a "
-                "prepared dataset with --dataset"
-            )
-        if options.group_columns:
-            with suppress(StoreUnavailable):  # The stages wait for an outage to end.
-                stored = find_dataset(self._dataset)
-                data = stored.manifest.config if stored else config.data
-                check_group_columns(options.group_columns, data.series_columns)
+        self._options, self._appender = options, TableAppender(options)
+        with suppress(StoreUnavailable):  # The stages wait for an outage to end.
+            self._check_sources()
         self._load_record()
         self._forecast_file: Path | None = None
+
+    @cached_property
+    def _sources(self) -> NightSources:
+        return resolve_sources(self._options, self._settings.config.data.path, self._state)
+
+    def _check_sources(self) -> None:
+        sources, group_columns = self._sources, self._options.group_columns
+        has_tables = sources.tables or self._appender.list_waiting_tables()
+        if sources.may_create_dataset and not has_tables and not find_dataset(sources.dataset):
+            raise InputError(
+                f"{sources.dataset} does not exist; give the history with --data TABLE, or a "
+                "prepared dataset with --dataset"
+            )
+        if group_columns:
+            stored = find_dataset(sources.dataset)
+            data = stored.manifest.config if stored else self._settings.config.data
+            check_group_columns(group_columns, data.series_columns)
+
+    def _wait_for_sources(self, stage: str) -> int:
+        """Return ExitStatus.DONE once _sources can be read without a request."""
+
+        def record_dataset() -> int:
+            try:
+                self._record.dataset = redact_text(self._sources.dataset)
+            except GradcodeError as error:
+                logger.warning("night: %s", error)
+                return get_exit_status(error)
+            self._state.write_record(self._record)
+            return ExitStatus.DONE
+
+        return retry_on_failure(self._options, stage, record_dataset)
 
     def _load_record(self) -> None:
         self._record = record = self._state.read_record()
@@ -86,13 +103,13 @@ class Night:
             record.deadline_text = text
         if self._options.retrains:
             record.retraining_count += 1
-            record.is_decided = True
+            record.is_decided, record.canonical_digest = True, record.canonical_digest or ""
 
     def run_stages(self) -> NightResult:
         state = self._state
         stages = {
             "tokens": self._renew_tokens,
-            "append": self._appender.append_tables,
+            "append": self._append_tables,
             "train": self._train_model,
             "predict": self._write_forecasts,
             "cleanup": self._delete_old_nights,
@@ -125,6 +142,10 @@ class Night:
             status = status or result.returncode
         return status
 
+    def _append_tables(self) -> int:
+        self._appender.claim_tables()
+        return self._wait_for_sources("append") or self._appender.append_tables(self._sources)
+
     def _report_missing_result(self, reason: str) -> None:
         """The results of an earlier run of this night stay."""
         if not (night := self._state.night).summary_file.exists():
@@ -132,8 +153,11 @@ class Night:
 
     def _train_model(self) -> int:
         options, config = self._options, self._settings.config.training
+        if status := self._wait_for_sources("train"):
+            self._report_missing_result("No job was submitted: data.path could not be read.")
+            return status
         training_type = LocalTraining if options.cluster is None else ClusterTraining
-        training = training_type(options, config, self._state, self._record, self._dataset)
+        training = training_type(options, config, self._state, self._record, self._sources.dataset)
         self._report_missing_result(UNFINISHED_MESSAGE)
         run_attempt = partial(training.run_attempt, self._appender.list_problems())
         try:
@@ -195,7 +219,7 @@ class Night:
         arguments = [state.current_model, "--run-model-code", "--output", output]
         if data.covariate_paths or data.future_defaults or data.open_column:
             arguments += options.job_arguments
-        arguments += ["--data", self._dataset, *extra_arguments]
+        arguments += ["--data", self._sources.dataset, *extra_arguments]
         run_attempt = partial(commands.run_command, "predict", *arguments)
         if (status := retry_on_failure(options, "predict", run_attempt)) == ExitStatus.DONE:
             state.update_link(output.name, output)
@@ -206,7 +230,7 @@ class Night:
         if not (model := self._state.current_model).exists():
             logger.warning("night: no forecast is written, because %s does not exist", model)
             return ExitStatus.FAILED
-        status = self._write_forecast("forecast", [])
+        status = self._wait_for_sources("predict") or self._write_forecast("forecast", [])
         if not status and (columns := self._options.group_columns):
             return self._write_forecast("totals", [f"--group-by={name}" for name in columns])
         return status

@@ -5,7 +5,7 @@ import os
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import date
 from itertools import count
 from pathlib import Path
@@ -31,10 +31,14 @@ class NightRecord(Struct, omit_defaults=True):
     deadline_text: str | None = None
     job_name: str | None = None
     job_id: str | None = None  # Of the last job that the night has submitted or found.
-    settings_digest: str | None = None  # Of that job.
+    settings_digest: str | None = None  # In the name of that job.
+    # compute_settings_digest for that job. Release 0.4.0 stored none, and may have named the job
+    # after another digest.
+    canonical_digest: str | None = None
     release: str | None = None  # That last submitted or resumed it.
     is_decided: bool = False  # Until then, the night keeps that job although the dataset grows.
     retraining_count: int = 0
+    dataset: str | None = None  # Its location, without secrets.
     previous_job_id: str | UnsetType | None = UNSET  # Only from release 0.2.0.
 
 
@@ -78,6 +82,14 @@ class StateDirectory:
 
     def write_record(self, record: NightRecord) -> None:
         write_atomically(self.night.path / START_FILE, msgspec.json.encode(record))
+
+    def find_last_dataset(self) -> str | None:
+        """Return NightRecord.dataset of the latest night that has one."""
+        for path in sorted(self.night.path.parent.glob(f"*/{START_FILE}"), reverse=True):
+            with suppress(msgspec.DecodeError):
+                if dataset := msgspec.json.decode(path.read_bytes(), type=NightRecord).dataset:
+                    return dataset
+        return None
 
     def find_current_model(self) -> Path | None:
         return self.current_model.resolve() if self.current_model.exists() else None

@@ -21,6 +21,7 @@ from gradcode.night.decisions import (
     Action,
     compute_settings_digest,
     derive_job_name,
+    list_legacy_digests,
     plan_training,
 )
 from gradcode.night.options import NightOptions
@@ -67,13 +68,25 @@ class Training(ABC):
         self._options, self._state, self._record, self._dataset = options, state, record, dataset
         overrides = [*options.overrides, *_list_night_overrides(training, record)]
         self._settings = load_job_settings(options.job_file, overrides)
-        self._settings_digest = compute_settings_digest(self._settings, record.retraining_count)
+        self._canonical_digest = compute_settings_digest(self._settings, record.retraining_count)
+        self._settings_digest = self._select_settings_digest()
         self._job_arguments: list[object] = [options.job_file] if options.job_file else []
         self._job_arguments += ["--data", dataset, *(f"--set={item}" for item in overrides)]
         if options.worker_count:
             self._job_arguments.append(f"--workers={options.worker_count}")
         self.output: RunDirectory | None = None  # Of the last command that has followed a job.
         self.failure_cause = "the command has failed; see the log"
+
+    def _select_settings_digest(self) -> str:
+        """A job that release 0.4.0 has named after these settings keeps its name."""
+        record = self._record
+        if record.canonical_digest is None and record.settings_digest in list_legacy_digests(
+            self._settings, record.retraining_count
+        ):
+            record.canonical_digest = self._canonical_digest
+        if record.settings_digest and record.canonical_digest == self._canonical_digest:
+            return record.settings_digest
+        return self._canonical_digest
 
     @abstractmethod
     def _train_job(self, notices: Sequence[str]) -> int: ...
@@ -108,6 +121,7 @@ class Training(ABC):
         record = self._record
         record.job_name, record.job_id, record.is_decided = name, job_id, False
         record.settings_digest = self._settings_digest
+        record.canonical_digest = self._canonical_digest
         self._state.write_record(record)
 
     def _prepare_output(self, name: str, notices: Sequence[str]) -> list[object]:
@@ -197,7 +211,12 @@ class ClusterTraining(Training):
             jobs, latest = self._client.list_jobs(), self._client.get_ledger().job
         except GradcodeError as error:
             raise GradcodeError(f"the cluster did not answer: {error}") from error
-        job, replaced_id = self._find_own_job(jobs), self._record.job_id
+        record = self._record
+        if record.settings_digest is None and record.job_id is None:
+            # The nightly.py of an earlier release began the night. Its job must be stopped if it is
+            # replaced, because no coordinator leads it without a resume.
+            record.job_id = found.job_id if (found := self._find_recorded_job(jobs)) else None
+        job, replaced_id = self._find_own_job(jobs), record.job_id
         is_exportable = job and job.state not in ("stopped", "cancelled", "failed")
         if job and is_exportable and job.job_id != self._submitted_job_id:
             # A name proves nothing about the model's code, or about another operator's job.
