@@ -76,8 +76,8 @@ def compute_batch_gradient(spec, task, weights=None, version=1):
         shard_loss, gradient = compute_gradient(task, weights, version, shard)
         metadata = task.get_gradient_metadata()
         loss, total, divisor = loss + shard_loss, total + gradient, divisor + metadata.divisor
-        min_divisor = metadata.min_divisor or min_divisor
-    factor = spec.batch_size / max(divisor, min_divisor)
+        min_divisor = max(min_divisor, metadata.min_divisor or -np.inf)
+    factor = spec.batch_size / (max(divisor, min_divisor) or np.inf)
     return loss * factor, total * factor
 
 

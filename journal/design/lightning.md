@@ -27,7 +27,7 @@ are prepared, and would change a schedule that the team has tuned in steps.
 So a list that grows in every trial pass becomes an object that is no list: it accepts `append`, and every read fails,
 at any step. Metrics are reset after each pass. The first trial keeps both kinds of state and the second discards it,
 so their gradients and evaluation outputs differ if it has an effect. A metric that enters the loss only after the
-trial's steps sees one shard; that remains undetected.
+trial's steps is found by the [comparisons during the job](loss-divisor.md).
 
 ## Forecasting libraries on the history
 

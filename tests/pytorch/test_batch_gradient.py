@@ -591,7 +591,9 @@ def test_absent_target_has_a_zero_gradient_under_a_percentage_loss(tmp_path):
 @pytest.mark.parametrize("momentum", [0.3, 0])
 def test_batch_normalization_that_the_trial_skips_has_trained_statistics(tmp_path, momentum):
     arguments, training = {"momentum": momentum}, {"batch_size": 64, "steps": 20}
-    spec = prepare_model(tmp_path, "create_skipping_model", arguments, training=training)
+    spec = prepare_model(
+        tmp_path, "create_skipping_model", arguments, training=training, loss_reduction="shard_mean"
+    )
     train_job(spec, tmp_path / "export")
     state = load_file(tmp_path / "export/model.safetensors")
     assert state["0.running_mean"].item() == pytest.approx(20, abs=0.3)
@@ -646,7 +648,13 @@ def test_optimizer_skips_a_parameter_without_a_gradient(tmp_path, condition, alg
 
 def test_optimizer_skips_a_module_that_every_large_trial_batch_uses(tmp_path):
     training = {"steps": 5, "batch_size": 65, "weight_decay": 1, "warmup_steps": 0}
-    spec = prepare_model(tmp_path, "create_experts", {"width": 8, "count": 2}, training=training)
+    spec = prepare_model(
+        tmp_path,
+        "create_experts",
+        {"width": 8, "count": 2},
+        training=training,
+        loss_reduction="shard_mean",
+    )
     task, weights = train_job(spec, tmp_path / "export")
     is_changed = weights != task.create_weights()
     assert is_changed[:16].any() and not is_changed[16:].any()

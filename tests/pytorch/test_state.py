@@ -203,7 +203,8 @@ def test_periodic_update_is_carried_and_spares_other_state(tmp_path):
 def test_normalization_in_a_branch_that_the_trial_missed_is_carried(tmp_path):
     setup = "self.norm, self.unused = nn.BatchNorm1d(8), nn.BatchNorm1d(8)"
     update = "if len(x) == 32: x = self.norm(x)"
-    spec = prepare_script(tmp_path, setup, update, training={"steps": 20, "batch_size": 64})
+    training = {"steps": 20, "batch_size": 64}
+    spec = prepare_script(tmp_path, setup, update, training=training, loss_reduction="shard_mean")
     train_job(spec, tmp_path / "model")
     tensors = load_file(tmp_path / "model" / "model.safetensors")
     assert tensors["norm.running_mean"].mean().item() == pytest.approx(2 * (1 - 0.9**20), rel=0.1)

@@ -7,6 +7,7 @@ from itertools import count, islice
 from typing import Any
 
 import numpy as np
+import pyarrow as pa
 from torch.utils import data
 
 from gradcode.common.hashing import compute_object_digest, derive_seed
@@ -14,6 +15,7 @@ from gradcode.errors import InputError
 from gradcode.schema.job import JobSpec
 from gradcode.tasks.pytorch.batches import (
     BatchSource,
+    PartCollator,
     collate_by_default,
     list_tensors,
     unwrap_loader,
@@ -50,7 +52,7 @@ class ParquetSource(BatchSource):
         return self._collate_rows(self.dataset.reader.read_trial_rows(indices), seed, policy)
 
     def _read_samples(self, indices: list[int]) -> None:
-        return None  # So draw_samples calls draw_batch.
+        return None  # So open_samples calls read_batch.
 
     def read_shard(
         self, spec: JobSpec, version: int, shard: int, policy: OperatorPolicy, call_job_code: Any
@@ -59,6 +61,22 @@ class ParquetSource(BatchSource):
         rows = self.dataset.reader.read_shard(spec.config.seed, version, shard, sample_count)
         seed = derive_seed("batch", spec.config.seed, version, shard)
         return call_job_code(self._collate_rows, rows, seed, policy)
+
+    def open_shard(
+        self,
+        spec: JobSpec,
+        version: int,
+        shard: int,
+        extra_count: int,
+        policy: OperatorPolicy,
+        call_job_code: Any,
+    ) -> PartCollator:
+        reader = self.dataset.reader
+        rows = reader.read_shard(spec.config.seed, version, shard, spec.get_sample_count(shard))
+        if extra_count:
+            extra_rows = reader.read_trial_rows([*range(extra_count)])
+            rows = pa.concat_tables([rows, extra_rows], promote_options="default")
+        return lambda part, seed: self._collate_rows(rows[part], seed, policy)
 
     def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
         for index, rows in enumerate(self.dataset.reader.iterate_rows(self._batch_size)):
@@ -88,7 +106,7 @@ class StreamSource(BatchSource):
     def read_batch(self, indices: list[int], seed: int, policy: OperatorPolicy) -> Any:
         return self._collate_samples(partial(self._read_samples, indices), seed, policy)
 
-    def _draw_indices(self, sample_count: int, seed: int) -> list[int]:
+    def draw_indices(self, sample_count: int, seed: int) -> list[int]:
         return (np.random.PCG64(seed).random_raw(sample_count) % STREAM_TRIAL_SIZE).tolist()
 
     def _read_samples(self, indices: list[int]) -> list[Any]:
@@ -113,10 +131,29 @@ class StreamSource(BatchSource):
     def read_shard(
         self, spec: JobSpec, version: int, shard: int, policy: OperatorPolicy, call_job_code: Any
     ) -> Any:
-        counts = [spec.get_sample_count(index) for index in range(spec.shard_count)]
-        read = partial(self._reader.read_shard, version, shard, counts)
+        read = partial(self._read_shard_samples, spec, version, shard)
         seed = derive_seed("batch", spec.config.seed, version, shard)
         return call_job_code(self._collate_samples, read, seed, policy)
+
+    def _read_shard_samples(self, spec: JobSpec, version: int, shard: int) -> list[Any]:
+        counts = [spec.get_sample_count(index) for index in range(spec.shard_count)]
+        return self._reader.read_shard(version, shard, counts)
+
+    def open_shard(
+        self,
+        spec: JobSpec,
+        version: int,
+        shard: int,
+        extra_count: int,
+        policy: OperatorPolicy,
+        call_job_code: Any,
+    ) -> PartCollator:
+        def read_samples() -> list[Any]:
+            with compute_reproducibly(0, policy):
+                samples = self._read_shard_samples(spec, version, shard)
+            return samples + self._read_samples([*range(extra_count)])
+
+        return self._create_collator(call_job_code(read_samples), policy)
 
     def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
         iterator = None

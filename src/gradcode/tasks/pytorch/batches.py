@@ -22,6 +22,9 @@ from gradcode.tasks.pytorch.read_timeout import read_samples
 VALIDATION_BATCH_SIZE = 256
 WHOLE_BATCH = slice(None)
 
+# Collates part of some samples, given the seed of the collate function.
+PartCollator = Callable[[slice, int], Any]
+
 
 def collate_by_default(samples: list[Any]) -> Any:
     """Like default_collate, but a field that is None in every sample stays None."""
@@ -134,7 +137,7 @@ class BatchSource:
             return read_samples(self.dataset.__getitems__, [indices])[0]
         return read_samples(self.dataset.__getitem__, indices)
 
-    def _draw_indices(self, sample_count: int, seed: int) -> list[int]:
+    def draw_indices(self, sample_count: int, seed: int) -> list[int]:
         bits = np.random.PCG64(seed).random_raw(sample_count)
         if (weights := self.cumulative_weights) is None:
             return (bits % np.uint64(len(self.dataset))).tolist()
@@ -154,31 +157,46 @@ class BatchSource:
             windows = dataset.reader.sample_windows(series, sample_count, seed)
             tensors = dataset.build_tensors(dataset.build_batch(windows))
             return [tensor[part] for tensor in tensors]
-        indices = self._draw_indices(sample_count, seed)[part]
+        indices = self.draw_indices(sample_count, seed)[part]
         return self.read_batch(indices, augmentation_seed or seed, policy)
 
-    def draw_samples(
-        self, sample_count: int, seed: int, policy: OperatorPolicy
-    ) -> Callable[[slice, int], Any]:
-        """Return a function that collates part of one draw, given the seed of the collate function.
-
-        A sample has the same augmentation in every part.
-        """
-        samples = None
-        if not isinstance(self.dataset, WindowDataset):
-            with compute_reproducibly(seed, policy):
-                samples = self._read_samples(self._draw_indices(sample_count, seed))
-
+    def _create_collator(self, samples: list[Any], policy: OperatorPolicy) -> PartCollator:
         def collate_part(part: slice, collate_seed: int) -> Any:
-            # __getitems__ may return a whole batch.
-            if not isinstance(samples, list) or len(samples) != sample_count:
-                return self.draw_batch(sample_count, seed, policy, part, 1 + collate_seed)
             with compute_reproducibly(collate_seed, policy):
                 return (self.collate_fn or collate_by_default)(
                     tree_map_only(torch.Tensor, torch.clone, samples[part])
                 )
 
         return collate_part
+
+    def open_samples(self, indices: list[int], seed: int, policy: OperatorPolicy) -> PartCollator:
+        """Read the samples once, so that each has the same augmentation in every part."""
+        if type(self.dataset) is not data.TensorDataset or self.collate_fn is not None:
+            with compute_reproducibly(seed, policy):
+                samples = self._read_samples(indices)
+            # __getitems__ may return a whole batch.
+            if isinstance(samples, list) and len(samples) == len(indices):
+                return self._create_collator(samples, policy)
+        return lambda part, collate_seed: self.read_batch(indices[part], collate_seed, policy)
+
+    def draw_samples(self, sample_count: int, seed: int, policy: OperatorPolicy) -> PartCollator:
+        if isinstance(self.dataset, WindowDataset):
+            return lambda part, _: self.draw_batch(sample_count, seed, policy, part)
+        return self.open_samples(self.draw_indices(sample_count, seed), seed, policy)
+
+    def open_shard(
+        self,
+        spec: JobSpec,
+        version: int,
+        shard: int,
+        extra_count: int,
+        policy: OperatorPolicy,
+        call_job_code: Any,
+    ) -> PartCollator:
+        """Return the samples of read_shard, followed by extra_count others."""
+        seed = derive_seed("batch", spec.config.seed, version, shard)
+        sample_count = spec.get_sample_count(shard) + extra_count
+        return call_job_code(self.draw_samples, sample_count, seed, policy)
 
     def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
         """Yield every sample once, as batches with their sample counts."""

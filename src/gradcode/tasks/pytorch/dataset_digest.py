@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import fields, is_dataclass
 from itertools import islice
@@ -32,6 +32,8 @@ MAX_READ_SAMPLE_COUNT, MAX_READ_BYTES, READ_BATCH_SIZE = 4096, 256 << 20, 256
 MIN_SCAN_FRACTION = 0.05
 NUMBER_TYPES = (int, float, np.number)
 SCALAR_TYPES = (*NUMBER_TYPES, str)
+
+BatchCallback = Callable[[list[int], Any], object]  # Gets the indices and the collated samples.
 
 
 def _iterate_digests(value: Any, depth: int) -> Iterator[str]:
@@ -91,7 +93,9 @@ def _compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str |
     return None
 
 
-def _compute_scan_digest(source: BatchSource, policy: OperatorPolicy, timeout: float) -> str | None:
+def _compute_scan_digest(
+    source: BatchSource, policy: OperatorPolicy, timeout: float, on_batch: BatchCallback
+) -> str | None:
     """Return a digest of all samples, or None if a read raises or they take longer than timeout.
 
     The process may be paused, so this omits the longest read and projects from the median read.
@@ -112,6 +116,7 @@ def _compute_scan_digest(source: BatchSource, policy: OperatorPolicy, timeout: f
             duration = time.monotonic() - started_at
             elapsed, max_duration = elapsed + duration, max(max_duration, duration)
             slow_read_count += duration * len(starts) > timeout
+            on_batch(indices, batch)
         return digest
     return None
 
@@ -163,13 +168,16 @@ class SampleDigests(NamedTuple):
 
 
 def compute_sample_digests(
-    source: BatchSource, policy: OperatorPolicy, scan_timeout: float
+    source: BatchSource,
+    policy: OperatorPolicy,
+    scan_timeout: float,
+    on_batch: BatchCallback = lambda *_: None,
 ) -> SampleDigests:
     spaced = scan = None
     try:
         with limit_read_time(READ_TIMEOUT_SECONDS):
             spaced = _compute_sample_digest(source, policy)
-            scan = spaced and _compute_scan_digest(source, policy, scan_timeout)
+            scan = spaced and _compute_scan_digest(source, policy, scan_timeout, on_batch)
     except ReadTimeout as error:
         logger.warning("The dataset's digest is incomplete: %s.", error)
     return SampleDigests(source.count_samples(), spaced, scan)

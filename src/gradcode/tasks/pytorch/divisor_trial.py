@@ -1,224 +1,155 @@
 """The trial that derives the divisor of a loss, and checks that shards add up to their batch."""
 
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
-from copy import deepcopy
-from dataclasses import replace
-from functools import reduce
-from itertools import accumulate, pairwise
+from collections.abc import Callable, Sequence
+from functools import partial
 from math import fsum, isclose
-from operator import and_
-from typing import Any, NamedTuple
 
 import numpy as np
-import torch
-from torch.autograd.graph import GradientEdge
-from torch.nn.modules.batchnorm import _BatchNorm
+from msgspec.structs import replace
 
 from gradcode.errors import InputError, find_store_error
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.pytorch.batches import BatchSource, list_tensors
+from gradcode.tasks.pytorch.batches import WHOLE_BATCH, BatchSource, PartCollator
 from gradcode.tasks.pytorch.divisor import (
     SHARD_MEAN_ADVICE,
+    SeveralDivisorsError,
     are_counts_equal,
     describe_several_divisors,
     has_one_count,
+    index_terms,
     is_sample_multiple,
-    list_batch_terms,
-    prepare_divisor,
+    list_counted_terms,
+    list_sample_terms,
 )
-from gradcode.tasks.pytorch.loop_limit import limit_loops
-from gradcode.tasks.pytorch.loss_terms import LossTerm, list_loss_terms
-from gradcode.tasks.pytorch.manifest import LossCounts, ModelLayout
-from gradcode.tasks.pytorch.numerics import OperatorPolicy, aten, compute_reproducibly
+from gradcode.tasks.pytorch.manifest import LossStructure, ModelLayout
+from gradcode.tasks.pytorch.numerics import OperatorPolicy
 from gradcode.tasks.pytorch.passes import PassRunner
+from gradcode.tasks.pytorch.shard_comparison import (
+    MAX_RELATIVE_ERROR,
+    NOT_ADDITIVE_ADVICE,
+    STRICT_RELATIVE_ERROR,
+    Part,
+    ShardComparison,
+    SplitBatch,
+    list_penalties,
+)
 
 # The shard sizes of each batch. The last suits a model that raises for a few samples.
 SHARD_SIZES = ((2, 2, 3, 9), (2, 2, 2, 2, 3, 5), (8, 16))
-MAX_RELATIVE_ERROR = 2e-3  # It covers rounding, and a few ReLU units that rounding switches.
+RARE_SHARD_SIZES, MAX_RARE_BATCH_COUNT = (3, 5, 8), 3
+
+Penalties = tuple[str, ...]
 
 
-def _fill_normal(_context: Any, operator: Any, *arguments: Any, **options: Any) -> Any:
-    return operator(*arguments, **options).fill_(0.5)
-
-
-# Dropout and Gaussian noise become constants, so that a sample has one loss in any batch.
-NOISE_OVERRIDES: dict[Any, Any] = {
-    aten.bernoulli_.float: lambda _context, _operator, mask, p=0.5, **_: mask.fill_(p),
-    **dict.fromkeys(
-        [aten.normal_.default, aten.randn.default, aten.randn_like.default], _fill_normal
-    ),
-}
-
-
-class _Part(NamedTuple):
-    values: Any
-    sample_count: int
-    terms: list[LossTerm]  # Without their graph.
-
-
-class _SplitBatch(NamedTuple):
-    whole: _Part
-    shards: list[_Part]
-    reseeded_values: Any  # The whole batch, collated with another seed.
-
-
-def _are_gradients_close(actual: FloatArray, expected: FloatArray, term_norm: float = 0) -> bool:
-    limit = MAX_RELATIVE_ERROR * (np.linalg.norm(expected) + 0.01 * term_norm)
-    return bool(np.linalg.norm(actual - expected) <= limit)
-
-
-class _DivisorTrial:
-    def __init__(self, runner: PassRunner, weights: FloatArray, policy: OperatorPolicy) -> None:
-        self._runner, self._weights, self._batch_policy = runner, weights, policy
-        self._policy = replace(policy, overrides=policy.overrides | NOISE_OVERRIDES)
-        modules = runner.model.list_modules().values()
-        self.batch_norms = [module for module in modules if isinstance(module, _BatchNorm)]
-
-    @contextmanager
-    def _run_forward(self, values: Any, sample_count: int, seed: int = 0) -> Iterator[torch.Tensor]:
-        with self._runner.load_state(self._weights, 0):
-            for module in self.batch_norms:  # load_state restores the mode.
-                module.training = False
-            values = deepcopy(values)
-            with compute_reproducibly(seed, self._policy), torch.enable_grad():
-                self._policy.pass_context.sample_count = sample_count
-                yield self._runner.compute_training_loss(values, self._policy)
-
-    def read_part(self, values: Any, sample_count: int, seed: int = 0) -> _Part:
-        with self._run_forward(values, sample_count, seed) as loss:
-            terms = [
-                term._replace(
-                    edge=(None, 0), divisions=tuple(x._replace(node=None) for x in term.divisions)
-                )
-                for term in list_loss_terms(loss, self._policy.pass_context)
-            ]
-        return _Part(values, sample_count, terms)
-
-    def split_batch(self, source: BatchSource, sizes: tuple[int, ...], seed: int) -> _SplitBatch:
-        collate_part = source.draw_samples(sum(sizes), seed, self._batch_policy)
-        whole = self.read_part(collate_part(slice(None), 0), sum(sizes))
-        with limit_loops():
-            shards = [
-                self.read_part(collate_part(slice(start, stop), 0), stop - start)
-                for start, stop in pairwise([0, *accumulate(sizes)])
-            ]
-        return _SplitBatch(whole, shards, collate_part(slice(None), 1))
-
-    def _add_gradients(
-        self, parts: list[_Part], counts: LossCounts | None, seed: int = 0
-    ) -> tuple[FloatArray, float]:
-        """Return the gradient of a step whose shards are parts, and the sum of their norms."""
-        total, gradient = np.zeros_like(self._weights), np.zeros_like(self._weights)
-        divisors, norm = [], 0.0
-        for part in parts:
-            with self._run_forward(part.values, part.sample_count, seed) as loss:
-                divisors.append(prepare_divisor(loss, self._policy.pass_context, counts))
-                if loss.requires_grad:
-                    (loss * divisors[-1].gradient_weight).backward()
-                self._runner.model.move_gradient(gradient)
-            total += gradient
-            norm += float(np.linalg.norm(gradient))
-        limits = [item.min_divisor for item in divisors if item.min_divisor > 0]
-        divisor = max([fsum(item.divisor for item in divisors), *limits]) or np.inf
-        return total / np.float32(divisor), norm / abs(divisor)
-
-    def compute_gradient(self, part: _Part, seed: int = 0) -> FloatArray:
-        return self._add_gradients([part], None, seed)[0]
-
-    def has_gradient(
-        self, shards: list[_Part], counts: LossCounts | None, expected: FloatArray
-    ) -> bool:
-        actual, term_norm = self._add_gradients(shards, counts)
-        return _are_gradients_close(actual, expected, term_norm)
-
-    def compute_penalty_gradient(self, part: _Part, constants: tuple[float, ...]) -> FloatArray:
-        """Return the gradient of the terms that no count of the batch divides."""
-        gradient = np.zeros_like(self._weights)
-        with self._run_forward(part.values, part.sample_count) as loss:
-            terms = list_loss_terms(loss, self._policy.pass_context)
-            batch_terms = list_batch_terms(terms, constants)
-            edges = [x.edge for x in terms if x not in batch_terms and not x.has_zero_factor]
-            outputs = [node._input_metadata[index] for node, index in edges]
-            ones = [torch.ones(item.shape, dtype=item.dtype) for item in outputs]
-            torch.autograd.backward([GradientEdge(*edge) for edge in edges], ones)
-            self._runner.model.move_gradient(gradient)
-        return np.nan_to_num(gradient)
-
-
-def _list_ratios(part: _Part, constants: tuple[float, ...]) -> list[float]:
+def _list_ratios(part: Part, penalties: Penalties) -> list[float]:
     """Return the distinct counts of the part's terms, divided by its sample count."""
     ratios: list[float] = []
-    for count in sorted(term.unclamped_count for term in list_batch_terms(part.terms, constants)):
+    for count in sorted(term.unclamped_count for term in list_counted_terms(part.terms, penalties)):
         if not ratios or not are_counts_equal(ratios[-1], count / part.sample_count):
             ratios.append(count / part.sample_count)
     return ratios
 
 
-def _classify_counts(parts: list[_Part]) -> LossCounts:
-    count_sets = (
-        Counter(x.unclamped_count for x in part.terms if x.has_count and x.unclamped_count)
-        for part in parts
-    )
-    constants = tuple(sorted(reduce(and_, count_sets).elements()))
-    rows = [ratios for part in parts if (ratios := _list_ratios(part, constants))]
+def _derive_ratios(parts: list[Part], penalties: Penalties) -> tuple[float, ...]:
+    """Return LossStructure.per_sample."""
+    rows = [ratios for part in parts if (ratios := _list_ratios(part, penalties))]
     if all(
         is_sample_multiple(term, part.sample_count)
         for part in parts
-        for term in list_batch_terms(part.terms, constants)
+        for term in list_counted_terms(part.terms, penalties)
     ):
-        return LossCounts(tuple(sorted({ratio for row in rows for ratio in row})), constants)
+        return tuple(sorted({ratio for row in rows for ratio in row}))
     is_proportional = all(rows[0]) and all(
         len(row) == len(rows[0]) and all(map(are_counts_equal, row, rows[0])) for row in rows
     )
-    return LossCounts(tuple(rows[0]) if is_proportional else (), constants)
+    return tuple(rows[0]) if is_proportional else ()
 
 
-def _add_counts(parts: list[_Part], counts: LossCounts) -> float:
-    terms = (term for part in parts for term in list_batch_terms(part.terms, counts.constants))
-    return fsum(term.unclamped_count for term in terms)
-
-
-def _is_padded(batch: _SplitBatch) -> bool:
-    whole_size, *sizes = (
-        sum(tensor.numel() for tensor in list_tensors(part.values))
-        for part in [batch.whole, *batch.shards]
+def _have_equal_counts(parts: list[Part], whole: Part, penalties: Penalties) -> bool:
+    actual, expected = (
+        fsum(x.unclamped_count for part in items for x in list_counted_terms(part.terms, penalties))
+        for items in (parts, [whole])
     )
-    return whole_size != sum(sizes)
+    return isclose(actual, expected, rel_tol=MAX_RELATIVE_ERROR, abs_tol=MAX_RELATIVE_ERROR)
 
 
 def _has_additive_structure(
-    trial: _DivisorTrial, batches: list[_SplitBatch], counts: LossCounts
+    comparison: ShardComparison, batches: list[SplitBatch], penalties: Penalties
 ) -> bool:
     """Return whether the shards' counts add up, and no other term depends on the samples."""
 
-    def has_count(parts: list[_Part], batch: _SplitBatch) -> bool:
-        expected = _add_counts([batch.whole], counts)
-        return isclose(_add_counts(parts, counts), expected, rel_tol=MAX_RELATIVE_ERROR)
+    def has_constant_count(batch: SplitBatch) -> bool:
+        values = batch.collate_part(WHOLE_BATCH, 1)
+        reseeded = comparison.read_part(values, batch.whole.sample_count, 1)
+        return _have_equal_counts([reseeded], batch.whole, penalties)
 
-    if not all(has_count(batch.shards, batch) for batch in batches) and all(
-        has_count([trial.read_part(batch.reseeded_values, batch.whole.sample_count, 1)], batch)
-        for batch in batches
-    ):
+    has_additive_counts = all(_have_equal_counts(x.shards, x.whole, penalties) for x in batches)
+    if not has_additive_counts and all(map(has_constant_count, batches)):
         return False  # Only random counts need not add up.
-    gradients = [trial.compute_penalty_gradient(x.whole, counts.constants) for x in batches[:2]]
-    return _are_gradients_close(gradients[0], gradients[-1])
+    gradients = [
+        comparison.compute_term_gradient(x.whole, lambda t: not (t.has_count or t.has_zero_factor))
+        for x in batches[:2]
+    ]
+    return comparison.are_gradients_close(gradients[0], gradients[-1])
 
 
-@np.errstate(all="ignore")  # A shard without targets may have NaN under the wrong divisor.
-def derive_loss_counts(
-    runner: PassRunner,
-    layout: ModelLayout,
+def _is_inconclusive(comparison: ShardComparison, batches: list[SplitBatch]) -> bool:
+    """Return whether a sample's own loss differs between a shard and the whole batch."""
+
+    def depends_on_seed(batch: SplitBatch) -> bool:
+        reseeded = batch.whole._replace(values=batch.collate_part(WHOLE_BATCH, 1))
+        actual = np.nan_to_num(comparison.compute_gradient(reseeded, 1))
+        expected = np.nan_to_num(comparison.compute_gradient(batch.whole))
+        return not comparison.are_gradients_close(actual, expected)
+
+    return (
+        comparison.has_batch_statistics
+        or any(batch.is_padded for batch in batches)
+        or any(batch.is_random and depends_on_seed(batch) for batch in batches)
+    )
+
+
+def _add_checked_keys(
+    comparison: ShardComparison, parts: list[Part], structure: LossStructure
+) -> LossStructure:
+    """Every pass checks the counts of per_sample. Any other term must have had a gradient."""
+    keys: set[str] = set()
+    for part in parts:
+        for key, terms in index_terms(list_sample_terms(part.terms, structure.penalties)).items():
+            is_counted = structure.per_sample is not None and terms[0].has_count
+            if key not in keys and (is_counted or comparison.has_term_gradient(part, terms)):
+                keys.add(key)
+        if structure.per_sample is not None:  # A factor of 0 may grow in later steps.
+            keys.update(index_terms([term for term in part.terms if term.has_count]))
+    return replace(structure, checked_keys=tuple(sorted(keys)))
+
+
+def _has_unchecked_operators(parts: list[Part], structure: LossStructure) -> bool:
+    """Return whether a term has had no target or no gradient in any of parts."""
+    terms = (x for part in parts for x in list_counted_terms(part.terms, structure.penalties))
+    digests = {key.partition("#")[0] for key in structure.checked_keys}
+    return any(term.operator_digest not in digests for term in terms)
+
+
+def _split_batches(
+    comparison: ShardComparison,
     source: BatchSource,
-    weights: FloatArray,
+    rare_indices: Sequence[int],
     policy: OperatorPolicy,
-) -> LossCounts | None:
-    """Return the argument of prepare_divisor with which the shards add up, or raise InputError."""
-    trial, batches = _DivisorTrial(runner, weights, policy), []
-    for seed, sizes in enumerate(SHARD_SIZES):
+) -> list[SplitBatch]:
+    plans: list[tuple[Callable[[], PartCollator], tuple[int, ...]]] = [
+        (partial(source.draw_samples, sum(sizes), seed, policy), sizes)
+        for seed, sizes in enumerate(SHARD_SIZES)
+    ]
+    size = sum(RARE_SHARD_SIZES)
+    for start in range(0, len(rare_indices), size)[:MAX_RARE_BATCH_COUNT]:
+        # Other samples fill the batch, since equal shards would add up under any loss.
+        indices = [*rare_indices[start : start + size], *source.draw_indices(size, start)][:size]
+        plans.append((partial(source.open_samples, indices, start, policy), RARE_SHARD_SIZES))
+    batches = []
+    for open_samples, sizes in plans:
         try:
-            batches.append(trial.split_batch(source, sizes, seed))
+            batches.append(comparison.split_batch(open_samples(), sizes))
         except (Exception, SystemExit) as error:  # A model may need more, or distinct, samples.
             if find_store_error(error):
                 raise
@@ -228,30 +159,57 @@ def derive_loss_counts(
             f"the model raises {failure} on {SHARD_SIZES[-1][0]} samples, so the trial cannot "
             f"derive the divisor of its loss; support such batches, {SHARD_MEAN_ADVICE}"
         )
-    parts = [part for batch in batches for part in [batch.whole, *batch.shards]]
-    counts = _classify_counts(parts)
-    part_terms = [(list_batch_terms(x.terms, counts.constants), x.sample_count) for x in parts]
-    conflicts = [item for item in part_terms if not (counts.per_sample or has_one_count(item[0]))]
-    expected = [trial.compute_gradient(batch.whole) for batch in batches]
-    finite = [pair for pair in zip(batches, expected, strict=True) if np.isfinite(pair[1]).all()]
-    for candidate in [None] if conflicts else [counts, None]:
-        if finite and all(trial.has_gradient(x.shards, candidate, value) for x, value in finite):
-            return candidate
-    has_mean_per_sample = all(len(terms) >= sample_count for terms, sample_count in part_terms)
-    if conflicts and not has_mean_per_sample:
-        raise InputError(describe_several_divisors(*conflicts[0]))
-    # In these cases a sample's own loss differs between a shard and the whole batch.
-    reseeded = batches[0].whole._replace(values=batches[0].reseeded_values)
-    is_inconclusive = (
-        any(map(_is_padded, batches))
-        or any(not module.track_running_stats for module in trial.batch_norms)
-        or len(layout.averages) > 2 * len(trial.batch_norms)
-        or not _are_gradients_close(trial.compute_gradient(reseeded, 1), expected[0])
+    return batches
+
+
+@np.errstate(all="ignore")
+def derive_loss_structure(
+    runner: PassRunner,
+    layout: ModelLayout,
+    source: BatchSource,
+    rare_indices: Sequence[int],
+    weights: FloatArray,
+    policy: OperatorPolicy,
+) -> LossStructure:
+    """Return the argument of prepare_divisor with which the shards add up, or raise InputError."""
+    comparison = ShardComparison(runner, layout, weights, 0, policy)
+    batches = _split_batches(comparison, source, rare_indices, policy)
+    parts = [part for batch in batches for part in batch.parts]
+    penalties = list_penalties(parts)
+    by_counts = LossStructure(_derive_ratios(parts, penalties), penalties)
+    by_samples = LossStructure(None, penalties)
+    part_terms = [(list_counted_terms(x.terms, penalties), x.sample_count) for x in parts]
+    conflicts = [x for x in part_terms if not (by_counts.per_sample or has_one_count(x[0]))]
+    has_mean_per_sample = all(terms and not len(terms) % count for terms, count in part_terms)
+    has_several_divisors = bool(conflicts) and not has_mean_per_sample
+    tolerance = STRICT_RELATIVE_ERROR if has_several_divisors else MAX_RELATIVE_ERROR
+
+    def has_equal_gradients(structure: LossStructure) -> bool:
+        has_valid_batch = False
+        for batch in batches:
+            if (result := comparison.compare_shards(batch, structure, tolerance)) is False:
+                return False
+            has_valid_batch |= result or not all(term.clamped_count for term in batch.whole.terms)
+        return has_valid_batch
+
+    # Where no batch has a target, all gradients are zero, and only the counts show max(count, 1).
+    has_additive_counts = all(_have_equal_counts(x.shards, x.whole, penalties) for x in batches)
+    is_countable = not conflicts and (has_additive_counts or bool(by_counts.per_sample))
+    if is_countable and has_equal_gradients(by_counts):
+        return _add_checked_keys(comparison, parts, by_counts)
+    if has_equal_gradients(by_samples):
+        by_samples = _add_checked_keys(comparison, parts, by_samples)
+        if not _has_unchecked_operators(parts, by_samples):
+            return by_samples
+    if has_several_divisors:
+        raise SeveralDivisorsError(describe_several_divisors(*conflicts[0]))
+    is_inconclusive = _is_inconclusive(comparison, batches) or (
+        not has_additive_counts and any(batch.is_random for batch in batches)
     )
-    if is_inconclusive and _has_additive_structure(trial, batches, counts):
-        return None if has_mean_per_sample else counts
+    if is_inconclusive and _has_additive_structure(comparison, batches, penalties):
+        structure = by_samples if has_mean_per_sample else by_counts
+        return _add_checked_keys(comparison, parts, structure)
     raise InputError(
-        "the gradients of a trial batch's shards do not add up to that of the whole batch, as with "
-        "RMSE, Dice, a sum, or a loss that compares samples; return a sum divided by one count, "
-        f"such as mask.sum().clamp(min=1), {SHARD_MEAN_ADVICE}"
+        "the gradients of a trial batch's shards do not add up to that of the whole batch, "
+        + NOT_ADDITIVE_ADVICE
     )

@@ -41,7 +41,7 @@ from gradcode.tasks.pytorch.dataset_digest import (
     has_preallocated_cache,
     list_memory_digests,
 )
-from gradcode.tasks.pytorch.divisor_trial import derive_loss_counts
+from gradcode.tasks.pytorch.divisor_trial import derive_loss_structure
 from gradcode.tasks.pytorch.export import Export, check_file_names, load_export, read_export
 from gradcode.tasks.pytorch.files import FileSelection
 from gradcode.tasks.pytorch.forecasts import check_forecasts
@@ -67,6 +67,7 @@ from gradcode.tasks.pytorch.purity import (
     compute_first_digests,
     compute_trial_digest,
 )
+from gradcode.tasks.pytorch.rare_samples import RareSampleFinder
 from gradcode.tasks.pytorch.reporting_state import list_empty_metrics
 from gradcode.tasks.pytorch.source import (
     Factory,
@@ -277,7 +278,7 @@ def prepare_torch_inputs(
         extra_state = read_extra_state(model.module)
         encoded_extra_state = encode_extra_state(extra_state)  # Fails now, not at the export.
         policy, tensors = OperatorPolicy(revision, "refuse"), frozen_parameters | buffers
-        layout, has_changing_buffers, dataset_digest, loss_counts = None, False, None, None
+        layout, has_changing_buffers, dataset_digest, loss_structure = None, False, None, None
         if not rules.has_model_layout:
             runner = PassRunner(model, tensors.copy)
             has_changing_buffers = _detect_changing_buffers(runner, weights, policy)
@@ -302,10 +303,14 @@ def prepare_torch_inputs(
             memory_digests = list_memory_digests(batch_source.dataset)
             is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
+            first_samples, finder = samples, RareSampleFinder()
+            samples = digest_samples(
+                batch_source, scan_timeout=scan_timeout, on_batch=finder.add_batch
+            )
             if config.model.loss_reduction is None:
-                loss_counts = derive_loss_counts(runner, layout, batch_source, weights, policy)
-            first_samples = samples
-            samples = digest_samples(batch_source, scan_timeout=scan_timeout)
+                loss_structure = derive_loss_structure(
+                    runner, layout, batch_source, finder.list_indices(), weights, policy
+                )
             is_scanned = sample_count is None or bool(samples.scan and first_samples.scan)
             if (
                 samples.contradicts(first_samples)
@@ -341,7 +346,7 @@ def prepare_torch_inputs(
         modules={path: write_chunks(location, data) for path, data in factory.modules.items()},
         layout=layout,
         dataset_digest=dataset_digest,
-        loss_counts=loss_counts,
+        loss_structure=loss_structure,
         sample_digest=samples.spaced,
         constant_digest=constant_digest,
         scan_digest=samples.scan,

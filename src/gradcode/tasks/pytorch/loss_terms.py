@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
+from gradcode.common.hashing import compute_object_digest
 from gradcode.schema.gradient_metadata import NEGLIGIBLE_DIVISOR
 from gradcode.tasks.pytorch.numerics import (
     LOSS_OPERATORS,
@@ -21,6 +22,8 @@ _LINEAR_NAMES = """
     Add Alias Clone Expand Mul NanToNum Neg Rsub Squeeze Sub ToCopy Unsqueeze View Where
 """
 LINEAR_KINDS = frozenset(_LINEAR_NAMES.split())
+# The digests of a term cover this many of the nodes that are nearest to it.
+OPERATOR_NODE_COUNT, SHAPE_NODE_COUNT = 6, 24
 
 
 class Division(NamedTuple):
@@ -38,6 +41,8 @@ class LossTerm(NamedTuple):
     divisions: tuple[Division, ...]  # Between the node and the loss.
     has_zero_factor: bool
     is_weighted: bool = False  # Its count is a sum of weights, and not the size of a tensor.
+    operator_digest: str = ""  # This and shape_digest are set by identify_term.
+    shape_digest: str | None = None
 
     @property
     def has_count(self) -> bool:
@@ -177,3 +182,25 @@ def list_loss_terms(loss: torch.Tensor, context: PassContext) -> list[LossTerm]:
         else:
             terms.append(_create_term(edge, divisions, has_zero_factor))
     return terms
+
+
+def identify_term(term: LossTerm) -> LossTerm:
+    """Add a digest of the term's last operators, and one that also covers its shapes and count.
+
+    A term whose shape_digest is equal in batches of different sizes is a penalty on the parameters.
+    The shape_digest is None if the term selects no sample.
+    """
+    edges = [term.edge]
+    for node, _ in edges:
+        if len(edges) >= SHAPE_NODE_COUNT:
+            break
+        edges += [edge for edge in node.next_functions if edge[0] is not None]
+    names = [node.name() for node, _ in edges]
+    shapes = [list(node._input_metadata[index].shape) for node, index in edges]
+    operators = [names[:OPERATOR_NODE_COUNT], term.has_count]
+    shape_digest = None
+    if term.unclamped_count and all(map(all, shapes)):
+        shape_digest = compute_object_digest([names, shapes, term.unclamped_count])[:16]
+    return term._replace(
+        operator_digest=compute_object_digest(operators)[:16], shape_digest=shape_digest
+    )

@@ -54,10 +54,20 @@ class ClassWeightMeans(Struct, frozen=True, omit_defaults=True):
 
 
 class LossCounts(Struct, frozen=True):
-    """The counts that divide the terms of the loss in the trial. See tasks.pytorch.divisor."""
+    """Revision 5: the counts that divide the terms of the loss in the trial."""
 
     per_sample: tuple[float, ...]  # Over the sample count. Empty if a count varies with the data.
     constants: tuple[float, ...]  # Equal in all batches, like that of a mean over parameters.
+
+
+class LossStructure(Struct, frozen=True):
+    """What the trial has shown about the terms of the loss. See tasks.pytorch.divisor."""
+
+    # The counts of the terms, over the sample count. Empty if a count varies with the data. None if
+    # shards are weighted by their samples, whatever the counts are.
+    per_sample: tuple[float, ...] | None
+    penalties: tuple[str, ...]  # The shape_digest of each term that does not depend on the samples.
+    checked_keys: tuple[str, ...] = ()  # A shard with another term is compared with its halves.
 
 
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
@@ -84,7 +94,8 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     previous_features: FeatureSpec | None = None  # Of a warm start, from revision 4.
     constant_digest: str | None = None  # Of other arrays. None if two calls of the factory differ.
     scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
-    loss_counts: LossCounts | None = None  # None: shards are weighted by their samples.
+    loss_counts: LossCounts | None = None  # Only in revision 5.
+    loss_structure: LossStructure | None = None  # Without either, samples weight the shards.
     dataset_files: dict[str, str] = {}  # See BatchSource.describe_files.
 
 

@@ -7,6 +7,7 @@ verifies and saves it like any gradient (journal/design/pytorch-state.md).
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from copy import deepcopy
+from math import isnan
 from typing import Any
 
 import numpy as np
@@ -20,8 +21,8 @@ from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import Region
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batches import compute_loss, list_tensors
-from gradcode.tasks.pytorch.divisor import prepare_divisor
-from gradcode.tasks.pytorch.manifest import Counter, LossCounts, ModelLayout
+from gradcode.tasks.pytorch.divisor import MAX_EMPTY_COUNT, DivisorFunction, get_sample_divisor
+from gradcode.tasks.pytorch.manifest import Counter, ModelLayout
 from gradcode.tasks.pytorch.model import FlatModel, Tensors, list_matrix_shapes, split_vector
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly, seed_generators
 
@@ -34,6 +35,7 @@ class Batch(Struct, frozen=True):
     sample_count: int
     seed: int  # Of dropout and of other random operators.
     step_count: int = 0  # The version of the weights.
+    shard: int = 0
 
 
 def compute_counter_value(
@@ -98,10 +100,14 @@ class PassRunner:
     ) -> None:
         pass
 
-    def compute_training_loss(self, values: Any, policy: OperatorPolicy) -> torch.Tensor:
-        """Call this inside load_state and compute_reproducibly."""
-        policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
-        return compute_loss(self.model.training, values)[1]
+    @contextmanager
+    def run_forward(self, batch: Batch, policy: OperatorPolicy) -> Iterator[torch.Tensor]:
+        """Yield the training loss, with policy in effect. Call this inside load_state."""
+        values = deepcopy(batch.values)  # A model may modify its inputs in place.
+        with compute_reproducibly(batch.seed, policy), torch.enable_grad():
+            policy.pass_context.sample_count = batch.sample_count
+            policy.pass_context.tensors = [*self.model.parameters.values(), *list_tensors(values)]
+            yield compute_loss(self.model.training, values)[1]
 
     def compute_gradient(
         self,
@@ -111,19 +117,18 @@ class PassRunner:
         shard_count: int,
         gradient: FloatArray,
         policy: OperatorPolicy,
-        loss_counts: LossCounts | None = None,
+        prepare_divisor: DivisorFunction = get_sample_divisor,
     ) -> tuple[float, GradientMetadata]:
         """Overwrite gradient and return the loss, both times the batch's divisor / batch_size."""
         with self.load_state(weights, batch.step_count):
-            values = deepcopy(batch.values)  # A model may modify its inputs in place.
-            with compute_reproducibly(batch.seed, policy), torch.enable_grad():
-                policy.pass_context.sample_count = batch.sample_count
-                loss = self.compute_training_loss(values, policy)
-                divisor = prepare_divisor(loss, policy.pass_context, loss_counts)
+            with self.run_forward(batch, policy) as loss:
+                divisor = prepare_divisor(loss, policy.pass_context)
                 if loss.requires_grad:  # A shard without targets may return a constant.
                     (loss * (divisor.gradient_weight / batch_size)).backward()
                 weight = divisor.loss_weight / batch_size
                 weighted_loss = (loss.detach() * weight).item() if weight else 0.0
+                if divisor.has_penalty and abs(divisor.divisor) <= MAX_EMPTY_COUNT:
+                    weighted_loss = 0.0 if isnan(weighted_loss) else weighted_loss  # Of 0 / 0.
             used_tensors = self.model.read_usage_flags()
             self.model.move_gradient(gradient)
             self._write_state_change(weights, batch.step_count, shard_count, gradient)

@@ -5,6 +5,7 @@ from copy import deepcopy
 from typing import Any, NamedTuple
 
 import numpy as np
+import torch
 
 from gradcode.common.hashing import compute_parallel_digest
 from gradcode.errors import InputError
@@ -14,8 +15,10 @@ from gradcode.tasks.pytorch.batches import (
     list_tensors,
     run_model,
 )
+from gradcode.tasks.pytorch.divisor import ShardDivisor, get_sample_divisor
 from gradcode.tasks.pytorch.inspection import list_changed_paths, list_clock_calls, read_values
-from gradcode.tasks.pytorch.numerics import OperatorPolicy
+from gradcode.tasks.pytorch.loss_terms import list_loss_terms
+from gradcode.tasks.pytorch.numerics import OperatorPolicy, PassContext
 from gradcode.tasks.pytorch.passes import (
     Batch,
     PassRunner,
@@ -41,8 +44,15 @@ def compute_trial_digest(
     """Draw a batch, and return a digest of its loss and its gradient."""
     gradient = np.empty_like(weights)
     batch = Batch(source.draw_batch(sample_count, seed, policy), 1, seed)
-    loss = runner.compute_gradient(weights, batch, 1, 1, gradient, policy)[0]
-    if not (np.isfinite(loss) and np.isfinite(gradient).all()):
+    counts: list[float] = []
+
+    def record_counts(loss: torch.Tensor, context: PassContext) -> ShardDivisor:
+        counts.extend(term.clamped_count for term in list_loss_terms(loss, context))
+        return get_sample_divisor(loss, context)
+
+    loss = runner.compute_gradient(weights, batch, 1, 1, gradient, policy, record_counts)[0]
+    # A masked mean is 0 / 0 in a batch without targets.
+    if all(counts) and not (np.isfinite(loss) and np.isfinite(gradient).all()):
         raise InputError(
             f"the first loss ({loss}) or its gradient is not finite; if targets can be NaN, "
             "wrap the loss in gradcode.torch.mask_loss"

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any, NoReturn
 
 import torch
+from torch.utils._pytree import tree_map_only
 
 from gradcode.errors import InputError
 
@@ -60,3 +61,9 @@ def replace_logging_lists(modules: Modules, keys: Iterable[tuple[str, str]]) -> 
 def list_empty_metrics(modules: Modules) -> list[Any]:
     """Return the torchmetrics objects that the factory has not updated."""
     return [item for item in modules.values() if _is_metric(item) and not item.update_called]
+
+
+def copy_metric_state(metric: Any) -> dict[str, Any]:
+    """Return the attributes that updates have changed, without their graph."""
+    state = {name: getattr(metric, name) for name in [*metric._defaults, "_update_count"]}
+    return tree_map_only(torch.Tensor, lambda tensor: tensor.detach().clone(), state)

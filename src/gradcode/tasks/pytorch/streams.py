@@ -1,11 +1,14 @@
 """Reads the shards of an IterableDataset that has the shard and skip methods of Hugging Face's."""
 
 from collections.abc import Iterator
+from copy import deepcopy
 from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
 from gradcode.errors import InputError
+
+CACHED_VERSION_COUNT = 3  # A shard's check reads it again after the next shard has been prefetched.
 
 
 def check_stream(dataset: Any) -> None:
@@ -30,8 +33,19 @@ class StreamReader:
         self._dataset = dataset
         self._cursors: dict[int, _Cursor] = {}  # By shard.
         self._lengths: dict[int, int] = {}  # By split, once a read has reached its end.
+        self._samples: dict[tuple[int, int], list[Any]] = {}  # By version and shard.
 
     def read_shard(self, version: int, shard: int, sample_counts: list[int]) -> list[Any]:
+        if (version, shard) not in self._samples:
+            self._samples = {
+                key: samples
+                for key, samples in self._samples.items()
+                if abs(version - key[0]) < CACHED_VERSION_COUNT
+            }
+            self._samples[version, shard] = self._read_samples(version, shard, sample_counts)
+        return deepcopy(self._samples[version, shard])  # A collate function may modify them.
+
+    def _read_samples(self, version: int, shard: int, sample_counts: list[int]) -> list[Any]:
         """If the dataset has fewer splits than the job has shards, those take turns in a split."""
         split_count = min(
             getattr(self._dataset, "num_shards", len(sample_counts)), len(sample_counts)

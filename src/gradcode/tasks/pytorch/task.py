@@ -32,9 +32,10 @@ from gradcode.tasks.forecaster.features import (
 )
 from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
 from gradcode.tasks.pytorch.batch_sources import open_batch_sources
-from gradcode.tasks.pytorch.batches import compute_loss
+from gradcode.tasks.pytorch.batches import PartCollator, compute_loss
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
+from gradcode.tasks.pytorch.divisor import get_sample_divisor, prepare_revision_5_divisor
 from gradcode.tasks.pytorch.export import HistoryDescription, list_frozen_digests, write_export
 from gradcode.tasks.pytorch.forecasts import (
     compute_probe_forecast,
@@ -60,6 +61,7 @@ from gradcode.tasks.pytorch.passes import (
     list_state,
 )
 from gradcode.tasks.pytorch.pretrained import list_base_digests
+from gradcode.tasks.pytorch.shard_check import ShardChecker
 from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import decode_extra_state, select_loadable_state
 from gradcode.tasks.pytorch.trial import TRIAL_BATCH_SIZE
@@ -201,20 +203,39 @@ class TorchTask:
             windows = dataset.reader.sample_batch(spec, version, shard, self._mixes_series)
             values = dataset.build_tensors(dataset.build_batch(windows))
         else:
-            batch_version = 0 if config.training.fixed_batches else version
-            values = self._source.read_shard(
-                spec, batch_version, shard, self._training_policy, self._call_job_code
-            )
+            arguments = spec, self._get_batch_version(version), shard, self._training_policy
+            values = self._source.read_shard(*arguments, self._call_job_code)
         seed = derive_seed("dropout", config.seed, version, shard)
-        return Batch(values, sample_count, seed, version - 1)
+        return Batch(values, sample_count, seed, version - 1, shard)
+
+    def _get_batch_version(self, version: int) -> int:
+        return 0 if self._spec.config.training.fixed_batches else version
+
+    def _open_shard(self, batch: Batch, extra_count: int) -> PartCollator:
+        """Return the samples of batch, followed by extra_count others."""
+        policy = self._training_policy
+        if not isinstance(self._training.dataset, WindowDataset):
+            arguments = self._spec, self._get_batch_version(batch.step_count + 1), batch.shard
+            return self._source.open_shard(*arguments, extra_count, policy, self._call_job_code)
+        tensors = batch.values
+        if extra_count:
+            extra_tensors = self._source.draw_batch(extra_count, batch.seed, policy)
+            tensors = [torch.cat(pair) for pair in zip(tensors, extra_tensors, strict=True)]
+        return lambda part, _: [tensor[part] for tensor in tensors]
 
     def compute_gradient(self, weights: FloatArray, batch: Batch, gradient: FloatArray) -> float:
         check_numerics(self._manifest.torch_version)
-        batch_size, shard_count = self._spec.batch_size, self._spec.shard_count
-        arguments = (weights, batch, batch_size, shard_count, gradient, self._training_policy)
-        loss, self._last_gradient.metadata = self._call_job_code(
-            self._runner.compute_gradient, *arguments, self._manifest.loss_counts
-        )
+        spec, manifest, policy = self._spec, self._manifest, self._training_policy
+        if manifest.loss_structure is not None:
+            functions = self.load_batch, self._open_shard, self._call_job_code
+            checker = ShardChecker(spec, manifest, self._runner, policy, *functions)
+            result = checker.compute_gradient(weights, batch, gradient)
+        else:
+            counts = manifest.loss_counts
+            function = partial(prepare_revision_5_divisor, counts) if counts else get_sample_divisor
+            arguments = weights, batch, spec.batch_size, spec.shard_count, gradient, policy
+            result = self._call_job_code(self._runner.compute_gradient, *arguments, function)
+        loss, self._last_gradient.metadata = result
         return loss
 
     def get_gradient_metadata(self) -> GradientMetadata:

@@ -105,7 +105,8 @@ class _StateTrial:
         with compute_reproducibly(seed, self._policy), _WriteRecorder() as recorder:
             loss = compute_loss(self._model.training, values)[1]
             self.graph_leaves.append(_list_graph_leaves(loss))
-            loss.backward()
+            if loss.requires_grad or loss.item():  # A batch without targets may return a constant.
+                loss.backward()
         for name, parameter in self._model.list_parameters().items():
             if (flag := self._requires_grad.get(name)) not in (None, parameter.requires_grad):
                 self.initial_requires_grad[name] = parameter.requires_grad = bool(flag)

@@ -1,0 +1,11 @@
+# A penalty on the parameters shrinks in a step with few targets
+
+- **Found by:** a review of the manual's limits.
+- **How it showed:** `total / count.clamp(min=8) + penalty` had count / 8 of the penalty's gradient, and a step without
+  targets had none.
+- **Cause:** each shard's penalty is weighted by its own count, but the owners divide by the clamped sum.
+- **Fix:** the first shard computes the missing count from the other shards' forward passes, and adds it to its
+  weight. It stops at the shard that reaches the limit, so with dense targets it runs none. Stored jobs keep their rule.
+- **Test:** `test_training_with_a_penalty_and_steps_without_targets_follows_plain_pytorch` and the exact losses of
+  `tests/pytorch/test_rare_losses.py`.
+- **Cost:** in a step without targets, the first shard of such a loss runs the forward pass of the whole batch.

@@ -1,0 +1,23 @@
+# A masked or weighted term that the trial's samples lack is averaged over shards (open in part)
+
+- **Found by:** independent tests of PyTorch jobs.
+- **How it showed:** with one labelled sample in 1,000 to 5,000, a head moved a sixth to a third as far as in plain
+  PyTorch, and the job exited 0. The losses were a mean plus a masked mean, a masked mean plus a penalty,
+  `total / max(count, 1)`, and weights divided by the batch's mean. A Dice term or a torchmetrics state that entered
+  the loss after step 1 was computed for each shard.
+- **Cause:** the trial drew 56 random samples, and took a term without a gradient for one that adds up. It then stored
+  no counts, so no shard was checked. A count that was equal in all trial batches, or equal to the size of a
+  parameter, was taken for a penalty's.
+- **Fix:** a penalty is identified by the shapes of its graph. A term is accepted only if the trial saw it with targets;
+  a shard with any other term is compared with its halves. The trial adds the samples with extreme values that the scan
+  of the dataset finds, and some steps compare every shard ([design](../../design/loss-divisor.md)). A masked mean
+  whose first trial batch has no target is no longer refused for its NaN. Stored jobs keep their rule.
+- **Failed attempt:** the comparison first gave the missing count of a penalty to its first shard. A masked sum passed
+  when its only target was in that shard. All shards of a comparison now share that count.
+- **Still open:** weights that the batch normalizes leave no trace in the graph, so only a comparison shows them. It
+  proves nothing with padding, batch statistics or random numbers. Without a scan, as for Parquet files and streams,
+  a job with small batches may end before a compared step has a rare sample.
+- **Test:** `tests/pytorch/test_rare_losses.py`, whose expected failures show the open cases.
+- **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes. Every pass
+  digests up to 24 nodes of each term. A model whose result depends on the size of its batch now needs
+  `model.loss_reduction`.
