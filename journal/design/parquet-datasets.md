@@ -6,7 +6,7 @@ takes 1 ms. But a stream has a position, and any worker, auditor or leader must 
 | Option | Outcome |
 | --- | --- |
 | All shards draw from the same few row groups | Every cache is warm for every shard, but each worker reads the whole dataset, so reads grow with the fleet. Rejected by reasoning. |
-| Each shard iterates over its files | A new signer must skip from the start, and uneven files weigh rows unevenly. This is what an `IterableDataset` gets. |
+| Each shard iterates over its files | A new signer must skip from the start, and uneven files weigh rows unevenly. An `IterableDataset` got this in revision 5. Now [its shards take turns](../bugs/pytorch/stream-splits-change-the-samples.md). |
 | **Each shard draws a row group for a period of steps** | Chosen. Its rows are a function of the seed, the version and the shard, and a cold read costs one row group. |
 
 A group is chosen by its row count, so all rows are equally likely. The period is the steps that would consume the group,

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 import torch
+from msgspec.structs import replace
 from torch_jobs import load_task, prepare_job, train_job
 
 from gradcode import Client
@@ -19,7 +20,7 @@ from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.pytorch import parquet
 from gradcode.tasks.pytorch.resume import describe_torch_change
 from gradcode.tasks.pytorch.streams import StreamReader
-from gradcode.tasks.registry import create_local_task
+from gradcode.tasks.registry import create_local_task, prepare_inputs
 from gradcode.torch import ParquetDataset
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
@@ -179,6 +180,30 @@ def test_stream_gives_each_sample_once_an_epoch_from_any_position(split_count):
     ids = Counter(sample["id"] for samples in expected.values() for sample in samples)
     assert len(ids) == 54 and max(ids.values()) <= 4
     assert {key: StreamReader(stream).read_shard(*key, counts) for key in keys} == expected
+
+
+@pytest.mark.parametrize("skipped_count", [0, 40])
+def test_stream_of_uneven_files_gives_the_batches_of_a_data_loader(skipped_count):
+    """The method shard of such a stream splits by file, and moves below skip."""
+    datasets = pytest.importorskip("datasets")
+
+    def generate_rows(ranges):
+        yield from ({"id": row} for bounds in ranges for row in range(*bounds))
+
+    ranges = [(0, 90), (90, 95), (95, 150), (150, 200)]
+    stream = datasets.IterableDataset.from_generator(generate_rows, gen_kwargs={"ranges": ranges})
+    reader = StreamReader(stream.skip(skipped_count) if skipped_count else stream)
+    keys = [(version, shard) for version in range(1, 41) for shard in range(4)]
+    ids = [sample["id"] for key in keys for sample in reader.read_shard(*key, [3, 3, 2, 2])]
+    assert ids == ([*range(skipped_count, 200)] * 3)[:400]
+
+
+def test_stored_job_keeps_the_splits_of_its_stream(tmp_path):
+    spec = prepare_datasets(tmp_path, "SplitStream()")
+    for revision, expected in [(5, range(1, 65, 2)), (6, range(33, 65))]:
+        inputs = prepare_inputs(spec.config, tmp_path / str(revision), revision)
+        batch = load_task(replace(spec, revision=revision, inputs=inputs)).load_batch(1, 1)
+        assert (500 * batch.values[0][:, 0]).round().tolist() == [*expected]
 
 
 PLATEAU_FACTORY = """

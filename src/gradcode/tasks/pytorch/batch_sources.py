@@ -84,10 +84,16 @@ class ParquetSource(BatchSource):
 
 
 class StreamSource(BatchSource):
+    def __init__(
+        self, dataset: Any, collate_fn: Callable[..., Any] | None, field: str, revision: int
+    ) -> None:
+        super().__init__(dataset, collate_fn, field)
+        self._create_reader = partial(StreamReader, self.dataset, revision)
+        self._reader = self._create_reader()
+
     def _check_dataset(self, dataset: Any) -> None:
         if self._field == "dataset":
             check_stream(dataset)
-        self._reader = StreamReader(dataset)
 
     def count_samples(self) -> None:
         return None
@@ -101,7 +107,7 @@ class StreamSource(BatchSource):
     @cached_property
     def _trial_samples(self) -> list[Any]:
         with compute_reproducibly(0, OperatorPolicy()):
-            return StreamReader(self.dataset).read_shard(1, 0, [STREAM_TRIAL_SIZE])
+            return self._create_reader().read_shard(1, 0, [STREAM_TRIAL_SIZE])
 
     def read_batch(self, indices: list[int], seed: int, policy: OperatorPolicy) -> Any:
         return self._collate_samples(partial(self._read_samples, indices), seed, policy)
@@ -116,7 +122,7 @@ class StreamSource(BatchSource):
         """Also raise InputError if a sample depends on a seed, or on the iteration's start."""
         digests, policy = [], OperatorPolicy()
         for versions in ([1, 2], [2]):
-            reader = StreamReader(self.dataset)
+            reader = self._create_reader()
             with compute_reproducibly(len(versions), policy):
                 parts = [reader.read_shard(version, 0, [16, 16]) for version in versions]
             tensors = list_tensors(self._collate_samples(parts[-1].copy, 0, policy))
@@ -166,19 +172,22 @@ class StreamSource(BatchSource):
             yield batch, len(samples)
 
 
-def _open_source(dataset: Any, collate_fn: Callable[..., Any] | None, field: str) -> BatchSource:
+def _open_source(
+    dataset: Any, collate_fn: Callable[..., Any] | None, field: str, revision: int
+) -> BatchSource:
     if isinstance(samples := unwrap_loader(dataset), ParquetDataset):
         return ParquetSource(dataset, collate_fn, field)
-    source_type = StreamSource if isinstance(samples, data.IterableDataset) else BatchSource
-    return source_type(dataset, collate_fn, field)
+    if isinstance(samples, data.IterableDataset):
+        return StreamSource(dataset, collate_fn, field, revision)
+    return BatchSource(dataset, collate_fn, field)
 
 
-def open_batch_sources(training: Training) -> tuple[BatchSource, BatchSource | None]:
+def open_batch_sources(training: Training, revision: int) -> tuple[BatchSource, BatchSource | None]:
     """Return the sources for training and for validation."""
-    source = _open_source(training.dataset, training.collate_fn, "dataset")
+    source = _open_source(training.dataset, training.collate_fn, "dataset", revision)
     if training.validation is None:
         return source, None
     # The collate function of the training loader may augment, and a loader has its own.
     is_loader = isinstance(training.validation, data.DataLoader)
     collate_fn = training.collate_fn if is_loader else source.collate_fn
-    return source, _open_source(training.validation, collate_fn, "validation dataset")
+    return source, _open_source(training.validation, collate_fn, "validation dataset", revision)

@@ -149,7 +149,9 @@ def _detect_changing_buffers(
     runner: PassRunner, weights: FloatArray, policy: OperatorPolicy
 ) -> bool:
     """The trial until revision 3. Its results are in the manifest, which a resume must match."""
-    compute_trial_digest(runner, open_batch_sources(runner.model.training)[0], weights, policy)
+    compute_trial_digest(
+        runner, open_batch_sources(runner.model.training, policy.revision)[0], weights, policy
+    )
     buffers = runner.model.list_buffers()
     return any(not torch.equal(new, runner.buffers[name]) for name, new in buffers.items())
 
@@ -162,7 +164,7 @@ def _run_first_trial(
     average_decay: float | None,
 ) -> tuple[ModelLayout, tuple[Region, ...], FloatArray, TrialDigests]:
     """Return the layout, the regions, the flat weights, and digests."""
-    source = open_batch_sources(model.training)[0]
+    source = open_batch_sources(model.training, policy.revision)[0]
     metrics = list_empty_metrics(model.list_modules())
     layout, initialized_values = plan_layout(model, source, tensors, groups is not None, policy)
     regions = model.plan_regions(groups)
@@ -189,7 +191,7 @@ def _run_second_trial(
     if model.list_shapes() != layout.parameters:
         raise InputError(f"two calls of the function built different models; {PURITY_ADVICE}")
     model.discard_reporting_state(layout.logging_lists)
-    source, validation_source = open_batch_sources(model.training)
+    source, validation_source = open_batch_sources(model.training, policy.revision)
     runner = StatefulPassRunner(model, tensors.copy, layout)
     check_purity(runner, source, weights, policy, digests)
     if isinstance(source.dataset, WindowDataset):
@@ -266,7 +268,7 @@ def prepare_torch_inputs(
                 _load_random_buffers(model, export, partial(create_model, *arguments))
         first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
         check_file_names(factory)
-        batch_source = open_batch_sources(model.training)[0]
+        batch_source = open_batch_sources(model.training, revision)[0]
         sample_count, dataset_files = batch_source.count_samples(), batch_source.describe_files()
         constant_digest: str | None = None
         if rules.has_model_layout:
@@ -296,7 +298,7 @@ def prepare_torch_inputs(
         selection.unload_local_modules()
         with report_model_errors(source, selection.describe_missing_files()):
             model = create_model(history, export, series_ids, config, revision, factory)
-            batch_source = open_batch_sources(model.training)[0]
+            batch_source = open_batch_sources(model.training, revision)[0]
             package = factory.get_package_name()
             if compute_constant_digest(model, batch_source, package) != constant_digest:
                 constant_digest = None

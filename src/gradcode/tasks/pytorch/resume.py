@@ -60,7 +60,7 @@ def _describe_data_change(
     """A digest that manifest lacks is not compared."""
 
     def digest_arrays(model: FlatModel) -> tuple[str, str]:
-        source = open_batch_sources(model.training)[0]
+        source = open_batch_sources(model.training, revision)[0]
         constant_digest = compute_constant_digest(model, source, package)
         return constant_digest, compute_dataset_digest(source.dataset)
 
@@ -72,7 +72,7 @@ def _describe_data_change(
     is_equal, is_scanned = manifest.dataset_digest in (None, dataset_digest), manifest.scan_digest
     if not is_equal and (not is_scanned or digest_arrays(rebuild_model())[1] == dataset_digest):
         return "the dataset holds other arrays"
-    source = open_batch_sources(model.training)[0]
+    source = open_batch_sources(model.training, revision)[0]
     if (sample_count := source.count_samples()) != manifest.sample_count:
         return f"the dataset had {manifest.sample_count} samples and now has {sample_count}"
     if source.describe_files() != manifest.dataset_files:

@@ -1,4 +1,4 @@
-"""Reads the shards of an IterableDataset that has the shard and skip methods of Hugging Face's."""
+"""Reads the shards of an IterableDataset that has the skip method of Hugging Face's."""
 
 from collections.abc import Iterator
 from copy import deepcopy
@@ -7,16 +7,17 @@ from itertools import islice
 from typing import Any
 
 from gradcode.errors import InputError
+from gradcode.schema.job_rules import JOB_REVISION, get_job_rules
 
 CACHED_VERSION_COUNT = 3  # A shard's check reads it again after the next shard has been prefetched.
 
 
 def check_stream(dataset: Any) -> None:
-    if not (hasattr(dataset, "shard") and hasattr(dataset, "skip")):
+    if not hasattr(dataset, "skip"):
         raise InputError(
-            f"the dataset is a {type(dataset).__name__}, an IterableDataset that cannot be split "
-            "and positioned; use gradcode.torch.ParquetDataset or a map-style dataset, or add "
-            "the methods shard(num_shards, index) and skip(n) of datasets.IterableDataset"
+            f"the dataset is a {type(dataset).__name__}, an IterableDataset that cannot be "
+            "positioned; use gradcode.torch.ParquetDataset or a map-style dataset, or add the "
+            "method skip(n) of datasets.IterableDataset"
         )
 
 
@@ -29,8 +30,8 @@ class _Cursor:
 class StreamReader:
     """A split repeats when it ends. A read that continues the shard's last one needs no skip."""
 
-    def __init__(self, dataset: Any) -> None:
-        self._dataset = dataset
+    def __init__(self, dataset: Any, revision: int = JOB_REVISION) -> None:
+        self._dataset, self._is_split = dataset, get_job_rules(revision).splits_streams
         self._cursors: dict[int, _Cursor] = {}  # By shard.
         self._lengths: dict[int, int] = {}  # By split, once a read has reached its end.
         self._samples: dict[tuple[int, int], list[Any]] = {}  # By version and shard.
@@ -46,13 +47,14 @@ class StreamReader:
         return deepcopy(self._samples[version, shard])  # A collate function may modify them.
 
     def _read_samples(self, version: int, shard: int, sample_counts: list[int]) -> list[Any]:
-        """If the dataset has fewer splits than the job has shards, those take turns in a split."""
-        split_count = min(
-            getattr(self._dataset, "num_shards", len(sample_counts)), len(sample_counts)
-        )
+        """The shards of a split take turns in it. From revision 6 the whole stream is one."""
+        split_count = 1
+        if self._is_split:
+            shard_count = len(sample_counts)
+            split_count = min(getattr(self._dataset, "num_shards", shard_count), shard_count)
         turn, index = divmod(shard, split_count)
         counts = sample_counts[index::split_count]
-        split = self._dataset.shard(split_count, index)
+        split = self._dataset.shard(split_count, index) if self._is_split else self._dataset
         start = max(version - 1, 0) * sum(counts) + sum(counts[:turn])
         samples: list[Any] = []
         while missing_count := counts[turn] - len(samples):
@@ -68,7 +70,7 @@ class StreamReader:
             elif part:
                 self._lengths[index] = position + len(part)
             elif index in self._lengths or not (length := sum(1 for _ in split)):
-                raise InputError(f"split {index} of the dataset is empty, or changes its length")
+                raise InputError("the IterableDataset is empty, or changes its length")
             else:
                 self._lengths[index] = length
         return samples

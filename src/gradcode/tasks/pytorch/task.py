@@ -125,7 +125,7 @@ class TorchTask:
         self._training = call_factory(
             function, arguments, history, spec.config.seed, self._factory_policy
         )
-        self._source, self._validation_source = open_batch_sources(self._training)
+        self._source, self._validation_source = open_batch_sources(self._training, spec.revision)
         if (files := self._source.describe_files()) != manifest.dataset_files:
             raise GradcodeError(
                 f"the dataset of {self._factory} has {files} on this machine, but "
