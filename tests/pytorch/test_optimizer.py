@@ -1,16 +1,20 @@
 """A torch.optim optimizer and its scheduler train as in plain PyTorch, or are refused by name."""
 
+import re
 import runpy
 
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from safetensors.torch import load_file
 from torch_jobs import draw_indices, load_task, prepare_job, train_job
 
 from gradcode.errors import InputError
 from gradcode.jobs.validation import decide_rate_reduction
 from gradcode.schema.records import ValidationRecord
+from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks.resume import prepare_resumed_inputs
 from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 from gradcode.training.step_settings import compute_region_step
@@ -124,6 +128,44 @@ def test_inputs_do_not_depend_on_the_step_count(tmp_path):
 def test_unsupported_option_is_refused_by_name(tmp_path, optimizer, scheduler, settings, reason):
     with pytest.raises(InputError, match=reason):
         prepare_optimizer(tmp_path, optimizer, scheduler, **settings)
+
+
+def raise_step_count(spec, step_count, directory):
+    config = replace(spec.config, training=replace(spec.config.training, steps=step_count))
+    return prepare_resumed_inputs(spec, config, directory, open_input_reader(spec.inputs))
+
+
+TWO_GROUPS = "SGD([dict(params=first), dict(params=last, lr=0.1)], 0.01, momentum=0.5)"
+
+
+@pytest.mark.parametrize(
+    ("scheduler", "step_count"),
+    [
+        ("CosineAnnealingWarmRestarts(optimizer, 10)", 600),
+        ("StepLR(optimizer, 25_000)", 25_001),
+        ("LambdaLR(optimizer, [lambda _: 1, lambda step: 1 + step % 2])", 600),
+        ("CyclicLR(optimizer, 0.01, 0.01, 1)", 600),  # Only the momentum changes.
+    ],
+)
+def test_resume_past_a_changing_schedule_is_refused(tmp_path, scheduler, step_count):
+    spec, training = prepare_optimizer(tmp_path, TWO_GROUPS, scheduler)
+    with pytest.raises(InputError, match=r"set training\.steps to at most") as error:
+        raise_step_count(spec, step_count, tmp_path / "resumed")
+    limit = int(re.search(r"at most (\d+)", str(error.value))[1])
+    assert raise_step_count(spec, limit, tmp_path / "resumed").regions == spec.inputs.regions
+    training.optimizer.step()
+    for _ in range(limit - 1):
+        training.scheduler.step()
+    step = compute_region_step(spec, spec.inputs.regions[-1], limit)
+    group = training.optimizer.param_groups[-1]
+    expected = group["lr"], group["momentum"]
+    assert (step.learning_rate, step.first_decay) == pytest.approx(expected, rel=2e-3)
+
+
+@pytest.mark.parametrize("scheduler", [None, "LinearLR(optimizer, total_iters=20)"])
+def test_resume_past_a_schedule_that_has_ended_is_accepted(tmp_path, scheduler):
+    spec, _ = prepare_optimizer(tmp_path, TWO_GROUPS, scheduler)
+    assert raise_step_count(spec, 30_000, tmp_path / "resumed").regions == spec.inputs.regions
 
 
 def test_export_has_the_moving_average_of_the_weights(tmp_path):

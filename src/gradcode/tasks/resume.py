@@ -141,7 +141,7 @@ def _describe_model_change(stored: JobSpec, spec: JobSpec) -> str | None:
     if new.factory:
         from gradcode.tasks.pytorch.resume import describe_torch_change
 
-        return describe_torch_change(spec, warm_start, read_blob)
+        return describe_torch_change(spec, warm_start, read_blob, stored.config.training.steps)
     if warm_start and not _has_forecaster_weights(warm_start, spec.inputs, read_blob):
         return f"model.warm_start = {warm_start!r} has other weights"
     return None

@@ -5,8 +5,9 @@ Neither object runs during training (journal/design/pytorch-optimizer.md).
 
 import warnings
 from bisect import bisect_left
+from collections.abc import Mapping
 from itertools import zip_longest
-from math import inf
+from math import inf, isclose
 from typing import Any
 
 import torch
@@ -118,6 +119,10 @@ def _read_settings(group: dict[str, Any]) -> OptimizerSettings:
     return replace(settings, algorithm="sgd", momentum=momentum, is_nesterov=group["nesterov"])
 
 
+def _get_base_rate(group: dict[str, Any]) -> float:
+    return float(group.get("initial_lr", group["lr"])) or 1.0
+
+
 def _get_momentum(group: dict[str, Any]) -> float:
     return float(group["betas"][0] if "betas" in group else group["momentum"])
 
@@ -190,7 +195,7 @@ def translate_optimizer(
         schedules = _record_schedules(optimizer, schedulers, config.steps)
     groups = []
     for group, schedule, plateau in zip_longest(optimizer.param_groups, schedules, plateaus):
-        base_rate = float(group.get("initial_lr", group["lr"])) or 1.0
+        base_rate = _get_base_rate(group)
         settings = replace(
             _read_settings(group),
             rate_factor=base_rate / config.learning_rate,
@@ -202,3 +207,43 @@ def translate_optimizer(
             settings = replace(settings, momentum_schedule=_fit_schedule(complements, config.steps))
         groups.append((settings, group["params"]))
     return groups
+
+
+def check_stored_schedules(
+    training: Training, stored_steps: int, steps: int, settings: Mapping[int, OptimizerSettings]
+) -> None:
+    """Raise InputError if a rate or a momentum changes after its stored schedule, up to steps.
+
+    settings holds the stored ones by the id of a parameter.
+    """
+    optimizer, schedulers = _read_optimizer(training, stored_steps)
+    if optimizer is None or any(isinstance(item, ReduceLROnPlateau) for item, _ in schedulers):
+        return
+    with warnings.catch_warnings(action="ignore"):
+        schedules = _record_schedules(optimizer, schedulers, steps)
+    last_valid_steps = [steps]
+    for group, schedule in zip(optimizer.param_groups, schedules, strict=True):
+        for stored in {settings[key] for key in map(id, group["params"]) if key in settings}:
+            rates = [rate / _get_base_rate(group) for rate, _ in schedule]
+            complements = [1 - momentum for _, momentum in schedule]
+            for values, pairs in [
+                (rates, stored.rate_schedule),
+                (complements, stored.momentum_schedule or [(1, complements[0])]),
+            ]:
+                last_version, last_value = pairs[-1]
+                last_valid_steps += [
+                    index
+                    for index in range(max(last_version, stored_steps), min(steps, len(values)))
+                    if not isclose(
+                        values[index],
+                        last_value,
+                        rel_tol=RELATIVE_TOLERANCE,
+                        abs_tol=ABSOLUTE_TOLERANCE,
+                    )
+                ]
+    if (limit := min(last_valid_steps)) < steps:
+        raise InputError(
+            f"training.steps = {steps} exceeds the job's stored schedule, which follows the "
+            f"scheduler up to step {limit}; set training.steps to at most {limit}, or start a new "
+            "job with model.warm_start"
+        )

@@ -1,7 +1,9 @@
 """Compares the code, the warm start and the data of a resumed PyTorch job with its manifest."""
 
+from bisect import bisect_right
 from collections.abc import Callable
 from functools import partial
+from itertools import accumulate
 from math import inf
 
 from msgspec.structs import replace
@@ -12,7 +14,7 @@ from gradcode.tasks.pytorch.inputs import create_model
 # isort: split
 from gradcode.dataset.reader import Dataset
 from gradcode.errors import InputError
-from gradcode.schema.job import JobSpec
+from gradcode.schema.job import JobSpec, OptimizerSettings
 from gradcode.schema.task import BlobReader
 from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.pytorch.batch_sources import open_batch_sources
@@ -27,6 +29,7 @@ from gradcode.tasks.pytorch.interface import History
 from gradcode.tasks.pytorch.manifest import TorchManifest, read_manifest
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
+from gradcode.tasks.pytorch.optimizer import check_stored_schedules
 from gradcode.tasks.pytorch.source import (
     LOCK_FILE,
     Factory,
@@ -48,6 +51,17 @@ def _has_initial_weights(model: FlatModel, manifest: TorchManifest, read_blob: B
     else:
         model.select_parameters(list(manifest.layout.parameters))
     return read_chunks(read_blob, manifest.initial_weights).startswith(model.read_weights().data)
+
+
+def _map_optimizer_settings(model: FlatModel, spec: JobSpec) -> dict[int, OptimizerSettings]:
+    """Return the stored settings by the id of each trained parameter."""
+    regions = spec.inputs.regions
+    region_ends, offset, settings = [*accumulate(region.size for region in regions)], 0, {}
+    for parameter in model.parameters.values():
+        if parameter.numel():
+            settings[id(parameter)] = regions[bisect_right(region_ends, offset)].optimizer
+            offset += parameter.numel()
+    return settings
 
 
 def _describe_data_change(
@@ -87,9 +101,12 @@ def _describe_data_change(
 
 @use_working_directory()
 def describe_torch_change(
-    spec: JobSpec, warm_start: str | None, read_blob: BlobReader
+    spec: JobSpec, warm_start: str | None, read_blob: BlobReader, stored_steps: int | None = None
 ) -> str | None:
-    """Return how the files that spec.config names differ from spec.inputs. No trial runs."""
+    """Return how the files that spec.config names differ from spec.inputs. No trial runs.
+
+    Raise InputError if training.steps exceeds stored_steps and the job's stored schedules.
+    """
     config, manifest = spec.config, read_manifest(spec.inputs, read_blob)
     subject = f"model.factory = {config.model.factory!r}"
     with report_model_errors(subject):
@@ -117,4 +134,8 @@ def describe_torch_change(
             return f"{subject}: {change}"
         if export and not _has_initial_weights(model, manifest, read_blob):
             return f"model.warm_start = {warm_start!r} has other weights"
+        if manifest.layout and stored_steps and (steps := config.training.steps) > stored_steps:
+            model.select_parameters(list(manifest.layout.parameters))
+            settings = _map_optimizer_settings(model, spec)
+            check_stored_schedules(model.training, stored_steps, steps, settings)
     return None
