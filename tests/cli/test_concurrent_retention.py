@@ -2,10 +2,12 @@
 
 import asyncio
 import threading
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from cli.test_job_index import MemoryLog
 from cli.test_replay import SNAPSHOT_VERSION, STEP_COUNT
 from msgspec.structs import replace
 from storage.test_retention_policy import create_job
@@ -166,3 +168,15 @@ def test_restore_uses_a_snapshot_that_has_replaced_its_payloads(stored_run, monk
     monkeypatch.setattr(StoredLog, "read_snapshot", AsyncMock(return_value=None))
     monkeypatch.setattr(StoredLog, "read_blob", prune_and_read)
     assert (Client(stored_run).read_weights() == expected).all()
+
+
+@run_on_uvloop
+async def test_inputs_of_a_cancelled_job_are_unused(tmp_path):
+    log, replica, uploaded_at = MemoryLog(), Mock(apply_pin_policy=AsyncMock()), time.time() - 60
+    job = replace(create_job("job", state="cancelled"), submitted_at=uploaded_at + 1)
+    log.append_record("control", ControlState(dequeued=(job,)))
+    manager = retention.Retention(replica, tmp_path)
+    manager._index.log = log
+    await manager._index.read_control(1)
+    await manager._delete_inputs(set())
+    assert replica.apply_pin_policy.await_args.args[0].is_unused("input", uploaded_at)

@@ -229,3 +229,18 @@ def test_outage_before_a_resume_does_not_shorten_a_later_wait(monkeypatch):
         assert "503" in manager._describe_failure(replace(job, submitted_at=0.0), error, 600)
 
     asyncio.run(report_outages())
+
+
+def test_revocation_during_a_load_fails_the_queued_job_in_the_same_term():
+    async def start_job():
+        async def revoke_owner(spec, *_):
+            leader.control.update(revoked=("ana",))
+            return Mock()
+
+        job = replace(create_job("job", "queued"), owner="ana")
+        leader, manager = create_manager(ControlState(queue=(job,)), revoke_owner)
+        leader.events = AsyncMock()
+        await manager._perform_due_work()
+        return leader.control.saved.dequeued
+
+    assert "ana are revoked" in asyncio.run(start_job())[0].message

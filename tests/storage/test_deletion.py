@@ -9,7 +9,9 @@ import pytest
 from storage.replica_cluster import ALL, STREAM, create_payload, wait_until
 
 from gradcode.common.hashing import compute_digest
+from gradcode.jobs.queue import MAX_CLOCK_SKEW_SECONDS
 from gradcode.jobs.retention import find_first_kept_index
+from gradcode.nodes.coordinator.retention import Retention
 from gradcode.schema.records import (
     CONTROL_STREAM,
     VALIDATION_SUFFIX,
@@ -175,3 +177,17 @@ async def test_one_peer_passes_a_deletion_on(cluster, delete_blobs):
     await cluster[1].campaign()
     assert cluster[2].get_local_head(head.stream) == head
     assert list_blobs(cluster, 2) == kept_digests
+
+
+@long
+async def test_upload_outlasts_a_sweep_by_a_leader_whose_clock_is_ahead(cluster):
+    retention = Retention(cluster.create_replica(0), cluster.get_data_directory(0))
+    cluster.rules = retention._replica._options.rules
+    leadership, leader_time = await cluster.bootstrap(0), time.time() + 3600
+    reused_digest = await cluster[0].store_blob(b"reused")
+    control = ControlState(uploads={"job": leader_time})
+    await leadership.append(CONTROL_STREAM, msgspec.msgpack.encode(control))
+    await cluster[0].mark_pins_used([reused_digest])
+    digest = await cluster[0].store_blob(b"input")
+    await cluster[0].apply_pin_policy(PinPolicy(frozenset(), leader_time - MAX_CLOCK_SKEW_SECONDS))
+    assert list_blobs(cluster, 0) == {reused_digest, digest}

@@ -84,6 +84,11 @@ class JobIndex:
         """Return the id of every job that was ever accepted."""
         return {*self.jobs, *self._dequeued_jobs, *(job.spec.job_id for job in self.control.queue)}
 
+    def get_last_submission_time(self) -> float:
+        """Return the latest submitted_at of the jobs that have started or left the queue."""
+        jobs = [*self.jobs.values(), *self._dequeued_jobs.values()]
+        return max(map(_get_submission_time, jobs), default=0.0)
+
     def list_undeleted_jobs(self) -> list[JobRecord]:
         return [job for key, job in self.jobs.items() if key not in self.control.deleted_job_ids]
 

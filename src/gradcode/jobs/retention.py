@@ -42,6 +42,17 @@ def find_first_kept_index(head: Entry, control_head: Entry | None) -> int | None
     return None
 
 
+class _Uploads(Struct):
+    """Like _Deletions."""
+
+    uploads: dict[str, float] = {}
+
+
+def find_min_use_time(control_head: Entry) -> float:
+    """See RetentionRules. A block is uploaded or reused after its upload was registered."""
+    return max(msgpack.decode(control_head.body, type=_Uploads).uploads.values(), default=0.0)
+
+
 def _count_references(spec: JobSpec) -> int:
     return spec.group_count if spec.config.compression.reference == "diana" else 0
 

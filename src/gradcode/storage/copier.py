@@ -150,6 +150,11 @@ class Copier:
             head, self._store.database.heads.get(CONTROL_STREAM)
         )
 
+    def compute_use_time(self) -> float:
+        """Return the use time of a pin that a client stores or reuses now."""
+        head = self._store.database.heads.get(CONTROL_STREAM)
+        return max(time.time(), self._rules.find_min_use_time(head) if head else 0.0)
+
     async def _download_entry_blobs(
         self, entries: Sequence[Entry], uses_reserve: bool
     ) -> dict[int, KeyError]:

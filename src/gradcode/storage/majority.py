@@ -124,7 +124,7 @@ class MajorityWriter:
     async def pin_blob(self, fence: Fence, digest: str, buffers: list[memoryview]) -> None:
         # The local pin comes first: a peer that rejoins after its acknowledgment copies it.
         await self._store.write_blob(digest, buffers)
-        await self._store.add_pins(fence, {digest: (used_at := time.time())})
+        await self._store.add_pins(fence, {digest: (used_at := self._copier.compute_use_time())})
 
         async def pin_remotely(peer: Peer) -> None:
             await peer.upload_blob(digest, buffers)

@@ -443,7 +443,7 @@ class Replica:
 
     async def mark_pins_used(self, digests: Iterable[str]) -> list[str]:
         """Return those of digests that are pinned here, and set their use time to now."""
-        use_times = dict.fromkeys(digests, time.time())
+        use_times = dict.fromkeys(digests, self._get_service().copier.compute_use_time())
         return await self._bridge.run(self._get_service().store.mark_pins_used(use_times))
 
     def get_corrupt_digests(self) -> set[str]:

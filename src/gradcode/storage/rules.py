@@ -19,3 +19,6 @@ class RetentionRules(NamedTuple):
     find_first_kept_index: Callable[[Entry, Entry | None], int | None] = lambda *_: None
     # Whether a replica that lacks disk space may skip the old blobs of a stream.
     is_reclaimable: Callable[[str], Coroutine[Any, Any, bool]] = _is_never_reclaimable
+    # From the head of the control stream: the earliest use time that a pin may get now. Use times
+    # are compared with the leader's clock, which may be ahead of this replica's.
+    find_min_use_time: Callable[[Entry], float] = lambda _: 0.0

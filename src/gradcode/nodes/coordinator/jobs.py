@@ -333,10 +333,11 @@ class JobManager:
                 raise InputError("it may have run before a recovery with --accept-data-loss")
             queue.check_start_size(self._control.latest, job)
             await self._retention.check_job_fits(job)
-            is_accepted = job.owner not in self._control.latest.revoked
+            is_accepted = True
             await self._leader.submit_job(job, job.owner, is_needed=is_queued)
         except Exception as error:  # The job's own code can raise anything.
             cause = self._describe_failure(job, error, OUTAGE_TIMEOUT_SECONDS)
+            is_accepted &= job.owner not in self._control.latest.revoked  # Also during the load.
             if is_accepted and is_queued() and not _is_transient(error):
                 await self._request_another_leader(job, cause)
             await self._dequeue_job(job, "failed", f"it cannot start: {cause}")

@@ -29,6 +29,7 @@ from gradcode.jobs.reader import (
 from gradcode.jobs.retention import (
     check_disk_space,
     find_first_kept_index,
+    find_min_use_time,
     list_reclaimable_jobs,
     plan_retention,
 )
@@ -78,7 +79,9 @@ class Retention:
     ) -> None:
         """get_loaded_version returns the version of a job that could be written as a snapshot."""
         self._get_loaded_version = get_loaded_version
-        replica.set_retention_rules(RetentionRules(find_first_kept_index, self._is_reclaimable))
+        replica.set_retention_rules(
+            RetentionRules(find_first_kept_index, self._is_reclaimable, find_min_use_time)
+        )
         self._replica, self._data_directory = replica, data_directory
         self._index = JobIndex(replica)
         self._retry_times: dict[str, float] = {}  # By the name of an operation that has failed.
@@ -327,8 +330,7 @@ class Retention:
         """Delete the uploaded blobs that no job needs and no submission in progress has used."""
         control, now = self._index.control, time.time()
         jobs = [*self._index.list_undeleted_jobs(), *control.queue]
-        submitted_at = max((job.submitted_at or 0 for job in self._index.jobs.values()), default=0)
-        closed_at = max(submitted_at, control.upload_cancelled_at)
+        closed_at = max(self._index.get_last_submission_time(), control.upload_cancelled_at)
         uploads = list_open_uploads(control, self._get_submission_times(), now)
         used_before = max(closed_at, now - MAX_UPLOAD_SECONDS)
         used_before = min([used_before, *(at - MAX_CLOCK_SKEW_SECONDS for at in uploads.values())])
