@@ -7,14 +7,28 @@ a wrapper class, and the trial refused it for its torchmetrics objects and loggi
 
 - **A real `Trainer`** owns the loop, the loaders and the optimizer, and a shard needs none of them. Rejected.
 - **A stub of the trainer** (chosen) has only attributes that are equal on every node and in every resume.
-  `max_steps` is not one, since a resume can raise it, so it exists only in `configure_optimizers`, whose rates are
-  stored with the job. Any other attribute raises with its name.
+  `max_steps` is not one, since a resume can raise it, so it exists only in `configure_optimizers`, which always gets
+  the submission's value. Any other attribute raises with its name.
 
 The adapter is the job's loss module, and `global_step` is its buffer. That made it an ordinary counter: validation
 and the export see the right step, and the trial's late passes reach branches on it.
 
 An epoch is `len(loader)` steps. The alternative, the dataset over `training.batch_size`, is unknown when the inputs
 are prepared, and would change a schedule that the team has tuned in steps.
+
+## Hooks that are not called
+
+A hook that only logs must keep working, and one that changes the weights must not be dropped silently.
+
+| Option | Why not |
+| --- | --- |
+| Call the hooks on the nodes | A shard has no epoch, and no gradient of the whole batch. |
+| Refuse every override | Most modules log in `on_validation_epoch_end`. |
+| Call them at the submission, and compare the state | A hook that saves a checkpoint would overwrite the user's file, and one that reads a logger would raise. A branch on a late epoch would be missed. |
+
+So the submission reads the hook's source, and that of the user's functions that it calls. On the module, its arguments
+and what derives from them, it allows only listed methods, and assignments to attributes that no step reads. Whatever it
+allows still gets the warning. Deleting a wrongly refused hook changes nothing, since no job calls it.
 
 ## State for reporting
 

@@ -19,7 +19,7 @@ from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import find_file, read_file, write_file
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 from gradcode.tasks.forecaster.features import FeatureSpec
-from gradcode.tasks.pytorch.interface import SeriesEmbedding
+from gradcode.tasks.pytorch.interface import SeriesEmbedding, Training
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, copy_tensors
 from gradcode.tasks.pytorch.numerics import compute_tensor_digest
 from gradcode.tasks.pytorch.pretrained import list_pretrained_files
@@ -59,6 +59,7 @@ class ExportDescription(Struct, frozen=True):
     file_digests: dict[str, str] = {}  # Of the files that hold tensors, by name.
     probe_forecast: tuple[float, ...] = ()  # Only if a secret of arguments is redacted.
     omitted_digests: dict[str, str] = {}  # Of the frozen parameters that the factory supplies.
+    configured_steps: int = 0  # See TorchManifest.
 
 
 class Export(Struct, frozen=True):
@@ -110,6 +111,7 @@ def write_export(
     probe_forecast: Sequence[float] = (),
     factory_digests: Mapping[str, str] = {},
     base_digests: Mapping[str, str] = {},
+    configured_steps: int = 0,
 ) -> None:
     """factory_digests has the tensors to omit if they are unchanged; see list_frozen_digests."""
     metadata, state = {"format": "pt", "format_version": str(FORMAT_VERSION)}, module.state_dict()
@@ -143,6 +145,7 @@ def write_export(
         {name: compute_digest(data) for name, data in files.items()},
         tuple(probe_forecast),
         omitted_digests,
+        configured_steps,
     )
     pretrained_files = list_pretrained_files(module, tensors, base_digests)
     for name in pretrained_files.keys() & factory.list_files():
@@ -204,6 +207,18 @@ def read_export(location: str) -> Export:
     return Export(directory, tensors, description, loss_state, description.history, buffers)
 
 
+def _select_quantile_tensors(training: Training) -> Tensors:
+    """Return the untrained tensors that hold Training.quantiles, which label the forecasts."""
+    levels = torch.tensor([] if training.quantiles is None else [*map(float, training.quantiles)])
+    return {
+        name: item.detach().clone()
+        for name, item in training.model.state_dict(keep_vars=True).items()
+        if isinstance(item, torch.Tensor) and not item.requires_grad
+        if item.numel() == len(levels) > 1
+        if torch.allclose(item.float().flatten().sort().values, levels)
+    }
+
+
 def load_export(
     model: FlatModel, export: Export, series_ids: list[str], allows_other_loss: bool = False
 ) -> None:
@@ -223,6 +238,8 @@ def load_export(
                 "another value; use the base model and the seed of the exported job"
             )
         tensors[name] = state[name]
+    if allows_other_loss:
+        tensors |= _select_quantile_tensors(model.training)
     _match_series_rows(module, tensors, export, series_ids)
     try:
         module.load_state_dict(tensors)

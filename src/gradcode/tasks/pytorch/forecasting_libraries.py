@@ -13,6 +13,7 @@ import torch
 from msgspec.structs import replace
 
 from gradcode.errors import InputError
+from gradcode.schema.job_rules import JobRules
 from gradcode.tasks.forecaster.features import MIN_RELATIVE_SCALE
 from gradcode.tasks.pytorch.covariates import (
     TARGET_NAME,
@@ -54,11 +55,24 @@ class UnscaledWindows(WindowDataset):
 class LibraryLoss(LightningLoss):
     """The validation loss is the training loss in evaluation mode; the gate scores forecasts."""
 
+    library_package: str
+    loss_names: tuple[str, ...]  # Tests compare their forecasts with the library's.
     standardizes_covariates: bool
+    library_steps: tuple[str, ...] = ()  # See called_steps.
 
     def bind_windows(self, windows: WindowDataset) -> None:
         """Raise InputError if the model does not fit windows."""
         raise NotImplementedError
+
+    def check_model(self, windows: WindowDataset) -> None:
+        """Raise InputError if a new job's forecasts could differ from the library's own."""
+        package = self.library_package
+        classes = [x for x in type(self.module.loss).__mro__ if x.__module__.startswith(package)]
+        if classes and classes[0].__name__ not in self.loss_names:
+            raise InputError(
+                f"the loss {classes[0].__name__} of {package} is not supported; pass one of "
+                + ", ".join(self.loss_names)
+            )
 
     def convert_batch(self, tensors: list[torch.Tensor]) -> Any:
         raise NotImplementedError
@@ -82,6 +96,8 @@ class LibraryLoss(LightningLoss):
     def forecast_windows(self, tensors: list[torch.Tensor]) -> torch.Tensor:
         self.trainer.set_stage("predict")
         batch = self.convert_batch([*tensors[:-1], torch.full_like(tensors[-1], torch.nan)])
+        if self.runs_all_hooks:
+            batch = self.apply_batch_hooks("predict", batch)
         return self.predict_quantiles(batch)[..., np.argsort(self.list_quantiles())]
 
 
@@ -106,7 +122,14 @@ def _override_attributes(module: Any, **values: Any) -> Iterator[None]:
 class NeuralForecastLoss(LibraryLoss):
     """Presents each window as a series that has room for exactly one window."""
 
+    library_package = "neuralforecast"
+    loss_names = (
+        *("BasePointLoss", "FreDF", "HuberLoss", "MAE", "MAPE", "MASE", "MSE", "RMSE", "SMAPE"),
+        *("TukeyLoss", "HuberQLoss", "QuantileLoss", "HuberIQLoss", "IQLoss", "HuberMQLoss"),
+        *("MQLoss", "DistributionLoss", "GMM", "NBMM", "PMM"),
+    )
     standardizes_covariates = False
+    library_steps = ("predict_step",)
 
     def bind_windows(self, windows: WindowDataset) -> None:
         import pandas
@@ -127,11 +150,33 @@ class NeuralForecastLoss(LibraryLoss):
             "static_cols": pandas.Index(windows.static_columns),
         }
 
+    def check_model(self, windows: WindowDataset) -> None:
+        super().check_model(windows)
+        model = self.module
+        if names := getattr(model, "cat_exog_list", None):
+            raise InputError(
+                f"cat_exog_list = {names} is not supported, because windows have no category "
+                "codes; remove it, and pass a column of 0 or 1 for each category"
+            )
+        if (length := self._get_inference_length()) > windows.context_length:
+            raise InputError(f"inference_input_size needs history.create_windows({length})")
+        if (level := getattr(model.loss, "q", 0.5)) != 0.5:
+            raise InputError(
+                f"{type(model.loss).__name__} has q = {level}, but the gate and predict need the "
+                f"median; pass MQLoss(quantiles={sorted([0.5, level])})"
+            )
+
+    def _get_inference_length(self) -> int:
+        """Only a recurrent model has an inference_input_size."""
+        return getattr(self.module, "inference_input_size", self.module.input_size)
+
     def convert_batch(self, tensors: list[torch.Tensor]) -> Any:
         past, covariates, static, targets = tensors
         values = torch.cat([past, targets], 1)[:, None]
         temporal = torch.cat([values.nan_to_num(), covariates.mT, ~values.isnan()], 1)
-        length = self.module.input_size + targets.shape[1]
+        is_forecast = self.trainer.state.stage == "predict"
+        length = self._get_inference_length() if is_forecast else self.module.input_size
+        length += targets.shape[1]
         return {"temporal": temporal[..., -length:], "static": static, "y_idx": 0, **self._columns}
 
     def compute_training_loss(self, batch: Any, stage: str = "train") -> torch.Tensor:
@@ -149,8 +194,15 @@ class NeuralForecastLoss(LibraryLoss):
 
     def predict_quantiles(self, batch: Any) -> torch.Tensor:
         model = self.module
-        with _override_attributes(
-            model, test_size=model.h, predict_step_size=1, inference_windows_batch_size=-1
+        # IQLoss would draw a level, as in training. The library's predict selects the median.
+        is_implicit = hasattr(model.loss, "q") and hasattr(model.loss, "has_predicted")
+        with (
+            _override_attributes(
+                model, test_size=model.h, predict_step_size=1, inference_windows_batch_size=-1
+            ),
+            _override_attributes(
+                model.loss, **{"q": 0.5, "has_predicted": True} if is_implicit else {}
+            ),
         ):
             outputs = model.predict_step(batch, 0).reshape(len(batch["temporal"]), model.h, -1)
         start = int(model.loss.is_distribution_output)  # The mean precedes the quantiles.
@@ -160,6 +212,12 @@ class NeuralForecastLoss(LibraryLoss):
 class PytorchForecastingLoss(LibraryLoss):
     """Builds the batches of the TimeSeriesDataSet that create_time_series_dataset describes."""
 
+    library_package = "pytorch_forecasting"
+    loss_names = (
+        *("MultiHorizonMetric", "MAE", "MAPE", "PoissonLoss", "RMSE", "SMAPE", "TweedieLoss"),
+        *("QuantileLoss", "DistributionLoss", "ImplicitQuantileNetworkDistributionLoss"),
+        "NormalDistributionLoss",
+    )
     standardizes_covariates = True
 
     def bind_windows(self, windows: WindowDataset) -> None:
@@ -223,27 +281,29 @@ class PytorchForecastingLoss(LibraryLoss):
 
     def predict_quantiles(self, batch: Any) -> torch.Tensor:
         model = self.module
-        if "n_samples" in inspect.signature(model.forward).parameters and (
-            model.loss.quantiles is not None
-        ):
+        draws_paths = "n_samples" in inspect.signature(model.predict).parameters
+        if draws_paths and model.loss.quantiles is not None:
             return model.to_quantiles(model(batch[0], SAMPLED_PATH_COUNT), use_metric=False)
         if model.loss.quantiles is None:
             return model.to_prediction(model(batch[0]))[..., None]
         return model.to_quantiles(model(batch[0]))
 
 
-LOSS_TYPES = {"neuralforecast": NeuralForecastLoss, "pytorch_forecasting": PytorchForecastingLoss}
+LOSS_TYPES = {item.library_package: item for item in (NeuralForecastLoss, PytorchForecastingLoss)}
 
 
-def adapt_library_training(training: Training) -> Training:
+def adapt_library_training(training: Training, rules: JobRules, steps: int) -> Training:
     """Like adapt_lightning_training, but give a forecasting library's model its own batches."""
     packages = [item.__module__.partition(".")[0] for item in type(training.model).__mro__]
     loss_type = next((LOSS_TYPES[name] for name in packages if name in LOSS_TYPES), None)
     if loss_type is None or not isinstance(windows := training.dataset, WindowDataset):
-        return adapt_lightning_training(training)
-    training = adapt_lightning_training(training, loss_type)
+        return adapt_lightning_training(training, rules, steps)
+    training = adapt_lightning_training(training, rules, steps, loss_type)
     loss = training.loss
     assert isinstance(loss, LibraryLoss)
+    loss.called_steps = loss.library_steps
     loss.bind_windows(windows)
+    if rules.checks_library_models:
+        loss.check_model(windows)
     dataset = UnscaledWindows(windows, loss.standardizes_covariates)
     return training._replace(dataset=dataset, quantiles=sorted(loss.list_quantiles()))

@@ -11,6 +11,7 @@ from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batches import compute_loss
 from gradcode.tasks.pytorch.forecasting_libraries import LibraryLoss
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowBatch
+from gradcode.tasks.pytorch.lightning import LightningLoss
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch.passes import PassRunner
 
@@ -40,6 +41,17 @@ def predict_batch(
         with compute_reproducibly(0, policy), torch.no_grad():
             values = training.loss.forecast_windows(training.dataset.build_tensors(batch)).numpy()
         return np.where(batch.scales[..., None] > 0, values, batch.centers[..., None])
+    if isinstance(loss := training.loss, LightningLoss) and loss.runs_all_hooks:
+        *inputs, targets = training.dataset.build_tensors(batch)
+        with compute_reproducibly(0, policy), torch.no_grad():
+            outputs = loss.predict_outputs([*inputs, torch.full_like(targets, torch.nan)])
+            forecast = compute_forecasts(training, outputs, batch)
+        if forecast is None and "predict_step" in loss.called_steps:
+            raise InputError(
+                f"predict_step must return a tensor of shape {list(targets.shape)}; to forecast "
+                "with forward instead, set Training.forecast"
+            )
+        return forecast
 
     def run_pass(*target_values: float) -> Any:
         *inputs, targets = training.dataset.build_tensors(batch)

@@ -46,6 +46,8 @@ from gradcode.tasks.pytorch.export import Export, check_file_names, load_export,
 from gradcode.tasks.pytorch.files import FileSelection
 from gradcode.tasks.pytorch.forecasts import check_forecasts
 from gradcode.tasks.pytorch.interface import History, WindowDataset
+from gradcode.tasks.pytorch.lightning import get_configured_steps
+from gradcode.tasks.pytorch.lightning_hooks import check_lightning_hooks
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import ModelLayout, TorchManifest
 from gradcode.tasks.pytorch.model import (
@@ -120,9 +122,9 @@ def create_model(
 ) -> FlatModel:
     policy = OperatorPolicy(revision)
     function = factory.load_function(policy)
-    model = FlatModel(
-        call_factory(function, factory.arguments, history, config.seed, policy), revision
-    )
+    steps = config.training.steps
+    training = call_factory(function, factory.arguments, history, config.seed, policy, steps)
+    model = FlatModel(training, revision)
     if export is not None:
         load_export(model, export, series_ids, allows_other_loss=True)
     return model
@@ -268,6 +270,8 @@ def prepare_torch_inputs(
                 _load_random_buffers(model, export, partial(create_model, *arguments))
         first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
         check_file_names(factory)
+        if rules.runs_lightning_hooks:
+            check_lightning_hooks(model.training)
         batch_source = open_batch_sources(model.training, revision)[0]
         sample_count, dataset_files = batch_source.count_samples(), batch_source.describe_files()
         constant_digest: str | None = None
@@ -352,6 +356,7 @@ def prepare_torch_inputs(
         sample_digest=samples.spaced,
         constant_digest=constant_digest,
         scan_digest=samples.scan,
+        configured_steps=get_configured_steps(model.training),
         dataset_files=dataset_files,
     )
     if export and export.history and features and rules.describes_previous_model:

@@ -3,12 +3,12 @@
 Nothing here imports Lightning, which has two package names.
 """
 
-import logging
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from importlib import import_module
 from math import nan
+from numbers import Real
 from types import SimpleNamespace
 from typing import Any
 
@@ -16,29 +16,17 @@ import torch
 from torch.utils.data import DataLoader
 
 from gradcode.errors import InputError
+from gradcode.schema.job_rules import JobRules
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 
-logger = logging.getLogger("gradcode.data")
-
 PACKAGES = ("lightning.pytorch", "pytorch_lightning")
+LIGHTNING_PACKAGES = ("lightning", "pytorch_lightning")  # The top-level names of PACKAGES.
 DEFAULT_EPOCH_LENGTH = 100  # In steps, without a DataLoader that has a length.
 VALIDATION_LOSS_NAMES = ("val_loss", "val/loss", "valid_loss", "validation_loss")
-BATCH_HOOKS = ("on_before_batch_transfer", "on_after_batch_transfer")
+TRANSFER_HOOK = "transfer_batch_to_device"
+BATCH_HOOKS = ("on_before_batch_transfer", TRANSFER_HOOK, "on_after_batch_transfer")
 # These replace a part of the step that the coordinators compute.
 REFUSED_HOOKS = ("backward", "configure_gradient_clipping", "optimizer_step", "optimizer_zero_grad")
-UNCALLED_HOOKS = (
-    "configure_callbacks",
-    "on_after_backward",
-    "on_before_backward",
-    "on_before_optimizer_step",
-    "on_before_zero_grad",
-    "on_train_batch_end",
-    "on_train_batch_start",
-    "on_train_epoch_end",
-    "on_train_epoch_start",
-)
-# The UNCALLED_HOOKS of these packages only log.
-LOGGING_HOOK_PACKAGES = ("neuralforecast", "pytorch_forecasting")
 
 
 def find_package(value: object, class_name: str = "LightningModule") -> str | None:
@@ -51,7 +39,7 @@ def is_overridden(value: object, method_name: str, packages: tuple[str, ...] = (
     """Return whether code outside Lightning and packages defines the method."""
     method = getattr(value, method_name, None)
     package = str(getattr(method, "__module__", "")).partition(".")[0]
-    return method is not None and package not in ("lightning", "pytorch_lightning", *packages)
+    return method is not None and package not in (*LIGHTNING_PACKAGES, *packages)
 
 
 class TrainerStub:
@@ -70,7 +58,7 @@ class TrainerStub:
         self.global_step = 0
         self.job_steps: int | None = None  # Only in configure_optimizers; a resume can change it.
         # A rate is available for logging. In the loss it would fail the trial.
-        self.optimizers = [SimpleNamespace(param_groups=[{"lr": nan}])]
+        self.optimizers: list[Any] = [SimpleNamespace(param_groups=[{"lr": nan}])]
         self._states = import_module(f"{package}.trainer.states")
         self.state = self._states.TrainerState(fn=self._states.TrainerFn.FITTING)
 
@@ -138,8 +126,15 @@ class LightningLoss(StepLoss):
 
     global_step: torch.Tensor
 
-    def __init__(self, module: Any, datamodule: Any = None) -> None:
+    def __init__(self, module: Any, datamodule: Any, runs_all_hooks: bool) -> None:
+        """runs_all_hooks is JobRules.runs_lightning_hooks."""
         super().__init__()
+        self.runs_all_hooks = runs_all_hooks
+        self.called_steps: tuple[str, ...] = ("validation_step",)  # Besides training_step.
+        self.monitored_name: str | None = None  # By ReduceLROnPlateau.
+        self.configured_steps = 0  # The trainer's max_steps in start_training.
+        self._configuration: tuple[Any, list[tuple[Any, int]]] = None, []
+        self._optimizers: list[Any] = []  # Those whose options the module can reach.
         self.register_buffer("global_step", torch.zeros((), dtype=torch.int64))
         self.package = str(find_package(module))
         self.trainer = TrainerStub(self.package, datamodule)
@@ -160,13 +155,38 @@ class LightningLoss(StepLoss):
         if name in VALIDATION_LOSS_NAMES and self.trainer.validating:
             self._logged_values[name] = value
 
-    def call_step(self, stage: str, method_name: str, batch: Any) -> Any:
-        trainer, method = self.trainer, getattr(self.module, method_name)
+    @contextmanager
+    def _refuse_option_changes(self, subject: str) -> Iterator[None]:
+        """The coordinators apply the stored rates, so an assignment to one would be lost."""
+        groups = [(item, item.copy()) for x in self._optimizers for item in x.param_groups]
+        yield
+        for group, original in groups:
+            if group != original:
+                group.clear()
+                group.update(original)  # A repeated pass fails again.
+                raise InputError(
+                    f"{subject} changes the optimizer's param_groups, which has no effect on a "
+                    "job; return a scheduler, such as LambdaLR, from configure_optimizers"
+                )
+
+    def apply_batch_hooks(self, stage: str, batch: Any) -> Any:
+        trainer = self.trainer
         trainer.global_step = int(self.global_step)
         trainer.set_stage(stage)
         for name in BATCH_HOOKS:
             owner = trainer.datamodule if is_overridden(trainer.datamodule, name) else self.module
-            batch = getattr(owner, name)(batch, 0)
+            if name != TRANSFER_HOOK:
+                batch = getattr(owner, name)(batch, 0)
+            elif self.runs_all_hooks and is_overridden(owner, name):
+                batch = getattr(owner, name)(batch, torch.device("cpu"), 0)
+        return batch
+
+    def call_step(self, stage: str, method_name: str, batch: Any) -> Any:
+        with self._refuse_option_changes(method_name):
+            return self._call_method(stage, method_name, self.apply_batch_hooks(stage, batch))
+
+    def _call_method(self, stage: str, method_name: str, batch: Any) -> Any:
+        trainer, method = self.trainer, getattr(self.module, method_name)
         index = trainer.global_step % trainer.num_training_batches if stage == "train" else 0
         signatures = import_module(f"{self.package}.utilities.signature_utils")
         takes_index = signatures.is_param_in_hook_signature(method, "batch_idx", min_args=2)
@@ -185,13 +205,26 @@ class LightningLoss(StepLoss):
             result = self.call_step("validate", "validation_step", batch)
             values, self._logged_values = self._logged_values, {}
             for value in [*values.values(), result]:
-                if isinstance(value, float):
-                    return torch.tensor(value)
+                if isinstance(value, Real if self.runs_all_hooks else float):
+                    return torch.tensor(value if isinstance(value, float) else float(value))
                 if compute_metric := getattr(value, "compute", None):  # Of torchmetrics.
                     return compute_metric()
                 if (loss := _read_loss(value)) is not None:
                     return loss
+            if values and self.runs_all_hooks:
+                raise InputError(f"validation_step must log a scalar as {next(iter(values))}")
         return self.compute_training_loss(batch, "validate")
+
+    def predict_outputs(self, batch: list[torch.Tensor]) -> Any:
+        """Return the module's outputs for the windows (*inputs, targets), as Trainer.predict."""
+        if "predict_step" in self.called_steps:
+            return self.call_step("predict", "predict_step", batch)
+        result = self.apply_batch_hooks("predict", batch)
+        if not isinstance(result, list | tuple):
+            raise InputError(
+                "the batch hooks do not return (*inputs, targets); define predict_step"
+            )
+        return self.module(*result[:-1])
 
     def forward(self, batch: Any) -> torch.Tensor:
         if not self.training:
@@ -200,10 +233,26 @@ class LightningLoss(StepLoss):
         self.global_step += 1
         return loss
 
+    def start_training(self, training: Training, steps: int) -> None:
+        """Call the last hooks before the first step. They may change the module and the rates."""
+        stub_optimizers = self.trainer.optimizers
+        if self.runs_all_hooks:
+            self._optimizers += stub_optimizers
+            optimizer = training.optimizer or getattr(training.scheduler, "optimizer", None)
+            if optimizer is None:
+                self._configuration, self.configured_steps = self.configure_optimizer(steps), steps
+                optimizer = self._configuration[0]
+            self.trainer.optimizers = stub_optimizers if optimizer is None else [optimizer]
+        with self._refuse_option_changes("on_fit_start or on_train_start"):
+            self.module.on_fit_start()
+            self.module.on_train_start()
+        if self.trainer.optimizers is not stub_optimizers:
+            self._optimizers += self.trainer.optimizers
+            self.trainer.optimizers = stub_optimizers
+
     def configure_optimizer(self, steps: int) -> tuple[Any, list[tuple[Any, int]]]:
-        for name in UNCALLED_HOOKS:
-            if is_overridden(self.module, name, LOGGING_HOOK_PACKAGES):
-                logger.warning("%s.%s is not called.", type(self.module).__name__, name)
+        if steps == self.configured_steps:
+            return self._configuration
         self.trainer.job_steps = steps
         try:
             has_method = is_overridden(self.module, "configure_optimizers")
@@ -226,14 +275,20 @@ class LightningLoss(StepLoss):
                 raise InputError(
                     f"ReduceLROnPlateau can monitor only one of {VALIDATION_LOSS_NAMES}"
                 )
+            if is_plateau:
+                self.monitored_name = config["monitor"]
             is_by_step = config.get("interval") == "step"
             period = 1 if is_by_step else self.trainer.num_training_batches
             pairs.append((config["scheduler"], period * config.get("frequency", 1)))
         return optimizers[0], pairs
 
 
-def _read_loader(owner: Any, method_name: str) -> Any:
-    loader = getattr(owner, method_name)() if is_overridden(owner, method_name) else None
+def _read_loader(loss: LightningLoss, method_name: str) -> Any:
+    datamodule = loss.trainer.datamodule
+    owners = [item for item in (datamodule, loss.module) if is_overridden(item, method_name)]
+    if loss.runs_all_hooks and method_name in getattr(datamodule, "__dict__", ()):
+        owners = [datamodule]  # from_datasets assigns a function of Lightning.
+    loader = getattr(owners[0], method_name)() if owners else None
     if isinstance(loader, list | tuple | dict):
         if len(loader) > 1:
             raise InputError(f"{method_name} returns {len(loader)} loaders; return one DataLoader")
@@ -256,8 +311,13 @@ def is_lightning_training(training: Training) -> bool:
     return find_package(model) is not None and training.loss == model.training_step
 
 
+def get_configured_steps(training: Training) -> int:
+    """Return the max_steps that the module has read, or 0."""
+    return training.loss.configured_steps if isinstance(training.loss, LightningLoss) else 0
+
+
 def adapt_lightning_training(
-    training: Training, loss_type: type[LightningLoss] = LightningLoss
+    training: Training, rules: JobRules, steps: int, loss_type: type[LightningLoss] = LightningLoss
 ) -> Training:
     """Run the hooks with which Trainer.fit begins, and return the loss and the loaders."""
     module: Any = training.model
@@ -270,7 +330,7 @@ def adapt_lightning_training(
             "gradient; to clip it, set training.max_gradient_norm"
         )
     datamodule = dataset if find_package(dataset, "LightningDataModule") else None
-    loss = loss_type(module, datamodule)
+    loss = loss_type(module, datamodule, rules.runs_lightning_hooks)
     owners = [module] if datamodule is None else [datamodule, module]
     for owner in owners:
         owner.trainer = loss.trainer
@@ -280,13 +340,13 @@ def adapt_lightning_training(
     module.configure_model()
     loss.attach_trainer()  # The hooks may have created submodules.
     if dataset is None or datamodule is not None:
-        owner = datamodule if is_overridden(datamodule, "train_dataloader") else module
-        if (dataset := _read_loader(owner, "train_dataloader")) is None:
-            raise InputError("return (module, loader), or define train_dataloader")
-    if validation is None and not isinstance(dataset, WindowDataset):
-        owner = datamodule if is_overridden(datamodule, "val_dataloader") else module
-        validation = _read_loader(owner, "val_dataloader")
+        dataset = _read_loader(loss, "train_dataloader")
+    if dataset is None:
+        raise InputError("return (module, loader), or define train_dataloader")
+    if not isinstance(dataset, WindowDataset):
+        validation = _read_loader(loss, "val_dataloader") if validation is None else validation
+    elif training.forecast is None and is_overridden(module, "predict_step"):
+        loss.called_steps += ("predict_step",)
     loss.trainer.train_dataloader = dataset if isinstance(dataset, DataLoader) else None
-    module.on_fit_start()
-    module.on_train_start()
+    loss.start_training(training, steps)
     return training._replace(loss=loss, dataset=dataset, validation=validation)

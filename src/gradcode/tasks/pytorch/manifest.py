@@ -96,6 +96,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     scan_digest: str | None = None  # Of all samples. None if a read raised or was too slow.
     loss_counts: LossCounts | None = None  # Only in revision 5.
     loss_structure: LossStructure | None = None  # Without either, samples weight the shards.
+    configured_steps: int = 0  # The max_steps of a LightningModule. A resume does not change it.
     dataset_files: dict[str, str] = {}  # See BatchSource.describe_files.
 
 

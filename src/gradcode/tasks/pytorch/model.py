@@ -44,7 +44,9 @@ def call_factory(
     history: History | None,
     seed: int,
     policy: OperatorPolicy,
+    steps: int,
 ) -> Training:
+    """steps is training.steps of the submission, which a LightningModule can read."""
     arguments = decode_literals(arguments)  # A copy, since the function may modify them.
     if history is not None:
         arguments = {**arguments, HISTORY_PARAMETER: history}
@@ -57,7 +59,7 @@ def call_factory(
         if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
             raise InputError("the function must return (model, loss, dataset[, validation])")
         if is_lightning_training(training := Training(*result)):
-            training = adapt_library_training(training)
+            training = adapt_library_training(training, policy.rules, steps)
     if not isinstance(training.model, torch.nn.Module):
         raise InputError(f"the model is a {type(training.model).__name__}, not a torch.nn.Module")
     if training.loss is not None and not callable(training.loss):

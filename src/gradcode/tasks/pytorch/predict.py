@@ -21,6 +21,7 @@ from gradcode.tasks.forecast_model import (
 from gradcode.tasks.forecast_predict import predict_table
 from gradcode.tasks.forecaster.network import Architecture
 from gradcode.tasks.pytorch.export import ExportDescription, load_export, read_export
+from gradcode.tasks.pytorch.forecasting_libraries import LibraryLoss
 from gradcode.tasks.pytorch.forecasts import compute_probe_forecast, get_quantiles, predict_batch
 from gradcode.tasks.pytorch.interface import History, Training, WindowDataset
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, call_factory
@@ -89,6 +90,7 @@ def load_torch_forecaster(location: str) -> ForecastModel:
         History(None, history.features, series_count),
         description.seed,
         policy,
+        description.configured_steps,
     )
     if not isinstance(training.dataset, WindowDataset):
         raise InputError(f"{factory} does not train on history.create_windows")
@@ -101,6 +103,8 @@ def load_torch_forecaster(location: str) -> ForecastModel:
     for name, tensor in (model.list_parameters() | model.list_buffers()).items():
         if name in export.buffers and name not in loaded_names:
             tensor.data = export.buffers[name]
+    if isinstance(training.loss, LibraryLoss):  # A warm start of 0.4.0 kept the earlier levels.
+        training = training._replace(quantiles=sorted(training.loss.list_quantiles()))
     with compute_reproducibly(0, policy):
         for root in model.roots.values():
             root.eval()

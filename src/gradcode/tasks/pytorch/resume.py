@@ -127,6 +127,8 @@ def describe_torch_change(
         history = History(dataset, manifest.features, dataset.manifest.series_count)
         series_ids = dataset.list_series_ids() if export else []
     factory = replace(factory, file_name=manifest.file_name)  # The file may have been renamed.
+    if steps := manifest.configured_steps:
+        config = replace(config, training=replace(config.training, steps=steps))
     build_model = partial(create_model, history, export, series_ids, config, spec.revision, factory)
     with report_model_errors(subject):
         model, package = build_model(), factory.get_package_name()

@@ -123,7 +123,12 @@ class TorchTask:
         self._validation_policy = OperatorPolicy(spec.revision)  # No worker signs its results.
         function = self._factory.load_function(self._factory_policy)
         self._training = call_factory(
-            function, arguments, history, spec.config.seed, self._factory_policy
+            function,
+            arguments,
+            history,
+            spec.config.seed,
+            self._factory_policy,
+            manifest.configured_steps,
         )
         self._source, self._validation_source = open_batch_sources(self._training, spec.revision)
         if (files := self._source.describe_files()) != manifest.dataset_files:
@@ -374,6 +379,7 @@ class TorchTask:
                 probe_forecast,
                 self._factory_digests,
                 self._base_digests,
+                self._manifest.configured_steps,
             )
 
     def _list_loss_state(self) -> Tensors:

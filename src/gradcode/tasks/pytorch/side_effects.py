@@ -1,0 +1,303 @@
+"""Decides from its source whether a hook only reports (journal/design/lightning.md).
+
+The hook is not called: it may write files, or act only in a late epoch.
+"""
+
+import ast
+import builtins
+import inspect
+import linecache
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from functools import cache
+from itertools import pairwise
+from types import FunctionType
+from typing import Any
+
+import numpy as np
+import torch
+
+from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
+
+_READING_NAMES = """
+    all_gather buffers children compute copy count forward generate get get_last_lr index items keys
+    lr_schedulers modules named_buffers named_children named_modules named_parameters optimizers
+    parameters plot print reset save_checkpoint save_pretrained state_dict to_onnx to_torchscript
+    values close flush write writerow debug info warning error
+"""
+# The methods that a hook may call on an object of the training, unless they are the user's code.
+READING_METHODS = {
+    *_READING_NAMES.split(),
+    *(name for kind in (torch.Tensor, np.ndarray, str) for name in dir(kind) if name[-1] != "_"),
+} - {"backward", "fill", "put", "register_hook", "register_post_accumulate_grad_hook"}
+REPORTING_PREFIXES = ("log", "add_", "plot_")  # As in log_dict and add_scalar.
+REGISTERING_METHODS = ("add_adapter", "add_module", "add_param_group")
+CONTAINER_METHODS = ("add", "append", "clear", "extend", "insert", "pop", "setdefault", "update")
+# The functions of these modules change their arguments, although no name ends in an underscore.
+MUTATING_MODULES = ("torch.ao", "torch.nn.init", "torch.nn.utils", "torch.optim")
+MUTATING_BUILTINS = (delattr, eval, exec, setattr)
+LOGGER_ATTRIBUTES = ("logger", "loggers")
+TRAINING_TYPES = (torch.Tensor, torch.nn.Module, torch.optim.Optimizer)
+CONTAINER_NODES = (ast.Dict, ast.DictComp, ast.List, ast.ListComp, ast.Set, ast.SetComp)
+
+Definition = ast.FunctionDef | ast.Lambda
+
+
+@cache
+def _parse_source(source: str) -> ast.Module:
+    return ast.parse(source)
+
+
+def _unwrap_function(value: Any) -> FunctionType | None:
+    function = inspect.unwrap(getattr(value, "__func__", value)) if callable(value) else None
+    return function if isinstance(function, FunctionType) else None
+
+
+def find_definition(value: Any) -> Definition | None:
+    if (function := _unwrap_function(value)) is None:
+        return None
+    code = function.__code__
+    for node in ast.walk(_parse_source("".join(linecache.getlines(code.co_filename)))):
+        if isinstance(node, Definition) and getattr(node, "name", "<lambda>") == code.co_name:
+            lines = [item.lineno for item in (node, *getattr(node, "decorator_list", ()))]
+            if code.co_firstlineno in lines:
+                return node
+    return None
+
+
+def _strip_subscripts(node: ast.expr) -> ast.expr:
+    return _strip_subscripts(node.value) if isinstance(node, ast.Subscript) else node
+
+
+def _is_reporting_method(name: str) -> bool:
+    return name.startswith(REPORTING_PREFIXES) and name not in REGISTERING_METHODS
+
+
+def _iterate_read_names(node: ast.AST) -> Iterator[str]:
+    """Yield the attributes that node reads, except to append to them or to log them."""
+    match node:
+        case ast.Call(ast.Attribute(ast.Name("self"), "log" | "log_dict")):
+            return
+        case ast.Call(ast.Attribute(receiver, "append" | "extend"), arguments):
+            receiver = _strip_subscripts(receiver)
+            children = [*arguments, *ast.iter_child_nodes(receiver)]
+        case ast.Subscript(receiver, index, ast.Store()):
+            children = [index, *ast.iter_child_nodes(_strip_subscripts(receiver))]
+        case _:
+            children = list(ast.iter_child_nodes(node))
+            if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Load):
+                yield node.attr
+    for child in children:
+        yield from _iterate_read_names(child)
+
+
+def _is_shipped_function(value: Any) -> bool:
+    return str(getattr(_unwrap_function(value), "__module__", "")).startswith(PACKAGE_PREFIX)
+
+
+def list_read_attributes(owners: Iterable[Any], method_names: Iterable[str]) -> set[str]:
+    """Return the attributes that the named methods read, also in the user's other functions."""
+    members = [item for owner in owners for x in type(owner).__mro__ for item in vars(x).items()]
+    names, visited = set(method_names), set[FunctionType]()
+    pending = [member for name, member in members if name in names]
+    while pending:
+        member = pending.pop()
+        function = _unwrap_function(getattr(member, "fget", member))
+        if function and function not in visited and (definition := find_definition(function)):
+            visited.add(function)
+            new_names = set(_iterate_read_names(definition)) - names
+            names |= new_names
+            pending += [member for name, member in members if name in new_names]
+            global_values = map(function.__globals__.get, function.__code__.co_names)
+            pending += filter(_is_shipped_function, global_values)
+    return names
+
+
+def _list_restored_mode_changes(definition: Definition) -> set[ast.AST]:
+    """Return each x.eval() that x.train() follows in the same block, and that x.train()."""
+    calls: set[ast.AST] = set()
+    for block in [getattr(node, "body", None) for node in ast.walk(definition)]:
+        texts = [
+            (ast.unparse(item), item.value)
+            for item in (block if isinstance(block, list) else ())
+            if isinstance(item, ast.Expr) and ast.unparse(item).endswith((".eval()", ".train()"))
+        ]
+        for (first_text, first_call), (second_text, second_call) in pairwise(texts):
+            if second_text == first_text.removesuffix("eval()") + "train()":
+                calls |= {first_call, second_call}
+    return calls
+
+
+class SideEffectFinder:
+    """Finds a statement that may change what training, validation or a forecast reads."""
+
+    def __init__(self, read_attributes: Collection[str], skipped_packages: Collection[str]) -> None:
+        self.read_attributes = read_attributes
+        self._skipped_packages = skipped_packages  # Their hooks only report.
+        self._visited: set[tuple[FunctionType, int]] = set()
+
+    def is_skipped(self, function: Any) -> bool:
+        return str(getattr(function, "__module__", "")).partition(".")[0] in self._skipped_packages
+
+    def find_statement(self, value: Any) -> str | None:
+        """Return the source of the first side effect of a function, or of those that it calls."""
+        function, definition = _unwrap_function(value), find_definition(value)
+        if function is None or definition is None:
+            return "code without source"
+        owner = getattr(value, "__self__", None)
+        if (function, id(owner)) in self._visited:
+            return None
+        self._visited.add((function, id(owner)))
+        return _Scope(self, function, definition, owner).find_statement()
+
+
+class _Scope:
+    """One function. A shared value may be, or be a view of, an object of the training."""
+
+    def __init__(
+        self, finder: SideEffectFinder, function: FunctionType, definition: Definition, owner: Any
+    ) -> None:
+        self._finder, self._definition, self._owner = finder, definition, owner
+        self._nodes = list(ast.walk(definition))
+        self._shared_names = {node.arg for node in self._nodes if isinstance(node, ast.arg)}
+        self._local_names = self._shared_names | {
+            node.id
+            for node in self._nodes
+            if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store)
+        }
+        cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+        values = vars(builtins) | function.__globals__
+        for name, cell in cells:
+            with suppress(ValueError):  # The variable is unbound.
+                values[name] = cell.cell_contents
+        self._values = {name: values[name] for name in values.keys() - self._local_names}
+        if owner is not None and definition.args.args:
+            self._values[definition.args.args[0].arg] = owner
+        self._container_names: set[str] = set()  # Each is new, although its items may be shared.
+        while self._propagate_shared_names():
+            pass
+
+    def _propagate_shared_names(self) -> bool:
+        count = len(self._shared_names)
+        for node in self._nodes:
+            value = getattr(node, "iter", None) or getattr(node, "value", None)
+            if value and isinstance(
+                node, ast.Assign | ast.AnnAssign | ast.NamedExpr | ast.For | ast.comprehension
+            ):
+                targets = node.targets if isinstance(node, ast.Assign) else [node.target]
+                names = {
+                    item.id
+                    for target in targets
+                    for item in ast.walk(target)
+                    if isinstance(item, ast.Name) and isinstance(item.ctx, ast.Store)
+                }
+                if isinstance(value, CONTAINER_NODES) and not hasattr(node, "iter"):
+                    self._container_names |= names
+                if self._is_shared(value):
+                    self._shared_names |= names
+        return len(self._shared_names) > count
+
+    def _resolve_value(self, node: ast.expr) -> Any:
+        """Return the object that a dotted name refers to now, or None."""
+        match node:
+            case ast.Name(name):
+                return self._values.get(name)
+            case ast.Attribute(receiver, name) if (x := self._resolve_value(receiver)) is not None:
+                with suppress(Exception):  # A property may need a Trainer.
+                    return getattr(x, name)
+            case ast.Call(ast.Name("super")) if "__class__" in self._values:
+                return super(self._values["__class__"], self._owner)
+        return None
+
+    def _is_shared(self, node: ast.AST) -> bool:
+        match node:
+            case ast.Name(name):
+                value = self._values.get(name)
+                is_global = isinstance(value, TRAINING_TYPES) or hasattr(type(value), "get_last_lr")
+                return name in self._shared_names or is_global
+            case ast.Attribute(receiver, name):
+                return name not in LOGGER_ATTRIBUTES and self._is_shared(receiver)
+            case ast.Subscript(receiver):
+                return self._is_shared(receiver)
+            case ast.Call(ast.Name("super")):
+                return True
+            case ast.Call(ast.Name(name)) if not hasattr(builtins, name):
+                return False
+            case ast.Call(ast.Attribute(_, name) as method):
+                is_forward = isinstance(self._resolve_value(method), torch.nn.Module)
+                is_new = name in ("clone", "compute", "copy", "item", "mean", "norm", "sum")
+                return not is_forward and not is_new and self._is_shared(method)
+            case ast.BinOp() | ast.Compare() | ast.JoinedStr():
+                return False
+        return any(map(self._is_shared, ast.iter_child_nodes(node)))
+
+    def _may_modify(self, node: ast.expr) -> bool:
+        """Return whether the container, or the attribute of the owner, at node only reports."""
+        match _strip_subscripts(node):
+            case ast.Name(name) if name in self._container_names and isinstance(node, ast.Name):
+                return True
+            case ast.Attribute(ast.Name() as root, name) as attribute if (
+                self._owner is not None and self._resolve_value(root) is self._owner
+            ):
+                is_tensor = isinstance(self._resolve_value(attribute), TRAINING_TYPES)
+                return not is_tensor and name not in self._finder.read_attributes
+        return self._is_private(node)
+
+    def _is_private(self, node: ast.expr) -> bool:
+        """Return whether node is a part of a local variable that is not shared."""
+        if isinstance(node, ast.Attribute | ast.Subscript):
+            return getattr(node, "attr", "") in LOGGER_ATTRIBUTES or self._is_private(node.value)
+        is_global = isinstance(node, ast.Name) and node.id not in self._local_names
+        is_module = inspect.ismodule(value := self._resolve_value(node))
+        is_library = is_module and not value.__name__.startswith(PACKAGE_PREFIX)
+        return (is_library or not is_global) and not self._is_shared(node)
+
+    def _find_in_call(self, node: ast.Call) -> str | None:
+        callee, finder = self._resolve_value(node.func), self._finder
+        name = getattr(node.func, "attr", getattr(node.func, "id", ""))
+        module_name = str(getattr(callee, "__module__", ""))
+        if _is_shipped_function(callee):
+            return finder.find_statement(callee)
+        if isinstance(callee, torch.nn.Module) or (name[:3] == "on_" and finder.is_skipped(callee)):
+            return None
+        if isinstance(node.func, ast.Attribute) and self._is_shared(receiver := node.func.value):
+            is_metric = hasattr(type(self._resolve_value(receiver)), "compute")
+            is_allowed = name in READING_METHODS or (_is_reporting_method(name) and name[-1] != "_")
+            if name in CONTAINER_METHODS or name.endswith("_"):
+                is_allowed |= is_metric or self._may_modify(receiver)
+        elif isinstance(getattr(callee, "__self__", None), dict | set):  # A global's method.
+            is_allowed = name not in CONTAINER_METHODS
+        else:
+            is_in_place = name.endswith("_") or any(callee is x for x in MUTATING_BUILTINS)
+            is_in_place |= any(item.arg in ("inplace", "out") for item in node.keywords)
+            is_in_place |= module_name.startswith(MUTATING_MODULES) and not name.endswith(
+                ("parameters_to_vector", "get_total_norm")
+            )
+            arguments = [*node.args, *node.keywords]
+            is_allowed = not (is_in_place and any(map(self._is_shared, arguments)))
+        return None if is_allowed else ast.unparse(node)
+
+    def _is_side_effect(self, node: ast.AST) -> bool:
+        match node:
+            case ast.Global() | ast.Nonlocal():
+                return True
+            case ast.Return(ast.UnaryOp(ast.USub(), ast.Constant(1))):
+                return getattr(self._definition, "name", "") == "on_train_batch_start"  # A skip.
+            case ast.AugAssign(ast.Name() as target):
+                return not self._may_modify(target)
+            case ast.Attribute(ctx=ast.Store() | ast.Del()):
+                return not self._may_modify(node)
+            case ast.Subscript(receiver, ctx=ast.Store() | ast.Del()):
+                return not self._may_modify(receiver)
+        return False
+
+    def find_statement(self) -> str | None:
+        restored_calls = _list_restored_mode_changes(self._definition)
+        for node in self._nodes:
+            if self._is_side_effect(node):
+                return ast.unparse(node) + (" = ..." if isinstance(node, ast.expr) else "")
+            if not isinstance(node, ast.Call) or node in restored_calls:
+                continue
+            if statement := self._find_in_call(node):
+                return statement
+        return None
