@@ -88,7 +88,7 @@ def assert_equal_forecasts(actual, expected, is_sampled):
         width = np.ptp(expected, axis=-1).mean()
         assert np.abs(actual - expected).mean() <= 0.12 * width + 1e-3
     else:
-        np.testing.assert_allclose(actual, expected, rtol=1e-3, atol=1e-3)
+        np.testing.assert_allclose(actual, expected, rtol=2e-5, atol=2e-4)
 
 
 def compare_with_neuralforecast(task, name, loss=None, **options):

@@ -1,6 +1,7 @@
 """Each hook of Lightning is run, refused, or named in a warning."""
 
 import re
+import runpy
 import textwrap
 from importlib.util import find_spec
 from pathlib import Path
@@ -167,6 +168,7 @@ def test_each_hook_is_run_refused_or_named(caplog):
         ("on_train_epoch_end", "SETTINGS.update(weight=2)"),
         ("on_train_epoch_end", "prune.l1_unstructured(self.layer, 'weight', 0.1)"),
         ("on_train_epoch_end", "group = self.optimizers().param_groups[0]; group['lr'] /= 2"),
+        ("on_train_epoch_end", "callbacks.BaseFinetuning.freeze(self.layer)"),
         ("on_after_backward", "self.bias.grad = None"),
         ("on_before_optimizer_step", "torch.nn.utils.clip_grad_norm_(self.parameters(), 1)"),
         ("on_before_optimizer_step", "self.clip_gradients(arguments[0], 1)"),
@@ -207,6 +209,31 @@ def test_uncalled_hook_that_only_reports_gets_a_warning(caplog, body):
         f"def configure_callbacks(self):\n    return [{callbacks}, callbacks.EarlyStopping('a')]"
     )
     assert "Module.on_train_epoch_end is not called" in caplog.text
+
+
+def test_functions_of_an_installed_module_are_followed(tmp_path):
+    module = """
+        def on_train_batch_end(self, *_): self._report()
+        def _report(self): self.log("bias", self.bias)
+        def on_train_epoch_end(self): clamp_weights([self][0])
+    """
+    (file := tmp_path / "lane_model.py").write_text(create_source(module))
+    function = runpy.run_path(str(file), run_name="lane_model")["create_model"]
+    with pytest.raises(InputError, match=r"on_train_epoch_end .*clamp_"):
+        check_lightning_hooks(call_factory(function, {}, None, 0, OperatorPolicy(), 10))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="another library's function is not inspected"
+)
+def test_hook_that_changes_a_weight_in_another_library_is_refused():
+    module = "def on_train_epoch_end(self): np.copyto(self.bias.detach().numpy(), 0)"
+    is_refused = False
+    try:
+        check_hooks(module=module)
+    except InputError:
+        is_refused = True
+    assert is_refused
 
 
 def test_hooks_are_checked_with_the_optimizer_of_the_factory(tmp_path):

@@ -51,7 +51,7 @@ def test_transformers_export_loads_with_its_tied_weights(tmp_path):
     assert compute_loss(model, task) == compute_loss(base, task) < initial_loss
 
 
-def train_modified_model(directory, statement, omits_frozen_parameters=False):
+def train_modified_model(directory, statement, omits_frozen_parameters=False, files=()):
     """Return the logits after training a model that the factory changes by statement."""
     source = FACTORY.replace("    return", f"    import peft; {statement}\n    return")
     (file := directory / "model.py").write_text(source)
@@ -59,6 +59,7 @@ def train_modified_model(directory, statement, omits_frozen_parameters=False):
         "factory": f"{file}:create_model",
         "arguments": {"base": str(directory / "base")},
         "omit_frozen_parameters": omits_frozen_parameters,
+        "files": files,
     }
     spec = prepare_job(directory, "create_model", model=model, training=TRAINING)
     task, weights = train_job(spec, directory / "model")
@@ -133,6 +134,16 @@ def test_from_pretrained_fails_if_it_would_build_another_model(
     assert "no config.json" in caplog.text or "cannot load the adapters" in caplog.text
     with pytest.raises((OSError, ValueError)):
         load_export(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("statement", "dtype"), [(f"model.add_adapter({LORA})", "float32"), ("pass", "bfloat16")]
+)
+def test_shipped_config_that_would_load_other_weights_is_refused(tmp_path, statement, dtype):
+    save_base_model(tmp_path / "base")
+    (tmp_path / "config.json").write_text(f'{{"model_type": "gpt2", "dtype": "{dtype}"}}')
+    with pytest.raises(InputError, match=r"config\.json cannot be shipped"):
+        train_modified_model(tmp_path, statement, files=["config.json"])
 
 
 def test_lora_export_is_small_and_needs_its_base(tmp_path):

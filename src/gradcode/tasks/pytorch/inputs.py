@@ -62,6 +62,7 @@ from gradcode.tasks.pytorch.numerics import OperatorPolicy, get_torch_version
 from gradcode.tasks.pytorch.optimizer import translate_optimizer
 from gradcode.tasks.pytorch.passes import PassRunner, StatefulPassRunner, compute_state_digest
 from gradcode.tasks.pytorch.predict import load_torch_forecaster
+from gradcode.tasks.pytorch.pretrained import check_shipped_config
 from gradcode.tasks.pytorch.purity import (
     PURITY_ADVICE,
     TrialDigests,
@@ -270,6 +271,8 @@ def prepare_torch_inputs(
                 _load_random_buffers(model, export, partial(create_model, *arguments))
         first_package, factory = factory.get_package_name(), selection.create_shipped_factory()
         check_file_names(factory)
+        if rules.checks_library_models:
+            check_shipped_config(model.module, factory.modules, config.model.omit_frozen_parameters)
         if rules.runs_lightning_hooks:
             check_lightning_hooks(model.training)
         batch_source = open_batch_sources(model.training, revision)[0]

@@ -5,6 +5,7 @@ files only if they give the trained model.
 """
 
 import logging
+import re
 import sys
 import tempfile
 from collections.abc import Mapping
@@ -15,6 +16,7 @@ from typing import Any
 import safetensors.torch
 import torch
 
+from gradcode.errors import InputError
 from gradcode.tasks.pytorch.model import Tensors, copy_tensors
 from gradcode.tasks.pytorch.numerics import compute_tensor_digest
 
@@ -35,9 +37,27 @@ def _has_added_adapter(module: Any) -> bool:
     return is_pretrained and getattr(module, "_hf_peft_config_loaded", False)
 
 
+def _has_adapter(module: Any) -> bool:
+    return _is_instance(module, "peft", "PeftModel") or _has_added_adapter(module)
+
+
+def check_shipped_config(module: Any, files: Mapping[str, bytes], omits_parameters: bool) -> None:
+    """Raise InputError if from_pretrained would load another model with a shipped config.json."""
+    has_adapter, config = _has_adapter(module), files.get("config.json")
+    if config is None or not (
+        has_adapter or _is_instance(module, "transformers", "PreTrainedModel")
+    ):
+        return
+    if has_adapter or omits_parameters or re.search(rb'dtype"\s*:\s*"b?float16"', config):
+        raise InputError(
+            "config.json cannot be shipped, because from_pretrained would then load the export "
+            "with other weights; rename it or move it to a subdirectory"
+        )
+
+
 def list_base_digests(module: Any) -> dict[str, str]:
     """If module has an adapter, return a digest of each tensor outside its adapters."""
-    if not _is_instance(module, "peft", "PeftModel") and not _has_added_adapter(module):
+    if not _has_adapter(module):
         return {}
     return {
         name: compute_tensor_digest(item)

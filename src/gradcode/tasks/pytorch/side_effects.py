@@ -36,8 +36,14 @@ CONTAINER_METHODS = ("add", "append", "clear", "extend", "insert", "pop", "setde
 # The functions of these modules change their arguments, although no name ends in an underscore.
 MUTATING_MODULES = ("torch.ao", "torch.nn.init", "torch.nn.utils", "torch.optim")
 MUTATING_BUILTINS = (delattr, eval, exec, setattr)
+# The functions of other libraries that a hook may pass a module or an optimizer to.
+MODULE_READERS = (
+    *("ModelSummary", "add_graph", "deepcopy", "export", "grad_norm", "log_graph", "log_model"),
+    *("save", "summarize", "summary", "watch"),
+)
 LOGGER_ATTRIBUTES = ("logger", "loggers")
-TRAINING_TYPES = (torch.Tensor, torch.nn.Module, torch.optim.Optimizer)
+MODULE_TYPES = (torch.nn.Module, torch.optim.Optimizer)
+TRAINING_TYPES = (torch.Tensor, *MODULE_TYPES)
 CONTAINER_NODES = (ast.Dict, ast.DictComp, ast.List, ast.ListComp, ast.Set, ast.SetComp)
 
 Definition = ast.FunctionDef | ast.Lambda
@@ -91,8 +97,14 @@ def _iterate_read_names(node: ast.AST) -> Iterator[str]:
         yield from _iterate_read_names(child)
 
 
-def _is_shipped_function(value: Any) -> bool:
-    return str(getattr(_unwrap_function(value), "__module__", "")).startswith(PACKAGE_PREFIX)
+def _get_package(value: Any) -> str:
+    return str(getattr(value, "__module__", "")).partition(".")[0]
+
+
+def _is_user_function(value: Any, caller: FunctionType) -> bool:
+    """Return whether value is a shipped function, or one of the caller's installed package."""
+    package = _get_package(_unwrap_function(value))
+    return package.startswith(PACKAGE_PREFIX) or package == _get_package(caller)
 
 
 def list_read_attributes(owners: Iterable[Any], method_names: Iterable[str]) -> set[str]:
@@ -109,7 +121,7 @@ def list_read_attributes(owners: Iterable[Any], method_names: Iterable[str]) -> 
             names |= new_names
             pending += [member for name, member in members if name in new_names]
             global_values = map(function.__globals__.get, function.__code__.co_names)
-            pending += filter(_is_shipped_function, global_values)
+            pending += [item for item in global_values if _is_user_function(item, function)]
     return names
 
 
@@ -137,7 +149,7 @@ class SideEffectFinder:
         self._visited: set[tuple[FunctionType, int]] = set()
 
     def is_skipped(self, function: Any) -> bool:
-        return str(getattr(function, "__module__", "")).partition(".")[0] in self._skipped_packages
+        return _get_package(function) in self._skipped_packages
 
     def find_statement(self, value: Any) -> str | None:
         """Return the source of the first side effect of a function, or of those that it calls."""
@@ -158,7 +170,7 @@ class _Scope:
         self, finder: SideEffectFinder, function: FunctionType, definition: Definition, owner: Any
     ) -> None:
         self._finder, self._definition, self._owner = finder, definition, owner
-        self._nodes = list(ast.walk(definition))
+        self._function, self._nodes = function, list(ast.walk(definition))
         self._shared_names = {node.arg for node in self._nodes if isinstance(node, ast.arg)}
         self._local_names = self._shared_names | {
             node.id
@@ -256,7 +268,7 @@ class _Scope:
         callee, finder = self._resolve_value(node.func), self._finder
         name = getattr(node.func, "attr", getattr(node.func, "id", ""))
         module_name = str(getattr(callee, "__module__", ""))
-        if _is_shipped_function(callee):
+        if _is_user_function(callee, self._function):
             return finder.find_statement(callee)
         if isinstance(callee, torch.nn.Module) or (name[:3] == "on_" and finder.is_skipped(callee)):
             return None
@@ -273,7 +285,10 @@ class _Scope:
             is_in_place |= module_name.startswith(MUTATING_MODULES) and not name.endswith(
                 ("parameters_to_vector", "get_total_norm")
             )
-            arguments = [*node.args, *node.keywords]
+            arguments = [*node.args, *(item.value for item in node.keywords)]
+            if module_name != "builtins" and name not in MODULE_READERS:
+                values = map(self._resolve_value, arguments)
+                is_in_place |= any(isinstance(value, MODULE_TYPES) for value in values)
             is_allowed = not (is_in_place and any(map(self._is_shared, arguments)))
         return None if is_allowed else ast.unparse(node)
 
