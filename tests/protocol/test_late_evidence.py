@@ -20,7 +20,7 @@ from protocol.test_streaming import enable_streaming
 from simulation.cluster import Simulation
 
 from gradcode.protocol.health.probation import Offense
-from gradcode.protocol.messages import LEADER, Accusation, Part
+from gradcode.protocol.messages import LEADER, Accusation, Attestation, Part, Progress
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import Lie, RelayFault
 
@@ -106,6 +106,37 @@ def test_wrong_checksum_about_a_discarded_candidate_does_not_delay_the_exclusion
     release_frames()
     liar.send = send
     assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
+
+
+def claim_shards_without_signing(simulation, attempt_count):
+    """LIAR reports shards that it has not computed, and signs nothing in attempt_count attempts."""
+    step_ids = {}
+
+    def is_withheld(message):
+        if isinstance(message, Progress):
+            step_ids.setdefault(message.step_id, len(step_ids))
+        is_signed = isinstance(message, Part | Attestation)
+        return is_signed and step_ids[message.step_id] < attempt_count
+
+    simulation.clients[LIAR].filters.append(is_withheld)
+
+
+@pytest.mark.parametrize("attempt_count", [2, 3])
+def test_liar_that_was_too_late_to_sign_gets_another_task_and_is_excluded(attempt_count):
+    lie = Lie(workers=(LIAR,), strategy="answer_first")
+    simulation = Simulation(replace(ONE_GROUP, behaviors=(lie,), step_count=30))
+    claim_shards_without_signing(simulation, attempt_count)
+    assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
+
+
+def test_worker_that_only_reports_wrong_checksums_gets_probation():
+    simulation = Simulation(replace(ONE_GROUP, step_count=8))
+    simulation.clients[LIAR].core.compute_checksum = lambda shard: b""
+    simulation.clients[LIAR].filters.append(lambda message: isinstance(message, Attestation))
+    policy = finish_simulation(simulation).leader.core.fleet.policy
+    assert (
+        policy.find_probation(LIAR, simulation.clock.now).reason == Offense.WRONG_CHECKSUM.value[0]
+    )
 
 
 def start_lie_in_overflowing_attempt(monkeypatch):

@@ -22,6 +22,9 @@ STORE_DELAY_REASON = "the dataset's store has delayed its reads"
 # A worker reports a read that has taken circuit_breaker.DELAY_SECONDS, which is less than this.
 STORE_REPORT_SECONDS = 1.0
 MAX_DEPARTED_COUNT = 1024
+# A checksum is unsigned, and a worker on probation gets no task in which to sign a provable lie.
+# So a wrong one is no offense in this many attempts of a term.
+UNPENALIZED_CHECKSUM_COUNT = 3
 
 
 class DeferredEvent(NamedTuple):
@@ -66,6 +69,7 @@ class Fleet:
         for name, offense in relay_faults.offenses.items():
             self.policy.disqualify_name(name, offense)
         self.merge_policy = ProbationPolicy()  # A relay on its probation only stops merging.
+        self._wrong_checksum_counts: Counter[str] = Counter()  # Of attempts, by worker.
         self.owner_shares = OwnerShares()
         self.joining_bytes = 0  # Reported since the last save.
         self._add_event = add_event
@@ -153,6 +157,12 @@ class Fleet:
             period = "until the next submission" if seconds == inf else f"for {seconds:.1f} s"
             message = f"{name} is on probation {period}: {probation.reason}"
             self._report_incident(member, "probation", message, now)
+
+    def record_wrong_checksum(self, name: str, now: float) -> None:
+        """Call once for each attempt."""
+        self._wrong_checksum_counts[name] += 1
+        if self._wrong_checksum_counts[name] > UNPENALIZED_CHECKSUM_COUNT:
+            self.penalize(name, Offense.WRONG_CHECKSUM, now)
 
     def record_exclusion(self, now: float) -> None:
         """Limit the probation of the relays that may have added the excluded worker's parts."""

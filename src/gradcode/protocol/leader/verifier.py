@@ -76,6 +76,7 @@ class Verifier:
         self._reported_shards: dict[str, set[int]] = {}
         self._ignored_names: set[str] = set()
         self._expected_checksums: list[bytes] = []  # Of a comparison, until they are applied.
+        self._wrong_checksum_names: set[str] = set()
         self._byte_budget = attempt.spec.byte_budget
         self._metadata_format = attempt.job.numerics.metadata_format
         sizes = attempt.job.layout.segment_count, self._metadata_format.size
@@ -275,7 +276,7 @@ class Verifier:
         if is_parent_final and self._unchecked_names and not self.failure:
             self._check_error_reports(weights)
         if is_parent_final and self._expected_checksums:
-            self._penalize_wrong_checksums()
+            self._record_wrong_checksums()
         current = self.round
         done = current.summarized if current else set()
         shards = sorted(self.trusted - done) if len(done) < len(self.trusted) else []
@@ -293,16 +294,15 @@ class Verifier:
         if candidate and current.check.is_complete and not self.comparison:
             self._compare_sum(current, candidate)
 
-    def _penalize_wrong_checksums(self) -> None:
-        """Call once the parent is final, so that the liar's attestation can still be judged.
-
-        A checksum is unsigned, and a worker on probation gets no task in which to sign a lie.
-        """
+    def _record_wrong_checksums(self) -> None:
+        """Call once the parent is final, so that the liar's attestation can still be judged."""
         attempt, expected_checksums = self._attempt, self._expected_checksums
         self._expected_checksums = []
         for checksums, expected in zip(attempt.tasks.checksums, expected_checksums, strict=True):
-            for name in [name for name, checksum in checksums.items() if checksum != expected]:
-                attempt.penalize(name, Offense.WRONG_CHECKSUM)
+            for name, checksum in checksums.items():
+                if checksum != expected and name not in self._wrong_checksum_names:
+                    self._wrong_checksum_names.add(name)
+                    attempt.fleet.record_wrong_checksum(name, attempt.environment.get_time())
 
     def _split_summaries(
         self, name: str, message: Attestation, data: Buffer
