@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 
@@ -18,7 +19,7 @@ from gradcode.common.parallel import get_core_count, get_thread_count, set_threa
 from gradcode.common.paths import parse_local_path
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config, load_job_settings
-from gradcode.night.options import NightOptions
+from gradcode.night.options import convert_night_options
 from gradcode.night.runner import Night, NightResult
 from gradcode.schema.config import JobConfig
 from gradcode.tasks.forecast_model import is_torch_export
@@ -97,19 +98,21 @@ def run_night(
     **options: Any,
 ) -> NightResult:
     """Run `gradcode night`. options are the other fields of NightOptions."""
+    options = {k: v.item() if isinstance(v, np.generic) else v for k, v in options.items()}
     with tempfile.TemporaryDirectory(prefix="gradcode-tables-") as directory:
-        night_options = NightOptions(
-            job_file=None if job is None else Path(job),
-            state_directory=Path(state_directory),
-            cluster=None if cluster is None else Path(cluster),
-            dataset=None if dataset is None else str(dataset),
-            tables=tuple(_store_tables(data, "data", directory)),
-            overrides=tuple(_list_overrides(settings, covariates, directory)),
-            group_columns=_list_columns(group_by),
-            temporary_directory=directory,
-            **options,
-        )
-        return Night(night_options).run_stages()
+        fields = {
+            "job_file": None if job is None else Path(job),
+            "state_directory": Path(state_directory),
+            "cluster": None if cluster is None else Path(cluster),
+            "dataset": None if dataset is None else str(dataset),
+            "tables": _store_tables(data, "data", directory),
+            "overrides": _list_overrides(settings, covariates, directory),
+            "group_columns": _list_columns(group_by),
+            "temporary_directory": directory,
+        }
+        if names := fields.keys() & options.keys():
+            raise InputError(f"run_night has no option {min(names)}")
+        return Night(convert_night_options(fields | options)).run_stages()
 
 
 def _run_backtest(config: JobConfig, options: BacktestOptions, output: Path | None) -> pa.Table:
@@ -134,6 +137,8 @@ def run_backtest(
     """Return the metrics of `gradcode backtest`. A cutoff is a date, a time or its text."""
     if min(cutoff_count, 1 if cutoff_step is None else cutoff_step) < 1:
         raise InputError("cutoff_count and cutoff_step must be at least 1")
+    if worker_count is not None and worker_count < 1:
+        raise InputError(f"worker_count = {worker_count} must be at least 1")
     options = BacktestOptions(
         cutoffs=tuple(map(str, [cutoffs] if isinstance(cutoffs, str) else cutoffs)),
         cutoff_count=cutoff_count,

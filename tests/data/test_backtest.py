@@ -134,3 +134,14 @@ def test_shipment_rows_have_the_errors_of_their_dense_table(tmp_path):
 def test_bad_option_writes_nothing(tmp_path, capsys, option, message):
     assert run_backtest(tmp_path, build_rows(), option, header=HEADER) == 2
     assert message in capsys.readouterr().err and not (tmp_path / "out").exists()
+
+
+def test_omitted_zeros_before_a_cutoff_give_the_forecast_of_stored_zeros(tmp_path):
+    rows = build_rows(days=[day for day in range(1, 140) if not 118 <= day <= CUTOFF_DAY])
+    zeros = [(name, get_date(day), 0) for name in "ab" for day in range(118, CUTOFF_DAY + 1)]
+    options, tables = (f"--cutoff={get_date(CUTOFF_DAY)}", "--set=data.missing=zero"), []
+    for name, table_rows in {"omitted": rows, "stored": rows + zeros}.items():
+        assert run_backtest(tmp_path / name, table_rows, *options, header=HEADER) == 0
+        tables.append(pq.read_table(tmp_path / name / "out/forecasts.parquet"))
+    assert min(tables[0]["ds"].to_pylist()) == get_date(CUTOFF_DAY + 1)
+    assert tables[0].equals(tables[1])

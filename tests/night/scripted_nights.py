@@ -68,6 +68,10 @@ class ScriptedNights:
     def read_table(self, path):
         return path.read_text()
 
+    def run_predict(self, args):
+        shutil.copy(f"{args.model}/weights", args.output)
+        return 0
+
     def _run_command(self, command, *arguments, on_poll=lambda: None):
         args = create_parser().parse_args([command, *map(str, arguments)])
         if command == "prepare" and self.runs_prepare:
@@ -79,8 +83,7 @@ class ScriptedNights:
             return status or 0
         if command == "predict":
             self.predict_arguments = list(map(str, arguments))
-            shutil.copy(f"{args.model}/weights", args.output)
-            return 0
+            return self.run_predict(args)
         if "--verify-only" in arguments:
             self.verifications.append(list(map(str, arguments)))
             return self.verification_status
@@ -108,7 +111,7 @@ class ScriptedNights:
         for name in ("weights", "provenance.json"):
             (model / name).write_text(str(len(self.actions)))
             os.utime(model / name, self.export_time and (self.export_time,) * 2)
-        summary = {"decision": self._decision, "saved_version": 10**6, "problems": args.notice}
+        summary = {"decision": self._decision, "saved_version": 10**6, "problems": []}
         summary |= {"job_id": job.job_id, "state": job.state} | self.metrics
         (args.output_dir / "summary.json").write_text(json.dumps(summary))
         (args.output_dir / "report.html").write_text(self._decision)

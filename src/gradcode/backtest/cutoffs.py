@@ -25,7 +25,7 @@ from gradcode.ingest.prepare import PrepareOptions, convert_dataset
 from gradcode.ingest.row_sources import DatasetSource
 from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.schema.config import DataConfig
-from gradcode.stores.blobs import write_chunks, write_file
+from gradcode.stores.blobs import write_blob, write_chunks, write_file
 from gradcode.tables.chunks import Chunk
 from gradcode.tables.time_parsing import pack_time
 
@@ -145,6 +145,10 @@ def truncate_dataset(
     plan = WritePlan(location, config, frequency, first_incomplete, None)
     source = _TruncatedSource(dataset, job_config, origin, stop, calendar)
     truncated = convert_dataset(source, plan, PrepareOptions().choose_memory_limit())
+    end = int(frequency.compute_indices(manifest.frequency.compute_times(np.array([origin])))[0])
+    if config.missing == "zero" and truncated.manifest.end < end:  # The last zeros have no rows.
+        digest = write_blob(location, json.encode(replace(truncated.manifest, end=end)))
+        truncated = Dataset(digest, truncated.read_blob, truncated.pointer_location)
     # Covariate tables need the UTC offsets of the rows, which only a pointer may have.
     time_summary = tuple(write_chunks(location, read_time_summary(dataset)))
     pointer = Pointer(DATASET_FORMAT_VERSION, truncated.digest, time_summary)

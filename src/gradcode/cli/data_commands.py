@@ -175,6 +175,8 @@ def add_commands(subparsers: Subparsers) -> None:
         action="store_true",
         help="allow a PyTorch export, whose Python file is executed; only for a model you trust",
     )
+    # For `night`: see night/model_settings.py.
+    parser.add_argument("--use-model-settings", action="store_true", help=argparse.SUPPRESS)
     _add_config_options(parser)
 
 
@@ -310,6 +312,10 @@ def run_predict(arguments: argparse.Namespace) -> int:
     if not is_torch_export(arguments.model):
         _skip_pandas_import()
     model = load_forecaster(arguments.model, arguments.run_model_code)
+    if arguments.use_model_settings:
+        from gradcode.night.model_settings import adapt_settings_to_model
+
+        settings = adapt_settings_to_model(settings, model)
     options = PredictOptions(
         settings.config.data,
         settings.explicit_keys,

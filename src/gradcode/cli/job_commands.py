@@ -55,6 +55,7 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     parser.add_argument("--faults", metavar="FILE", type=Path, help="a fault file to rehearse")
     parser.add_argument("--etcd", metavar="PATH", help="the etcd program (default: from PATH)")
+    _add_warm_start_option(parser)
     _add_notice_option(parser)
 
     parser = add_command(subparsers, "submit", run_submit, "start a job on a running cluster")
@@ -75,6 +76,7 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     # For `night`, which exports a job without a resume only if it has the night's inputs.
     parser.add_argument("--verify-only", action="store_true", help=argparse.SUPPRESS)
+    _add_warm_start_option(parser)
     parser.add_argument("--name", metavar="TEXT", default="", help="a name for `jobs` to list")
     parser.add_argument("--wait", action="store_true", help="show progress until the job ends")
     _add_result_options(parser)
@@ -100,6 +102,11 @@ def add_commands(subparsers: Subparsers) -> None:
     parser = add_command(subparsers, "readmit", run_readmit, "lift the exclusion of a node")
     parser.add_argument("names", metavar="NAME", nargs="+")
     add_cluster_option(parser)
+
+
+def _add_warm_start_option(parser: argparse.ArgumentParser) -> None:
+    """For `night`, whose current model may predate a change of the job file."""
+    parser.add_argument("--optional-warm-start", action="store_true", help=argparse.SUPPRESS)
 
 
 def _add_result_options(parser: argparse.ArgumentParser) -> None:

@@ -47,7 +47,9 @@ def submit_job(args: argparse.Namespace) -> int:
         if args.resume:
             stored = client.get_ledger(args.job_id).get_job()
             config, job_id = merge_stored_config(stored, settings), stored.spec.job_id
-        job = prepare_remote_job(client, config, args.workers, args.resume, args.queue, job_id)
+        job = prepare_remote_job(
+            client, config, args.workers, args.resume, args.queue, job_id, args.optional_warm_start
+        )
         earlier_status = client.get_status()
         if args.resume:
             first_version += client.get_ledger(job.spec.job_id).saved_version

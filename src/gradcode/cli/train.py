@@ -46,7 +46,7 @@ from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.etcd_process import EXIT_PREFIX
 from gradcode.storage.offline import OfflineLog, UnreadableLog
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
-from gradcode.tasks.registry import prepare_inputs
+from gradcode.tasks.registry import prepare_new_inputs
 
 if TYPE_CHECKING:
     from gradcode.testing.faults import FaultFile
@@ -87,7 +87,8 @@ def train_locally(settings: JobSettings, args: argparse.Namespace) -> int:
         worker_count = args.workers or previous_count
         if args.sites > worker_count:
             raise InputError(f"--sites {args.sites} exceeds the {worker_count} workers")
-        spec = add_export_archive(_prepare_spec(config, run, ledger, worker_count), run.inputs)
+        spec = _prepare_spec(config, run, ledger, worker_count, args.optional_warm_start)
+        spec = add_export_archive(spec, run.inputs)
         provenance = submission.read_warm_start_provenance(config)
         job = submission.create_job_record(spec, worker_count, deadline, provenance)
         status = task = None
@@ -150,10 +151,16 @@ def _relocate_inputs(inputs: JobInputs, run: RunDirectory) -> JobInputs:
 
 
 def _prepare_spec(
-    config: JobConfig, run: RunDirectory, ledger: Ledger, worker_count: int
+    config: JobConfig,
+    run: RunDirectory,
+    ledger: Ledger,
+    worker_count: int,
+    is_warm_start_optional: bool,
 ) -> JobSpec:
     if ledger.job is None:
-        inputs = _relocate_inputs(prepare_inputs(config, run.inputs), run)
+        inputs = _relocate_inputs(
+            prepare_new_inputs(config, run.inputs, is_warm_start_optional), run
+        )
         return create_job_spec(submission.create_job_id(), config, inputs, worker_count)
     stored = ledger.job.spec
     group_count = stored.count_worker_groups(worker_count)

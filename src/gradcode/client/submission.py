@@ -45,7 +45,7 @@ from gradcode.stores.blobs import (
     open_input_reader,
 )
 from gradcode.tasks.forecast_model import DESCRIPTION_FILE, TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
-from gradcode.tasks.registry import list_blobs, prepare_inputs
+from gradcode.tasks.registry import list_blobs, prepare_new_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs
 
 # Keys that do not influence the model. A resume may change them.
@@ -191,6 +191,7 @@ def prepare_remote_job(
     resume: bool = False,
     queue: bool = False,
     job_id: str | None = None,
+    is_warm_start_optional: bool = False,
 ) -> JobRecord:
     """Prepare and upload the inputs of config. With resume, continue job_id or the latest job."""
     deadline = resolve_deadline(config)
@@ -209,7 +210,9 @@ def prepare_remote_job(
             worker_count = get_worker_group_size(config.coding, code)  # The others come later.
     with tempfile.TemporaryDirectory(prefix="gradcode-") as work_directory:
         if stored is None:
-            prepare = partial(prepare_inputs, config, Path(work_directory))
+            prepare = partial(
+                prepare_new_inputs, config, Path(work_directory), is_warm_start_optional
+            )
             inputs = call_with_fixed_hash_seed(prepare) if config.model.factory else prepare()
             spec = create_job_spec(create_job_id(), config, inputs, worker_count)
         else:

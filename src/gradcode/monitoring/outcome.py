@@ -78,6 +78,8 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
     if status.job is None:
         return []
     problems = [event.message for event in status.events if event.kind == "notice"]
+    if status.job.spec.inputs.ignores_warm_start:
+        problems.append("model.warm_start does not fit the job, which started from new weights")
     job_id = status.job.spec.job_id
     if liars := [item.name for item in status.exclusions if item.job_id == job_id]:
         problems.append(_format_names("Excluded for lying", liars))

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from gradcode.common.child_processes import add_parent_death_signal
 from gradcode.errors import ExitStatus
 from gradcode.night.options import NightOptions
 
@@ -18,7 +19,8 @@ POLL_SECONDS = 1.0
 
 
 def create_command(*arguments: object) -> list[str]:
-    return [sys.executable, "-P", "-m", "gradcode", *map(str, arguments)]
+    """A stage that outlived its night would hold the locks that the next run needs."""
+    return add_parent_death_signal([sys.executable, "-P", "-m", "gradcode", *map(str, arguments)])
 
 
 def run_command(*arguments: object, on_poll: Callable[[], None] = lambda: None) -> int:

@@ -12,6 +12,7 @@ from gradcode.client.submission import APPEND_KEYS, UNCOMPARED_KEYS
 from gradcode.common.hashing import compute_digest
 from gradcode.job_file import JobSettings, flatten_config
 from gradcode.jobs.validation import decide_early_stop
+from gradcode.night.state import NightRecord
 from gradcode.redaction import redact_text, redact_values
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.ledger import JobListing
@@ -45,6 +46,14 @@ def list_legacy_digests(settings: JobSettings, retraining_count: int) -> list[st
             text = msgspec.json.encode(document, order="sorted").decode()
             digests.append(compute_digest(redact_text(text).encode()))
     return digests
+
+
+def select_deadline_text(
+    option: str | None, job_text: str | None, record: NightRecord
+) -> str | None:
+    """Only --deadline, or a change of the job's training.deadline, replaces a night's deadline."""
+    changed_text = job_text if job_text != record.job_deadline_text else None
+    return option or changed_text or record.deadline_text
 
 
 def derive_job_name(night: date, dataset_digest: str, settings_digest: str) -> str:

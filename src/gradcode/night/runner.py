@@ -20,8 +20,10 @@ from gradcode.monitoring.report import write_failure_report
 from gradcode.night import commands
 from gradcode.night.appends import TableAppender
 from gradcode.night.commands import logger, retry_on_failure
-from gradcode.night.decisions import Candidate, decide_publication
+from gradcode.night.decisions import Candidate, decide_publication, select_deadline_text
+from gradcode.night.forecasts import ForecastWriter
 from gradcode.night.options import NightOptions
+from gradcode.night.report import write_night_problems
 from gradcode.night.sources import NightSources, resolve_sources
 from gradcode.night.state import UNFINISHED_FILE, StateDirectory
 from gradcode.night.training import ClusterTraining, JobStopped, LocalTraining, Training
@@ -62,7 +64,8 @@ class Night:
         with suppress(StoreUnavailable):  # The stages wait for an outage to end.
             self._check_sources()
         self._load_record()
-        self._forecast_file: Path | None = None
+        self._forecast_writer = ForecastWriter(options, self._settings.config.data, self._state)
+        self._failure_causes: dict[str, str] = {}  # By stage, unless only its log has the cause.
 
     @cached_property
     def _sources(self) -> NightSources:
@@ -97,7 +100,9 @@ class Night:
 
     def _load_record(self) -> None:
         self._record = record = self._state.read_record()
-        text = self._options.deadline or self._settings.config.training.deadline
+        job_text = self._settings.config.training.deadline
+        text = select_deadline_text(self._options.deadline, job_text, record)
+        record.job_deadline_text = job_text
         if record.deadline_text != text:
             record.deadline = parse_future_time(text, "--deadline") if text else None
             record.deadline_text = text
@@ -114,7 +119,7 @@ class Night:
             "predict": self._write_forecasts,
             "cleanup": self._delete_old_nights,
         }
-        statuses = dict.fromkeys(stages, int(ExitStatus.FAILED))
+        statuses: dict[str, int] = {}
         with state.hold_lock():
             self._load_record()
             state.write_record(self._record)
@@ -124,11 +129,34 @@ class Night:
                     statuses[stage] = int(run_stage())
                 except OSError as error:
                     logger.warning("night: %s: %s", stage, error)
+                    statuses[stage], self._failure_causes[stage] = (
+                        int(ExitStatus.FAILED),
+                        str(error),
+                    )
+                self._report_problems(statuses, [s for s in stages if s not in statuses])
             (state.path / UNFINISHED_FILE).unlink(missing_ok=True)
         text = ", ".join(f"{stage} {status}" for stage, status in statuses.items())
         logger.info("night: exit statuses of night %s: %s", self._options.night, text)
         model = state.find_current_model()
-        return NightResult(statuses, state.night.path, model, self._forecast_file)
+        return NightResult(statuses, state.night.path, model, self._forecast_writer.forecast_file)
+
+    def _report_problems(self, statuses: dict[str, int], pending_stages: list[str]) -> None:
+        problems = [
+            redact_text(
+                f"The {stage} stage failed with exit status {status}: "
+                f"{self._failure_causes.get(stage) or 'see the log'}."
+            )
+            for stage, status in statuses.items()
+            if status
+        ]
+        if pending_stages:
+            problems.append(f"These stages have not ended: {', '.join(pending_stages)}.")
+        if statuses.get("predict") and self._forecast_writer.forecast_file is None:
+            problems.append("The forecast has not been updated.")
+        try:
+            write_night_problems(self._state.night, [*problems, *self._appender.list_problems()])
+        except OSError as error:
+            logger.warning("night: cannot update the report: %s", error)
 
     def _renew_tokens(self) -> int:
         status, directory = 0, self._state.path / "tokens"
@@ -149,7 +177,8 @@ class Night:
     def _report_missing_result(self, reason: str) -> None:
         """The results of an earlier run of this night stay."""
         if not (night := self._state.night).summary_file.exists():
-            write_failure_report(night.report_file, reason, problems=self._appender.list_problems())
+            write_failure_report(night.report_file, reason)
+            write_night_problems(night, self._appender.list_problems())
 
     def _train_model(self) -> int:
         options, config = self._options, self._settings.config.training
@@ -159,16 +188,17 @@ class Night:
         training_type = LocalTraining if options.cluster is None else ClusterTraining
         training = training_type(options, config, self._state, self._record, self._sources.dataset)
         self._report_missing_result(UNFINISHED_MESSAGE)
-        run_attempt = partial(training.run_attempt, self._appender.list_problems())
         try:
-            status = retry_on_failure(options, "train", run_attempt)
+            status = retry_on_failure(options, "train", training.run_attempt)
         except JobStopped:
             training.failure_cause = "an operator has stopped or deleted the night's job"
             logger.warning("night: %s; --retrain starts a new one", training.failure_cause)
             status = ExitStatus.FAILED
         if (output := training.output) is None or not output.report_file.exists():
+            self._failure_causes["train"] = training.failure_cause
             self._report_missing_result(f"No job was submitted: {training.failure_cause}.")
             return status
+        self._failure_causes["train"] = "the outcome of the job has the reason"
         if status in (ExitStatus.DONE, ExitStatus.MISSED) and output.summary_file.exists():
             summary = json.loads(output.summary_file.read_text())
             if output.model.exists() and summary["state"] in ("finished", "deadline"):
@@ -208,31 +238,17 @@ class Night:
         self._copy_results(output)
         if decision.outcome == "publish":
             state.update_link(state.current_model.name, model)
+        self._record.shipped_job_name = (
+            None if decision.outcome == "hold" else self._record.job_name
+        )
         self._record.is_decided = summary["state"] == "finished"  # Otherwise it can be resumed.
         state.write_record(self._record)
         return ExitStatus.MISSED if decision.outcome == "hold" else ExitStatus.DONE
 
-    def _write_forecast(self, stem: str, extra_arguments: list[str]) -> int:
-        options, data, state = self._options, self._settings.config.data, self._state
-        output = state.night.path / f"{stem}.{options.output_format}"
-        # The model's code, if it has any, is the job's own.
-        arguments = [state.current_model, "--run-model-code", "--output", output]
-        if data.covariate_paths or data.future_defaults or data.open_column:
-            arguments += options.job_arguments
-        arguments += ["--data", self._sources.dataset, *extra_arguments]
-        run_attempt = partial(commands.run_command, "predict", *arguments)
-        if (status := retry_on_failure(options, "predict", run_attempt)) == ExitStatus.DONE:
-            state.update_link(output.name, output)
-            self._forecast_file = self._forecast_file or output
-        return status
-
     def _write_forecasts(self) -> int:
-        if not (model := self._state.current_model).exists():
-            logger.warning("night: no forecast is written, because %s does not exist", model)
-            return ExitStatus.FAILED
-        status = self._wait_for_sources("predict") or self._write_forecast("forecast", [])
-        if not status and (columns := self._options.group_columns):
-            return self._write_forecast("totals", [f"--group-by={name}" for name in columns])
+        writer = self._forecast_writer
+        status = self._wait_for_sources("predict") or writer.write_forecasts(self._sources.dataset)
+        self._failure_causes["predict"] = writer.failure_cause
         return status
 
     def _delete_old_nights(self) -> int:

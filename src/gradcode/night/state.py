@@ -18,6 +18,7 @@ from gradcode.common.atomic_files import sync_directory, write_atomically
 from gradcode.errors import InputError
 from gradcode.storage.run_directory import RunDirectory, create_output_directory
 
+NIGHT_PATTERN = "????-??-??"
 START_FILE = "start.json"
 UNFINISHED_FILE = "unfinished"  # The condition of gradcode-nightly-resume.service.
 
@@ -29,6 +30,8 @@ class NightRecord(Struct, omit_defaults=True):
     started_at: float = 0.0
     deadline: float | None = None  # The Unix time of deadline_text, when it was first given.
     deadline_text: str | None = None
+    # The job's training.deadline at the last run. Release 0.4.0 did not store it.
+    job_deadline_text: str | UnsetType | None = UNSET
     job_name: str | None = None
     job_id: str | None = None  # Of the last job that the night has submitted or found.
     settings_digest: str | None = None  # In the name of that job.
@@ -37,7 +40,9 @@ class NightRecord(Struct, omit_defaults=True):
     canonical_digest: str | None = None
     release: str | None = None  # That last submitted or resumed it.
     is_decided: bool = False  # Until then, the night keeps that job although the dataset grows.
+    shipped_job_name: str | None = None  # job_name, if the last decision did not hold its model.
     retraining_count: int = 0
+    replaced_job_ids: tuple[str, ...] = ()  # The jobs that the night itself has stopped.
     dataset: str | None = None  # Its location, without secrets.
     previous_job_id: str | UnsetType | None = UNSET  # Only from release 0.2.0.
 
@@ -85,7 +90,9 @@ class StateDirectory:
 
     def find_last_dataset(self) -> str | None:
         """Return NightRecord.dataset of the latest night that has one."""
-        for path in sorted(self.night.path.parent.glob(f"*/{START_FILE}"), reverse=True):
+        for path in sorted(
+            self.night.path.parent.glob(f"{NIGHT_PATTERN}/{START_FILE}"), reverse=True
+        ):
             with suppress(msgspec.DecodeError):
                 if dataset := msgspec.json.decode(path.read_bytes(), type=NightRecord).dataset:
                     return dataset
@@ -96,7 +103,9 @@ class StateDirectory:
 
     def find_current_night(self) -> str | None:
         directory = self.current_model.resolve().parent
-        return directory.name if directory.parent == self.night.path.resolve().parent else None
+        is_night = directory.parent == self.night.path.resolve().parent
+        # run_night of release 0.4.0 accepted any text as a night.
+        return directory.name if is_night and directory.match(NIGHT_PATTERN) else None
 
     def store_export(self, source: Path) -> Path:
         """Link the files of source under the first free name, unless an equal export exists.
@@ -125,6 +134,6 @@ class StateDirectory:
         used_directories = {self.night.path.resolve(), *(link.resolve().parent for link in links)}
         if warm_start:  # A rerun of this night reads it again.
             used_directories.add(Path(warm_start).parent)
-        for directory in sorted(self.night.path.parent.glob("????-??-??"))[:-kept_count]:
+        for directory in sorted(self.night.path.parent.glob(NIGHT_PATTERN))[:-kept_count]:
             if directory.resolve() not in used_directories:
                 shutil.rmtree(directory)

@@ -2,7 +2,6 @@
 
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -74,6 +73,8 @@ class Training(ABC):
         self._job_arguments += ["--data", dataset, *(f"--set={item}" for item in overrides)]
         if options.worker_count:
             self._job_arguments.append(f"--workers={options.worker_count}")
+        if record.warm_start:  # A model.warm_start of the job file must fit.
+            self._job_arguments.append("--optional-warm-start")
         self.output: RunDirectory | None = None  # Of the last command that has followed a job.
         self.failure_cause = "the command has failed; see the log"
 
@@ -89,19 +90,21 @@ class Training(ABC):
         return self._canonical_digest
 
     @abstractmethod
-    def _train_job(self, notices: Sequence[str]) -> int: ...
+    def _train_job(self) -> int: ...
 
     @abstractmethod
     def list_validations(self, job_id: str) -> list[ValidationRecord]: ...
 
-    def run_attempt(self, notices: Sequence[str]) -> int:
-        """Return the exit status. The report lists notices under what went wrong."""
-        if self._record.deadline and time.time() >= self._record.deadline:
+    def run_attempt(self) -> int:
+        """Return the exit status."""
+        try:
+            if not self._record.deadline or time.time() < self._record.deadline:
+                return self._train_job()
+            if (name := self._record.shipped_job_name) and name == self._derive_job_name():
+                return ExitStatus.DONE
             logger.warning("night: the deadline %s has passed", self._record.deadline_text)
             self.failure_cause = "the deadline had passed"
             return ExitStatus.MISSED
-        try:
-            return self._train_job(notices)
         except GradcodeError as error:
             logger.warning("night: %s", error)
             self.failure_cause = str(error)
@@ -122,20 +125,21 @@ class Training(ABC):
         record.job_name, record.job_id, record.is_decided = name, job_id, False
         record.settings_digest = self._settings_digest
         record.canonical_digest = self._canonical_digest
+        record.replaced_job_ids = tuple(item for item in record.replaced_job_ids if item != job_id)
         self._state.write_record(record)
 
-    def _prepare_output(self, name: str, notices: Sequence[str]) -> list[object]:
+    def _prepare_output(self, name: str) -> list[object]:
         """Return the arguments that write the results to an output without earlier ones."""
         self.output = RunDirectory(self._state.night.path / name)
         self.output.summary_file.unlink(missing_ok=True)
         self.output.report_file.unlink(missing_ok=True)
-        return ["--output-dir", self.output.path, *(f"--notice={text}" for text in notices)]
+        return ["--output-dir", self.output.path]
 
 
 class LocalTraining(Training):
     """`train` resumes the job of its run directory, which is named after the job."""
 
-    def _train_job(self, notices: Sequence[str]) -> int:
+    def _train_job(self) -> int:
         name = self._record.job_name
         has_run = name and (self._state.night.path / "runs" / name).exists()
         if not (name and has_run and self._keeps_recorded_job()):
@@ -146,7 +150,7 @@ class LocalTraining(Training):
                 == "stopped"
             ):
                 raise JobStopped
-        arguments = self._prepare_output(f"runs/{name}", notices)
+        arguments = self._prepare_output(f"runs/{name}")
         return commands.run_command("train", *self._job_arguments, *arguments)
 
     def list_validations(self, job_id: str) -> list[ValidationRecord]:
@@ -206,7 +210,7 @@ class ClusterTraining(Training):
         own, keys = flatten_config(self._settings.config), self._settings.explicit_keys
         return all(stored[key] == own[key] for key in keys.intersection(MUTABLE_KEYS))
 
-    def _train_job(self, notices: Sequence[str]) -> int:
+    def _train_job(self) -> int:
         try:
             jobs, latest = self._client.list_jobs(), self._client.get_ledger().job
         except GradcodeError as error:
@@ -217,6 +221,8 @@ class ClusterTraining(Training):
             # replaced, because no coordinator leads it without a resume.
             record.job_id = found.job_id if (found := self._find_recorded_job(jobs)) else None
         job, replaced_id = self._find_own_job(jobs), record.job_id
+        if job and job.job_id in record.replaced_job_ids and job.state in ("stopped", "cancelled"):
+            job = None
         is_exportable = job and job.state not in ("stopped", "cancelled", "failed")
         if job and is_exportable and job.job_id != self._submitted_job_id:
             # A name proves nothing about the model's code, or about another operator's job.
@@ -233,9 +239,9 @@ class ClusterTraining(Training):
             job, bool(job and self._has_own_limits(job)), is_busy, is_latest
         ):
             if action == "submit":
-                return self._submit_job(jobs, replaced_id, notices)
+                return self._submit_job(jobs, replaced_id)
             assert job is not None
-            if (status := self._continue_job(job, action, notices)) != ExitStatus.BAD_INPUT:
+            if (status := self._continue_job(job, action)) != ExitStatus.BAD_INPUT:
                 break
         return status
 
@@ -243,13 +249,13 @@ class ClusterTraining(Training):
         arguments = "--cluster", self._options.cluster, *self._job_arguments, *arguments
         return commands.run_command("submit", *arguments, **options)
 
-    def _continue_job(self, job: JobListing, action: Action, notices: Sequence[str]) -> int:
+    def _continue_job(self, job: JobListing, action: Action) -> int:
         if action == "refuse":
             raise JobStopped
         if action == "retry":
             raise GradcodeError(f"job {job.job_id} cannot be resumed while another runs or waits")
         self._adopt_job(job, self._record.job_id)
-        arguments = [f"--job={job.job_id}", *self._prepare_output(RESULTS_DIRECTORY, notices)]
+        arguments = [f"--job={job.job_id}", *self._prepare_output(RESULTS_DIRECTORY)]
         if action == "wait":
             return commands.run_command("wait", "--cluster", self._options.cluster, *arguments)
         arguments += ["--resume", f"--name={self._record.job_name}", "--wait"]
@@ -269,12 +275,12 @@ class ClusterTraining(Training):
             jobs = self._client.list_jobs()
             if any(j.job_id == replaced_id and j.state in ("queued", "running") for j in jobs):
                 logger.warning("night: job %s replaces job %s", job.job_id, replaced_id)
+                self._record.replaced_job_ids += (replaced_id,)
+                self._state.write_record(self._record)
                 self._client.stop(replaced_id)
         self._record_job(job.name or self._derive_job_name(), job.job_id)
 
-    def _submit_job(
-        self, earlier_jobs: list[JobListing], replaced_id: str | None, notices: Sequence[str]
-    ) -> int:
+    def _submit_job(self, earlier_jobs: list[JobListing], replaced_id: str | None) -> int:
         name, earlier_ids = self._derive_job_name(), {job.job_id for job in earlier_jobs}
         if replaced_id is None:  # Otherwise that job stays the night's until this one exists.
             self._record.release = VERSION
@@ -290,6 +296,6 @@ class ClusterTraining(Training):
                             self._submitted_job_id = job.job_id
 
         self._submitted_job_id = None
-        arguments = self._prepare_output(RESULTS_DIRECTORY, notices)
+        arguments = self._prepare_output(RESULTS_DIRECTORY)
         arguments += ["--queue", f"--name={name}", "--wait"]
         return self._run_submit(*arguments, on_poll=record_new_job)

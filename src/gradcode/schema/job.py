@@ -89,7 +89,7 @@ class JobInputs(Struct, frozen=True):
     default_weight_decay: float = 0.0  # Chosen by the task from the size of its data.
     # The chunks of a copy of the blobs that an export reads from dataset_location.
     export_archive: tuple[str, ...] = ()
-    ignores_warm_start: bool = False  # The weights of model.warm_start did not fit a new season.
+    ignores_warm_start: bool = False  # The weights of model.warm_start did not fit the job.
     has_gradient_metadata: bool = False  # The task is a schema.task.MetadataTask.
 
     @property

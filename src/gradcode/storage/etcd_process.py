@@ -5,11 +5,11 @@ import os
 import re
 import shutil
 import subprocess
-import sys
 from pathlib import Path
 from typing import Literal
 
 from gradcode.common.atomic_files import write_atomically
+from gradcode.common.child_processes import add_parent_death_signal
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.storage.files import FileStore, create_directory
@@ -19,13 +19,6 @@ MAX_LOG_SIZE = 16 << 20
 MAX_CAUSE_LENGTH = 400
 EXIT_PREFIX = "etcd exited with"
 _FATAL_LINE = re.compile(r'"level":"(fatal|panic)"|^panic:|^fatal error:|^flag provided')
-# prctl(PR_SET_PDEATHSIG, SIGKILL) survives execv. It fires when the starting thread ends.
-_LAUNCHER = """
-import ctypes, os, sys
-ctypes.CDLL(None).prctl(1, 9)
-if os.getppid() == int(sys.argv[1]):
-    os.execv(sys.argv[2], sys.argv[2:])
-"""
 _FIXED_OPTIONS = {
     "client-cert-auth": "true",
     "peer-client-cert-auth": "true",
@@ -138,8 +131,8 @@ class EtcdProcess:
             options[prefix + "trusted-ca-file"] = credentials.etcd_ca_path
             options[prefix + "cert-file"] = credentials.etcd_certificate_path
             options[prefix + "key-file"] = credentials.etcd_key_path
-        command = [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid())]
-        command += [str(self._executable), *(f"--{key}={value}" for key, value in options.items())]
+        arguments = (f"--{key}={value}" for key, value in options.items())
+        command = add_parent_death_signal([str(self._executable), *arguments])
         if not self._peers_path.exists():
             write_atomically(self._peers_path, self._initial_cluster.encode())
         with self.log_path.open("ab") as log_file:

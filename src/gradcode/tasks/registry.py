@@ -1,6 +1,9 @@
 """Selects the task of a job: a PyTorch model if model.factory is set, else the forecaster."""
 
+import logging
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from gradcode.errors import InputError
 from gradcode.schema.config import JobConfig
@@ -19,6 +22,7 @@ from gradcode.tasks.pytorch.manifest import SCAN_TIMEOUT_SECONDS, list_torch_blo
 from gradcode.tasks.pytorch.read_timeout import limit_read_time
 from gradcode.tasks.task_process import ProcessTask
 
+logger = logging.getLogger("gradcode.data")
 TRIAL_READ_TIMEOUT_SECONDS = 600.0  # For one sample. The first read may download the dataset.
 
 
@@ -44,6 +48,22 @@ def prepare_inputs(
 
     with limit_read_time(TRIAL_READ_TIMEOUT_SECONDS):
         return prepare_torch_inputs(config, work_directory, revision, scan_timeout)
+
+
+def prepare_new_inputs(
+    config: JobConfig, work_directory: Path, is_warm_start_optional: bool
+) -> JobInputs:
+    """Like prepare_inputs. Ignores an optional warm start if the job is valid only without it."""
+    try:
+        return prepare_inputs(config, work_directory)
+    except InputError as error:
+        if not (is_warm_start_optional and config.model.warm_start):
+            raise
+        reason = str(error)
+    model = replace(config.model, warm_start=None)
+    inputs = prepare_inputs(replace(config, model=model), work_directory)
+    logger.warning("The job starts from new weights, because its warm start fails: %s", reason)
+    return replace(inputs, ignores_warm_start=True)
 
 
 def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:
