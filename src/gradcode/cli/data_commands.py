@@ -1,6 +1,7 @@
 """The generate, prepare and predict commands."""
 
 import argparse
+import json
 import logging
 import re
 import sys
@@ -177,6 +178,8 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     # For `night`: see night/model_settings.py.
     parser.add_argument("--use-model-settings", action="store_true", help=argparse.SUPPRESS)
+    # For `night`: write the WAPE of the holdout as JSON, in place of a forecast.
+    parser.add_argument("--score-holdout", action="store_true", help=argparse.SUPPRESS)
     _add_config_options(parser)
 
 
@@ -302,12 +305,12 @@ def run_prepare(arguments: argparse.Namespace) -> int:
 def run_predict(arguments: argparse.Namespace) -> int:
     from gradcode.ingest.table_scan import Part
     from gradcode.tasks.forecast_model import is_torch_export
-    from gradcode.tasks.forecast_predict import PredictOptions, write_forecasts
+    from gradcode.tasks.forecast_predict import PredictOptions, score_holdout, write_forecasts
     from gradcode.tasks.prediction.output_files import OutputFile
     from gradcode.tasks.registry import load_forecaster
 
     settings, output = load_job_settings(arguments.job, arguments.set), arguments.output
-    output_file = OutputFile(output)
+    output_file = None if arguments.score_holdout else OutputFile(output)
     use_all_cores()
     if not is_torch_export(arguments.model):
         _skip_pandas_import()
@@ -325,6 +328,9 @@ def run_predict(arguments: argparse.Namespace) -> int:
         group_columns=tuple(arguments.group_by),
         part=arguments.part and Part(*arguments.part),
     )
+    if output_file is None:
+        Path(output).write_text(json.dumps(score_holdout(model, arguments.data, options)))
+        return ExitStatus.DONE
     with _convert_storage_errors(output):
         summary = write_forecasts(model, arguments.data, output_file, options)
     if count := summary.unknown_series_count:

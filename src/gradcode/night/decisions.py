@@ -88,6 +88,7 @@ class Candidate(Struct, frozen=True):
     summary: Mapping[str, Any]  # Its summary.json.
     validations: Sequence[ValidationRecord]  # Needed only below training.steps.
     export_time: float  # Unix time.
+    comparison: Mapping[str, float] = {}  # The result of compare_changed_model.
 
 
 class Decision(Struct, frozen=True):
@@ -110,6 +111,8 @@ def decide_publication(
     if judge_quality(training, 0, metrics).is_deficient:
         margin = training.quality_margin
         return Decision("hold", f"The model fails the night's training.quality_margin = {margin}.")
+    if (verdict := judge_quality(training, version, candidate.comparison)).is_deficient:
+        return Decision("hold", f"With the code of each model's own export, {verdict.reason}.")
     if version < training.steps and not decide_early_stop(training, candidate.validations):
         reason = f"The job ended at version {version:,} of the night's {training.steps:,}."
         return Decision("hold", reason)

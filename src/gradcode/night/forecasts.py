@@ -13,6 +13,22 @@ from gradcode.schema.config import DataConfig
 from gradcode.schema.quality import MAX_LEVEL_RATIO
 
 
+def run_predict(
+    options: NightOptions,
+    data: DataConfig,
+    model: Path,
+    dataset: str,
+    output: Path,
+    *extra_arguments: str,
+) -> int:
+    # The model's code, if it has any, is the job's own.
+    arguments = [model, "--run-model-code", "--output", output]
+    if data.covariate_paths or data.future_defaults or data.open_column:
+        arguments += options.job_arguments
+    arguments += ["--data", dataset, "--use-model-settings", *extra_arguments]
+    return commands.run_command("predict", *arguments)
+
+
 def compute_forecast_level(path: Path) -> float:
     """Return the mean magnitude of the column `forecast`, in bounded memory."""
     import pyarrow as pa
@@ -37,15 +53,9 @@ class ForecastWriter:
         self.failure_cause = ""
 
     def _run_predict(self, dataset: str, output: Path, *extra_arguments: str) -> int:
-        options, data = self._options, self._data
-        # The model's code, if it has any, is the job's own.
-        arguments = [self._state.current_model, "--run-model-code", "--output", output]
-        if data.covariate_paths or data.future_defaults or data.open_column:
-            arguments += options.job_arguments
-        arguments += ["--data", dataset, "--use-model-settings", *extra_arguments]
-        return retry_on_failure(
-            options, "predict", partial(commands.run_command, "predict", *arguments)
-        )
+        inputs = self._options, self._data, self._state.current_model, dataset
+        run_attempt = partial(run_predict, *inputs, output, *extra_arguments)
+        return retry_on_failure(self._options, "predict", run_attempt)
 
     def _list_links(self, stem: str) -> list[Path]:
         paths = (self._state.path / f"{stem}.{suffix}" for suffix in OUTPUT_FORMATS)

@@ -23,6 +23,7 @@ from gradcode.night.commands import logger, retry_on_failure
 from gradcode.night.decisions import Candidate, decide_publication, select_deadline_text
 from gradcode.night.forecasts import ForecastWriter
 from gradcode.night.options import NightOptions
+from gradcode.night.previous_model import compare_changed_model
 from gradcode.night.report import write_night_problems
 from gradcode.night.sources import NightSources, resolve_sources
 from gradcode.night.state import UNFINISHED_FILE, StateDirectory
@@ -218,15 +219,23 @@ class Night:
     def _publish_model(
         self, training: Training, output: RunDirectory, summary: dict[str, Any], model: Path
     ) -> int:
-        state, config, validations = self._state, self._settings.config.training, []
-        if summary["decision"] == "ship" and summary["saved_version"] < config.steps:
-            try:
+        state, config = self._state, self._settings.config.training
+        validations, comparison, is_shippable = [], {}, summary["decision"] == "ship"
+        try:
+            if is_shippable and summary["saved_version"] < config.steps:
                 validations = training.list_validations(summary["job_id"])
-            except GradcodeError as error:
-                logger.warning("night: %s", error)
-                return ExitStatus.FAILED
+            if is_shippable and "previous_model_wape" in summary and self._record.warm_start:
+                data, previous_model = self._settings.config.data, Path(self._record.warm_start)
+                inputs = data, self._sources.dataset, model, previous_model
+                comparison = compare_changed_model(self._options, *inputs)
+        except GradcodeError as error:
+            logger.warning("night: %s", error)
+            self._failure_causes["train"] = str(error)
+            return ExitStatus.FAILED
+        if comparison:
+            summary = summary | {"previous_model_wape": comparison["previous_model_wape"]}
         export_time = max(path.stat().st_mtime for path in model.iterdir())
-        candidate = Candidate(self._options.night, summary, validations, export_time)
+        candidate = Candidate(self._options.night, summary, validations, export_time, comparison)
         decision = decide_publication(
             candidate, config, self._record.deadline, state.find_current_night()
         )

@@ -88,6 +88,14 @@ def compute_forecasts(model: ForecastModel, table: str, options: PredictOptions)
         return pa.concat_tables([schema.empty_table(), *tables])
 
 
+def score_holdout(model: ForecastModel, table: str, options: PredictOptions) -> dict[str, float]:
+    """Return the result of Predictor.score_holdout for table."""
+    with tempfile.TemporaryDirectory(prefix="gradcode-predict-") as directory:
+        settings = options.config, options.explicit_keys
+        inputs = open_prediction_inputs(model, table, *settings, (), directory)
+        return Predictor(model, inputs.dataset).score_holdout()
+
+
 def predict_table(
     model: ForecastModel,
     table: str,

@@ -20,6 +20,7 @@ from gradcode.dataset.windows import WindowReader, Windows, merge_windows
 from gradcode.errors import GradcodeError, InputError
 from gradcode.ingest.table_scan import Part
 from gradcode.ingest.worker_pool import map_in_processes
+from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecast_model import ForecastModel, forecast_windows
 from gradcode.tasks.forecaster.closures import add_earlier_evidence
@@ -199,6 +200,17 @@ class Predictor:
 
     def _forecast_medians(self, windows: Windows) -> FloatArray:
         return self._forecast_quantiles(windows)[:, :, self._levels.index(0.5)]
+
+    def score_holdout(self) -> dict[str, float]:
+        """Return the WAPE of the medians in the windows of the quality gate, and their size."""
+        error_sum, volume, target_count = 0.0, 0.0, 0
+        for _, windows in self._reader.iterate_validation_windows(JOB_REVISION):
+            is_present = ~np.isnan(windows.targets)
+            errors = self._forecast_medians(self._translate_windows(windows)) - windows.targets
+            error_sum += float(np.abs(errors[is_present]).sum(dtype=np.float64))
+            volume += float(np.abs(windows.targets[is_present]).sum(dtype=np.float64))
+            target_count += int(is_present.sum())
+        return {"wape": error_sum / (volume or target_count or 1), "target_count": target_count}
 
     def _forecast_batch(self, windows: Windows) -> Forecasts:
         dataset, features, summary = self._dataset, self._features, PredictionSummary()

@@ -1,0 +1,49 @@
+"""Compares a PyTorch model with the warm start of its night, each under its own code.
+
+The job's previous_model_wape has the old weights under the job's code, because a cluster does not
+run the code of a warm start. After a change of the code, that is not the published model.
+"""
+
+import json
+from pathlib import Path
+
+from gradcode.errors import ExitStatus, GradcodeError
+from gradcode.night.commands import logger
+from gradcode.night.forecasts import run_predict
+from gradcode.night.options import NightOptions
+from gradcode.schema.config import DataConfig
+from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE
+
+
+def _read_model_code(model: Path) -> object:
+    """Return the call and the shipped files of a PyTorch export, or None for another export."""
+    if not (path := model / TORCH_DESCRIPTION_FILE).exists():
+        return None
+    description = json.loads(path.read_bytes())
+    names = description["file_name"], *description.get("module_files", ())
+    files = {name: (model / name).read_bytes() for name in names}
+    return description["function_name"], description["arguments"], files
+
+
+def compare_changed_model(
+    options: NightOptions, data: DataConfig, dataset: str, model: Path, previous_model: Path
+) -> dict[str, float]:
+    """Return the holdout's validation_wape and previous_model_wape, if the models' code differs.
+
+    Both are omitted if the models cannot forecast the same targets.
+    """
+    if _read_model_code(model) == _read_model_code(previous_model):
+        return {}
+    output, scores = model.with_name(".holdout.json"), []
+    for path in (model, previous_model):
+        status = run_predict(options, data, path, dataset, output, "--score-holdout")
+        if status == ExitStatus.BAD_INPUT:
+            logger.warning("night: %s cannot forecast the holdout, so it is not compared", path)
+            return {}
+        if status:
+            raise GradcodeError(f"cannot score {path} on the holdout: exit status {status}")
+        scores.append(json.loads(output.read_bytes()))
+        output.unlink()
+    if scores[0]["target_count"] != scores[1]["target_count"]:
+        return {}
+    return {"validation_wape": scores[0]["wape"], "previous_model_wape": scores[1]["wape"]}

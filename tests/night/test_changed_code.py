@@ -1,0 +1,74 @@
+"""The comparison with the previous model, after a change of a PyTorch model's code."""
+
+import json
+import shutil
+
+import pytest
+from data.data_fixtures import build_rows, create_spec, open_task, prepare_table, write_csv
+from night.scripted_nights import ScriptedNights
+
+from gradcode.cli.main import main
+from gradcode.client.submission import create_job_record
+from gradcode.tasks.validation import compute_validation_metrics
+
+pytest.importorskip("torch")
+
+FACTORY = """
+import torch
+from gradcode.torch import mask_loss
+
+class Model(torch.nn.Linear):
+    def forward(self, past):
+        return past[:, -14:] + 0 * super().forward(past) - {}
+
+def create_model(history):
+    return Model(28, 14), mask_loss(torch.nn.L1Loss(reduction="none")), history.create_windows(28)
+"""
+
+
+def export_model(directory, name, offset, **model):
+    """Return the job of a model whose forecast is too low by offset, and its WAPE."""
+    (file := directory / "model.py").write_text(FACTORY.format(offset))
+    model["factory"] = f"{file}:create_model"
+    task = open_task(spec := create_spec(directory / f"run-{name}", directory / "d", model=model))
+    task.export(weights := task.create_weights(), directory / name)
+    return spec, task.evaluate(weights)["validation_wape"]
+
+
+@pytest.fixture
+def previous_wape(tmp_path):
+    prepare_table(write_csv(tmp_path / "table.csv", build_rows(days=range(150))), tmp_path / "d")
+    return export_model(tmp_path, "old", 1)[1]
+
+
+@pytest.mark.parametrize(("offset", "expected_status"), [(0.5, 0), (2, 3)])
+def test_night_scores_the_previous_model_with_its_own_code(
+    tmp_path, monkeypatch, previous_wape, offset, expected_status
+):
+    wape = export_model(tmp_path, "new", offset)[1]
+    nights = ScriptedNights(tmp_path, monkeypatch)
+    (nights.state / "current").symlink_to(tmp_path / "old")
+    nights.metrics = {"validation_wape": wape, "previous_model_wape": wape}
+    write_results = nights._write_results
+
+    def write_torch_results(job, args):
+        status = write_results(job, args)
+        shutil.copytree(tmp_path / "new", args.output_dir / "model", dirs_exist_ok=True)
+        return status
+
+    nights._write_results = write_torch_results
+    nights.run_predict = lambda _: main(["predict", *nights.predict_arguments])
+    assert nights.run_night(1, f"--dataset={tmp_path / 'd'}") == expected_status
+    assert ((nights.state / "current").resolve() == tmp_path / "old") == bool(expected_status)
+    summary = json.loads((nights.state / "nights/2030-01-01/summary.json").read_text())
+    assert summary["previous_model_wape"] == pytest.approx(previous_wape, rel=1e-4)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a job runs the old weights under its own code"
+)
+def test_job_scores_the_previous_model_with_its_own_code(tmp_path, previous_wape):
+    spec = export_model(tmp_path, "new", 2, warm_start=str(tmp_path / "old"))[0]
+    job, task = create_job_record(spec, 16, None, None), open_task(spec)
+    metrics = compute_validation_metrics(job, task, task.create_weights())
+    assert metrics.get("previous_model_wape", previous_wape) == pytest.approx(previous_wape)
