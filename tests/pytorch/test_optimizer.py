@@ -162,6 +162,37 @@ def test_resume_past_a_changing_schedule_is_refused(tmp_path, scheduler, step_co
     assert (step.learning_rate, step.first_decay) == pytest.approx(expected, rel=2e-3)
 
 
+LIGHTNING_SOURCE = """
+import lightning, torch
+
+class Module(lightning.LightningModule):
+    def __init__(self):
+        super().__init__()
+        self.layer = torch.nn.Linear(1, 1)
+
+    def training_step(self, batch, _):
+        return self.layer(batch[0]).square().mean()
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.SGD(self.parameters(), 0.01)
+        period = self.trainer.max_steps // 3
+        scheduler = torch.optim.lr_scheduler.CosineAnnealingWarmRestarts(optimizer, period)
+        return [optimizer], [{"scheduler": scheduler, "interval": "step"}]
+
+def create():
+    return Module(), torch.utils.data.DataLoader(torch.utils.data.TensorDataset(torch.ones(9, 1)))
+"""
+
+
+def test_resume_past_the_schedule_of_a_lightning_module_is_refused(tmp_path):
+    pytest.importorskip("lightning")
+    (file := tmp_path / "model.py").write_text(LIGHTNING_SOURCE)
+    spec = prepare_job(tmp_path, "create", file=file, training={"steps": 30, "batch_size": 64})
+    raise_step_count(spec, 200, tmp_path / "resumed")
+    with pytest.raises(InputError, match=r"set training\.steps to at most"):
+        raise_step_count(spec, 600, tmp_path / "resumed")
+
+
 @pytest.mark.parametrize("scheduler", [None, "LinearLR(optimizer, total_iters=20)"])
 def test_resume_past_a_schedule_that_has_ended_is_accepted(tmp_path, scheduler):
     spec, _ = prepare_optimizer(tmp_path, TWO_GROUPS, scheduler)

@@ -210,13 +210,18 @@ def translate_optimizer(
 
 
 def check_stored_schedules(
-    training: Training, stored_steps: int, steps: int, settings: Mapping[int, OptimizerSettings]
+    training: Training,
+    settings: Mapping[int, OptimizerSettings],
+    configured_steps: int,
+    stored_steps: int,
+    steps: int,
 ) -> None:
     """Raise InputError if a rate or a momentum changes after its stored schedule, up to steps.
 
-    settings holds the stored ones by the id of a parameter.
+    settings holds the stored ones by the id of a parameter. configured_steps is training.steps of
+    the submission, and stored_steps that of the job before this resume.
     """
-    optimizer, schedulers = _read_optimizer(training, stored_steps)
+    optimizer, schedulers = _read_optimizer(training, configured_steps)
     if optimizer is None or any(isinstance(item, ReduceLROnPlateau) for item, _ in schedulers):
         return
     with warnings.catch_warnings(action="ignore"):

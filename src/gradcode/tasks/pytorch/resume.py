@@ -91,7 +91,7 @@ def _describe_data_change(
         return f"the dataset had {manifest.sample_count} samples and now has {sample_count}"
     if source.describe_files() != manifest.dataset_files:
         return "the dataset has other files"
-    if manifest.sample_digest is not None:
+    if manifest.sample_digest is not None or is_scanned:
         # If the submission read every sample, so does a resume, however slow its machine is.
         samples = compute_sample_digests(source, OperatorPolicy(revision), inf if is_scanned else 0)
         if (samples.spaced, samples.scan) != (manifest.sample_digest, manifest.scan_digest):
@@ -136,8 +136,9 @@ def describe_torch_change(
             return f"{subject}: {change}"
         if export and not _has_initial_weights(model, manifest, read_blob):
             return f"model.warm_start = {warm_start!r} has other weights"
-        if manifest.layout and stored_steps and (steps := config.training.steps) > stored_steps:
+        if manifest.layout and stored_steps and spec.config.training.steps > stored_steps:
             model.select_parameters(list(manifest.layout.parameters))
             settings = _map_optimizer_settings(model, spec)
-            check_stored_schedules(model.training, stored_steps, steps, settings)
+            step_counts = steps or stored_steps, stored_steps, spec.config.training.steps
+            check_stored_schedules(model.training, settings, *step_counts)
     return None
