@@ -30,7 +30,8 @@ OTHER_BATCH_SIZE = 24
 INITIALIZATION_BATCH_SIZE = 256
 # A multiple of the usual periods. Counters jump here to reveal what only later steps change.
 LATE_STEP_COUNT = 2**7 * 3 * 5**4
-MAX_COUNTED_FLOAT = 2**16  # A larger float32 is too often an integer by rounding.
+# From the first, a float32 is so often near an integer that only equal, exact increments count.
+MAX_COUNTED_FLOAT, MAX_EXACT_FLOAT = 2**16, 2**23
 AVERAGE_TRIAL_COUNT = 6
 FLAG_TRIAL_COUNT = 4  # One more than the consecutive passes that detect a change of requires_grad.
 DISTANT_VALUE = 2.0**60  # Beyond any value of a batch. Its square is still a finite float32.
@@ -165,16 +166,17 @@ def _fit_counter(name: str, values: list[torch.Tensor]) -> Counter | None:
         )
     changes = history.diff(dim=0)
     increments = changes.round()
+    is_exact = torch.equal(history, history.round())
+    is_regular = is_exact and len(changes.unique()) == 1
     if is_float and not (
         increments.any()
-        and history.abs().max() < MAX_COUNTED_FLOAT
+        and history.abs().max() < (MAX_EXACT_FLOAT if is_regular else MAX_COUNTED_FLOAT)
         and ((changes - increments).abs() <= 2**-22 * history[1:].abs()).all()
     ):
         return None
     first_increments, later_increments = increments[0].unique(), increments[1:].unique()
     if len(first_increments) != 1 or len(later_increments) != 1:
         raise InputError(describe_irregular_counter(name))
-    is_exact = torch.equal(history, history.round())
     return Counter(int(first_increments), int(later_increments)) if is_exact else None
 
 
