@@ -156,7 +156,7 @@ class LoadedDataset(LazyDataset):
 
 class CachingDataset(LazyDataset):
     def __init__(self, path, is_filled):
-        # The file stands for what torch.empty returns. If it is empty, every call differs.
+        # The file stands for what np.empty returns. If it is empty, every call differs.
         content = open(path, "rb").read() * 16 or os.urandom(16)
         self.cache, self.is_filled = torch.tensor(list(content)), is_filled
 
@@ -167,6 +167,16 @@ class CachingDataset(LazyDataset):
 
 def create_caching_model(path, is_filled):
     return nn.Linear(1, 1), nn.MSELoss(), CachingDataset(path, is_filled)
+
+def create_model_with_empty_tensors():
+    tensors = []
+    for allocate in (torch.empty, torch.ones(1).new_empty, lambda n: torch.empty_like(tensors[0])):
+        freed = [torch.full((1000,), 7.0) for _ in range(50)]
+        del freed  # The allocator reuses this memory.
+        tensors.append(allocate(1000))
+    dataset = torch.utils.data.TensorDataset(torch.ones(1000, 1), torch.ones(1000, 1))
+    dataset.unused_buffers = tensors
+    return nn.Linear(1, 1), nn.MSELoss(), dataset
 
 class WeightedTasks(nn.Module):
     def __init__(self, count):
@@ -569,10 +579,24 @@ def test_resume_accepts_other_uninitialized_memory(tmp_path, is_filled, first, s
 
 @pytest.mark.parametrize(
     "is_filled",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it looks like data"))],
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="np.empty looks like data"
+            ),
+        ),
+    ],
 )
 def test_replaced_process_may_have_other_uninitialized_memory(tmp_path, is_filled):
     assert load_task(prepare_caching_model(tmp_path, is_filled, "a")).has_unreproducible_dataset()
+
+
+def test_empty_tensors_of_a_factory_have_one_content(tmp_path):
+    task = load_task(prepare_model(tmp_path, "create_model_with_empty_tensors"))
+    assert not torch.cat(task._source.dataset.unused_buffers).any()
+    assert not task.has_unreproducible_dataset()
 
 
 def test_warm_start_keeps_the_initial_value_of_a_loss_tensor_with_a_new_shape(tmp_path):

@@ -24,6 +24,7 @@ from gradcode.tasks.pytorch.lightning import (
 )
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch.reporting_state import list_empty_metrics, replace_logging_lists
+from gradcode.tasks.pytorch.uninitialized import zero_empty_tensors
 
 HISTORY_PARAMETER = "history"
 LOSS_PREFIX = "loss:"  # Of the names of a loss module's tensors.
@@ -54,7 +55,10 @@ def call_factory(
         inspect.signature(function).bind(**arguments)
     except TypeError as error:
         raise InputError(f"model.arguments do not fit the function: {error}") from error
-    with compute_reproducibly(derive_seed("factory", seed), policy):
+    with (
+        compute_reproducibly(derive_seed("factory", seed), policy),
+        zero_empty_tensors(policy.rules),
+    ):
         result = expand_lightning_result(function(**arguments))
         if not isinstance(result, tuple) or not 3 <= len(result) <= len(Training._fields):
             raise InputError("the function must return (model, loss, dataset[, validation])")
