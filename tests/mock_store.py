@@ -43,6 +43,8 @@ class _Handler(BaseHTTPRequestHandler):
             self._put_file(path, body)
         elif not path.is_file():
             self._respond(store.missing_status)
+        elif (etag := self.headers["If-Match"]) and etag != _compute_etag(path.read_bytes()):
+            self._respond(412, code="PreconditionFailed")
         elif self.command == "DELETE":
             path.unlink()
             self._respond(204, b"")

@@ -1,6 +1,7 @@
 """Parquet files and IterableDatasets, of which a process holds only a part."""
 
 import random
+import shutil
 from collections import Counter
 from importlib.util import find_spec
 
@@ -9,13 +10,16 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 import torch
+from mock_store import serve_directory
 from msgspec.structs import replace
+from safetensors.torch import load_file
 from torch_jobs import load_task, prepare_job, train_job
 
 from gradcode import Client
 from gradcode.errors import GradcodeError, InputError
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.stores import blobs
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.pytorch import parquet
 from gradcode.tasks.pytorch.resume import describe_torch_change
@@ -122,8 +126,88 @@ def test_changed_files_stop_a_read_a_load_and_a_resume(tmp_path):
     with pytest.raises(InputError, match="has changed since the job started"):
         task.load_batch(1, 0)
     with pytest.raises(GradcodeError, match="when the job was prepared"):
-        load_task(spec)
+        load_task(spec).load_batch(1, 0)
     assert "other files" in describe_torch_change(spec, None, open_input_reader(spec.inputs))
+
+
+def test_new_file_stops_training_but_not_the_export(tmp_path):
+    spec = prepare_datasets(tmp_path, "rows, rows")
+    shutil.copy(tmp_path / "rows/0.parquet", tmp_path / "rows/3.parquet")
+    task = load_task(spec)
+    task.export(weights := task.create_weights(), tmp_path / "export")
+    assert load_file(tmp_path / "export/model.safetensors")["bias"] == weights[2]
+    with pytest.raises(GradcodeError, match="when the job was prepared"):
+        task.load_batch(1, 0)
+
+
+def swap_labels(path):
+    """Rewrite the file with the same sizes and statistics, and so with the same footer."""
+    table, digest = pyarrow.parquet.read_table(path), ParquetDataset(path).reader.digest
+    data, labels = path.read_bytes(), table["y"].to_numpy()
+    first, second = labels[:2].tobytes(), labels[1::-1].tobytes()
+    path.write_bytes(data.replace(first, second))
+    assert ParquetDataset(path).reader.digest == digest
+    assert pyarrow.parquet.read_table(path)["y"] != table["y"]
+
+
+@pytest.mark.parametrize(
+    "scan_timeout",
+    [
+        60,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only footers identify unscanned files"
+            ),
+        ),
+    ],
+)
+def test_rewritten_file_with_an_equal_footer_stops_a_resume(tmp_path, scan_timeout):
+    spec = prepare_datasets(tmp_path, "rows")
+    inputs = prepare_inputs(spec.config, tmp_path / "scanned", scan_timeout=scan_timeout)
+    spec, read_blob = replace(spec, inputs=inputs), open_input_reader(inputs)
+    assert describe_torch_change(spec, None, read_blob) is None
+    swap_labels(tmp_path / "rows/1.parquet")
+    assert "other samples" in str(describe_torch_change(spec, None, read_blob))
+
+
+@pytest.fixture
+def store(tmp_path, monkeypatch):
+    s3fs = pytest.importorskip("s3fs")
+    write_rows(tmp_path / "bucket", [100], 500)
+    with serve_directory(tmp_path) as store:
+        for name, value in (store.get_s3_environment() | {"AWS_MAX_ATTEMPTS": "1"}).items():
+            monkeypatch.setenv(name, value)
+        s3fs.S3FileSystem.clear_instance_cache()
+        yield store
+        s3fs.S3FileSystem.clear_instance_cache()
+
+
+def count_rows(reader):
+    return sum(map(len, reader.iterate_rows(100)))
+
+
+def test_read_uses_renewed_credentials(tmp_path, store, monkeypatch):
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path := tmp_path / "credentials"))
+    monkeypatch.setattr(blobs, "MIN_RENEWAL_INTERVAL_SECONDS", 0)
+
+    def renew_key(key):
+        path.write_text(f"[default]\naws_access_key_id = {key}\naws_secret_access_key = secret\n")
+        store.access_key = key
+
+    renew_key("first")
+    reader = ParquetDataset("s3://bucket/0.parquet").reader
+    renew_key("second")
+    assert count_rows(reader) == 500
+
+
+def test_read_ignores_the_etag_of_an_earlier_listing(store):
+    reader = ParquetDataset("s3://bucket/0.parquet").reader
+    filesystem, path = blobs.open_location("s3://bucket/0.parquet")
+    filesystem.dircache["bucket"] = [filesystem.info(path) | {"ETag": '"of the first upload"'}]
+    assert count_rows(reader) == 500
 
 
 def test_columns_become_tensors_or_lists(tmp_path):

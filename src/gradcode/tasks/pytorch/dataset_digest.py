@@ -18,12 +18,13 @@ from gradcode.tasks.pytorch.batches import BatchSource, list_tensors
 from gradcode.tasks.pytorch.inspection import read_values
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_tensor_digest
+from gradcode.tasks.pytorch.parquet import ParquetDataset
 from gradcode.tasks.pytorch.read_timeout import ReadTimeout, limit_read_time
 from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
+from gradcode.tasks.pytorch.uninitialized import MAX_DIGESTED_BYTES
 
 logger = logging.getLogger("gradcode.data")
 READ_TIMEOUT_SECONDS = 60.0  # For one sample, or one call of __getitems__.
-MAX_DIGESTED_BYTES = 1 << 30  # A larger array may be a mapped file, too slow to read whole.
 MAX_VISITED_COUNT = 500_000  # Of objects. Bounds the time for long lists and cyclic references.
 MAX_DEPTH = 8
 MAX_SETTING_COUNT = 16  # A module's container of so few numbers may hold a time or a CPU count.
@@ -100,23 +101,36 @@ def _compute_scan_digest(
 
     The process may be paused, so this omits the longest read and projects from the median read.
     """
-    if (sample_count := source.count_samples()) is None or not timeout:
-        return None
+    sample_count = source.count_samples() or 0
     starts = range(0, sample_count, READ_BATCH_SIZE)
+
+    def digest_batch(index: int) -> list[str]:
+        indices = list(range(starts[index], min(starts[index] + READ_BATCH_SIZE, sample_count)))
+        on_batch(indices, batch := source.read_batch(indices, starts[index], policy))
+        return list_memory_digests(batch)
+
+    if isinstance(source.dataset, ParquetDataset):
+        reader = source.dataset.reader
+        return _chain_digests(
+            lambda index: [reader.compute_block_digest(index)], reader.block_count, timeout
+        )
+    return _chain_digests(digest_batch, len(starts), timeout) if starts else None
+
+
+def _chain_digests(read: Callable[[int], list[str]], count: int, timeout: float) -> str | None:
+    if not timeout:
+        return None
     digest, elapsed, max_duration, slow_read_count = "", 0.0, 0.0, 0
     with suppress(Exception, SystemExit):
-        for read_count, start in enumerate(starts):
-            fraction = MIN_SCAN_FRACTION if 2 * slow_read_count > read_count else 1
+        for index in range(count):
+            fraction = MIN_SCAN_FRACTION if 2 * slow_read_count > index else 1
             if elapsed - max_duration > fraction * timeout:
                 return None
             started_at = time.monotonic()
-            indices = list(range(start, min(start + READ_BATCH_SIZE, sample_count)))
-            batch = source.read_batch(indices, start, policy)
-            digest = compute_object_digest([digest, *list_memory_digests(batch)])
+            digest = compute_object_digest([digest, *read(index)])
             duration = time.monotonic() - started_at
             elapsed, max_duration = elapsed + duration, max(max_duration, duration)
-            slow_read_count += duration * len(starts) > timeout
-            on_batch(indices, batch)
+            slow_read_count += duration * count > timeout
         return digest
     return None
 
@@ -177,7 +191,8 @@ def compute_sample_digests(
     try:
         with limit_read_time(READ_TIMEOUT_SECONDS):
             spaced = _compute_sample_digest(source, policy)
-            scan = spaced and _compute_scan_digest(source, policy, scan_timeout, on_batch)
+            if spaced or source.count_samples() is None:
+                scan = _compute_scan_digest(source, policy, scan_timeout, on_batch)
     except ReadTimeout as error:
         logger.warning("The dataset's digest is incomplete: %s.", error)
     return SampleDigests(source.count_samples(), spaced, scan)

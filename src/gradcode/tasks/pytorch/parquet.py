@@ -3,10 +3,10 @@
 import io
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from os import PathLike, fspath
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -17,7 +17,12 @@ from gradcode.common.hashing import compute_digest, compute_object_digest, deriv
 from gradcode.errors import InputError
 from gradcode.redaction import redact_text
 from gradcode.schema.config import DataConfig
-from gradcode.stores.blobs import convert_to_store_error, is_http_url, open_location
+from gradcode.stores.blobs import (
+    call_store,
+    convert_to_os_error,
+    convert_to_store_error,
+    is_http_url,
+)
 from gradcode.stores.cache import BoundedCache
 from gradcode.tables.table_files import TableFile, list_table_files
 
@@ -26,7 +31,10 @@ MAX_REUSE_COUNT, MAX_DRAW_BYTES = 32, 8 << 20
 MAX_IDLE_STEPS = 8  # Then a shard's draws are freed.
 DECODED_ROW_COUNT = 16_384  # At a time, so that no whole row group is decoded in memory.
 FOOTER_THREAD_COUNT = 16
+SCAN_BLOCK_BYTES = 32 << 20
 MAGIC = b"PAR1"
+
+Result = TypeVar("Result")
 
 
 class _RowGroup(NamedTuple):
@@ -36,27 +44,41 @@ class _RowGroup(NamedTuple):
     row_count: int
 
 
-@contextmanager
-def _open_file(file: TableFile) -> Iterator[tuple[Any, bytes]]:
-    """Yield the stream and its footer, as the bytes of a Parquet file without rows."""
-    filesystem = open_location(file.location)[0]
+def _call_file_store(file: TableFile, operation: Callable[[Any], Result]) -> Result:
+    """Return operation(filesystem), with renewed credentials and the file's current ETag."""
+
+    def run_operation(filesystem: Any, _: str) -> Result:
+        filesystem.invalidate_cache(file.path)  # s3fs sends the ETag of a listing with each read.
+        with convert_to_os_error(file.name):
+            return operation(filesystem)
+
     with convert_to_store_error(file.name):
-        stream = filesystem.open(file.path, "rb", cache_type="none")
-    with stream:
-        with convert_to_store_error(file.name):
-            stream.seek(max((size := stream.seek(0, io.SEEK_END)) - 8, 0))
-            tail = stream.read(8)
+        return call_store(file.location, "", run_operation)
+
+
+@contextmanager
+def _open_file(file: TableFile) -> Iterator[tuple[Any, bytes, int]]:
+    """Yield the stream, its footer as the bytes of a Parquet file without rows, and its size."""
+
+    def read_tail(filesystem: Any) -> tuple[Any, int, bytes]:
+        stream = stack.enter_context(filesystem.open(file.path, "rb", cache_type="none"))
+        stream.seek(max((size := stream.seek(0, io.SEEK_END)) - 8, 0))
+        return stream, size, stream.read(8)
+
+    with ExitStack() as stack:
+        stream, size, tail = _call_file_store(file, read_tail)
         if tail[4:] != MAGIC or (length := int.from_bytes(tail[:4], "little") + 8) > size:
             raise InputError(f"{file.name} is not a Parquet file")
         with convert_to_store_error(file.name):
             stream.seek(size - length)
             footer = MAGIC + stream.read(length)
-        yield stream, footer
+        yield stream, footer, size
 
 
-def _read_metadata(file: TableFile) -> tuple[str, Any]:
-    with _open_file(file) as (_, footer):
-        return compute_digest(footer), pyarrow.parquet.read_metadata(pa.BufferReader(footer))
+def _read_metadata(file: TableFile) -> tuple[str, Any, int]:
+    with _open_file(file) as (_, footer, size):
+        metadata = pyarrow.parquet.read_metadata(pa.BufferReader(footer))
+        return compute_digest(footer), metadata, size
 
 
 def _convert_column(column: pa.Array) -> Any:
@@ -119,9 +141,10 @@ class RowGroupReader:
         else:
             files = list_table_files(location, DataConfig(), Path(), output_location="")
         self._groups: list[_RowGroup] = []
+        self._blocks: list[tuple[TableFile, int]] = []  # Each with its offset.
         digests, byte_count, schema = [], 0, None
         with ThreadPoolExecutor(FOOTER_THREAD_COUNT) as executor:
-            for file, (digest, metadata) in zip(
+            for file, (digest, metadata, size) in zip(
                 files, executor.map(_read_metadata, files), strict=True
             ):
                 fields = {item.name: item.type for item in metadata.schema.to_arrow_schema()}
@@ -135,6 +158,7 @@ class RowGroupReader:
                             f"{files[0].name}"
                         )
                 digests.append(digest)
+                self._blocks += [(file, start) for start in range(0, size, SCAN_BLOCK_BYTES)]
                 for index in range(metadata.num_row_groups):
                     if (group := metadata.row_group(index)).num_rows:
                         self._groups.append(_RowGroup(file, digest, index, group.num_rows))
@@ -151,8 +175,23 @@ class RowGroupReader:
         # By shard: the first and the last version read, and the current and the next draw.
         self._shards: dict[int, tuple[int, int, BoundedCache[tuple[int, int, int], pa.Table]]] = {}
 
+    @property
+    def block_count(self) -> int:
+        return len(self._blocks)
+
+    def compute_block_digest(self, index: int) -> str:
+        """A footer has no checksum of the values, so a scan digests the files' bytes."""
+        file, start = self._blocks[index]
+
+        def read_block(filesystem: Any) -> bytes:
+            with filesystem.open(file.path, "rb", cache_type="none") as stream:
+                stream.seek(start)
+                return stream.read(SCAN_BLOCK_BYTES)
+
+        return compute_digest(_call_file_store(file, read_block))
+
     def _iterate_group(self, group: _RowGroup, batch_size: int) -> Iterator[pa.RecordBatch]:
-        with _open_file(group.file) as (stream, footer):
+        with _open_file(group.file) as (stream, footer, _):
             if compute_digest(footer) != group.footer_digest:
                 raise InputError(f"{group.file.name} has changed since the job started")
             metadata = pyarrow.parquet.read_metadata(pa.BufferReader(footer))

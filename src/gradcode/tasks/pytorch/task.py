@@ -131,11 +131,7 @@ class TorchTask:
             manifest.configured_steps,
         )
         self._source, self._validation_source = open_batch_sources(self._training, spec.revision)
-        if (files := self._source.describe_files()) != manifest.dataset_files:
-            raise GradcodeError(
-                f"the dataset of {self._factory} has {files} on this machine, but "
-                f"{manifest.dataset_files} when the job was prepared"
-            )
+        self._dataset_files = self._source.describe_files()  # An export may have other files.
         self._model = FlatModel(self._training, spec.revision)
         self._factory_digests: dict[str, str] = {}
         self._base_digests = list_base_digests(self._model.module)  # The runner replaces tensors.
@@ -201,6 +197,11 @@ class TorchTask:
             raise GradcodeError(
                 f"the dataset of {self._factory} has {self._sample_count} samples on this "
                 f"machine, but {self._manifest.sample_count} when the job was prepared"
+            )
+        if self._dataset_files != self._manifest.dataset_files:
+            raise GradcodeError(
+                f"the dataset of {self._factory} has {self._dataset_files} on this machine, but "
+                f"{self._manifest.dataset_files} when the job was prepared"
             )
         sample_count = spec.get_sample_count(shard)
         values: Any

@@ -1,0 +1,8 @@
+# A new file in the directory of a ParquetDataset blocks every export
+
+- **Found by:** an independent test of PyTorch jobs.
+- **How it showed:** after the next day's file arrived, `export` and `export --best` of a finished job failed.
+- **Cause:** each load of the task compared the files with the manifest, although an export needs no training row.
+- **Fix:** the read of a training batch compares them, as it does the number of samples. A node's load reads one.
+- **Test:** `test_new_file_stops_training_but_not_the_export` in `tests/pytorch/test_large_datasets.py`.
+- **Cost:** none.
