@@ -230,16 +230,62 @@ def test_recomputation_whose_read_blocks_returns(tmp_path, monkeypatch):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=False, reason="the timeout includes the wait for a validation batch")
 def test_recomputation_that_waits_for_a_validation_batch_does_not_time_out(tmp_path):
     job = CommandJob(tmp_path)
-    resources, started_path = job.loaded.resources, tmp_path / "started"
-    (tmp_path / "command").write_text(f"Path({str(started_path)!r}).touch(); time.sleep(5)")
-    resources.timeout_seconds = 1
+    resources, errors = job.loaded.resources, []
+    started_path, released_path = tmp_path / "started", tmp_path / "released"
+    # The validation's training pass has 16 samples, and shard 0 has 33.
+    command = f"""if len(sys._getframe(1).f_locals["targets"]) == 16:
+        Path({str(started_path)!r}).touch()
+        while not Path({str(released_path)!r}).exists(): time.sleep(0.01)"""
+    (tmp_path / "command").write_text(command)
+    resources.report_timeout = errors.append
     with ThreadPoolExecutor(1) as executor, closing(resources.task):
-        executor.submit(resources.task.evaluate, job.weights)
+        metrics = executor.submit(resources.task.evaluate, job.weights)
         wait_until(started_path.exists)
-        assert getattr(job.compute_shard(), "loss", None) == job.expected_loss
+        assert getattr(job.compute_shard(command), "loss", None) == job.expected_loss
+        assert not errors and not metrics.done()
+        released_path.touch()
+        assert metrics.result() == job.expected_metrics
+
+
+@pytest.mark.long
+def test_recomputation_of_a_checked_version_has_a_longer_timeout(tmp_path):
+    job = CommandJob(tmp_path)
+    resources, path = job.loaded.resources, tmp_path / "command"
+    resources.timeout_seconds = 3
+    path.write_text(f"Path({str(path)!r}).write_text(''); time.sleep(4)")
+    with closing(resources.task):
+        assert resources.compute_shard(job.weights, 4, 0, job.loaded.probe_scales).loss > 0
+
+
+NUMPY_MODEL = """
+import numpy as np, torch
+
+def create():
+    def collate_samples(samples):
+        inputs = torch.from_numpy(np.exp(np.random.rand(len(samples), 500)))
+        return (1e12 * inputs % 1).float(), torch.ones(len(samples), 1)
+
+    loader = torch.utils.data.DataLoader(range(50), collate_fn=collate_samples)
+    return torch.nn.Linear(500, 1), torch.nn.MSELoss(), loader
+"""
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy selects kernels by CPU")
+def test_gradient_does_not_depend_on_the_kernels_of_numpy(tmp_path, monkeypatch):
+    introspection = pytest.importorskip("numpy.lib.introspect")
+    target = introspection.opt_func_info("^exp$", "float64")["exp"]["dd"]["current"]
+    if "512" not in target and "V4" not in target:
+        pytest.skip("needs AVX-512")
+    write_files(tmp_path, {"model.py": NUMPY_MODEL})
+    spec, gradients = prepare_job(tmp_path, "create", file=tmp_path / "model.py"), []
+    for features in ("", target):
+        monkeypatch.setenv("NPY_DISABLE_CPU_FEATURES", features)
+        with closing(create_task(spec, open_input_reader(spec.inputs))) as task:
+            gradients.append(compute_gradient(task, task.create_weights())[1])
+    assert np.array_equal(*gradients)
 
 
 @pytest.mark.long

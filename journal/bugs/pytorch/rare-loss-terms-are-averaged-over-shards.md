@@ -18,6 +18,7 @@
   proves nothing with padding, batch statistics or random numbers. Without a scan, as for Parquet files and streams,
   a job with small batches may end before a compared step has a rare sample.
 - **Test:** `tests/pytorch/test_rare_losses.py`, whose expected failures show the open cases.
-- **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes. Every pass
+- **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes: four to
+  eight times the CPU time of a shard in the examples. The leader's timeout is four times as long there. Every pass
   digests up to 24 nodes of each term. A model whose result depends on the size of its batch now needs
   `model.loss_reduction`.

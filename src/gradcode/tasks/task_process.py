@@ -44,6 +44,7 @@ POLL_SECONDS = 0.01
 # of the same method, so that a slow dataset or store does not cost a restart for each hedge.
 CANCELLATION_TIMEOUT_SECONDS, CANCELLATION_TIMEOUT_FACTOR = 10.0, 5
 MAX_CALL_ATTEMPTS = 2  # The first process may have been killed, or have exited in another call.
+EVALUATION_METHODS = ("evaluate_weights", "evaluate_previous_model", "export_weights")
 
 
 class TaskProcess:
@@ -126,11 +127,34 @@ class ProcessTask:
         self._is_closed = False
         self._last_gradient = threading.local()
         self._checks: dict[str, str] = {}  # A restarted process must match these.
+        self._evaluation_task: ProcessTask | None = None  # See isolate_evaluation.
+        self._isolation_lock = threading.Lock()
 
     def close(self) -> None:
         """Kill the process, so that pending and later calls raise. This does not wait."""
         self._is_closed = True
         self.kill_process()
+        with self._isolation_lock:
+            if self._evaluation_task:
+                self._evaluation_task.close()
+
+    @property
+    def has_evaluation_process(self) -> bool:
+        return self._evaluation_task is not None
+
+    def isolate_evaluation(self) -> bool:
+        """Restart a running evaluation in a process of its own, which later ones use too.
+
+        Return has_evaluation_process. Other calls continue in a new process. This does not wait.
+        """
+        with self._isolation_lock:
+            is_running = self._evaluation_lock.locked() and not self._is_closed
+            if is_running and not self._evaluation_task:
+                task = ProcessTask(self._spec, self._read_blob)
+                task._checks |= self._checks
+                self._evaluation_task = task
+                self.kill_process()
+            return self.has_evaluation_process
 
     def kill_process(self) -> None:
         """Calls that are not cancelled continue in a new process. This does not wait."""
@@ -155,6 +179,9 @@ class ProcessTask:
         """Return the result of a method of TaskServer, or for None that of its load_task."""
         for _ in range(MAX_CALL_ATTEMPTS):
             raise_if_cancelled()
+            if name in EVALUATION_METHODS and (task := self._evaluation_task):
+                np.copyto(task._evaluated_weights, self._evaluated_weights)
+                return task._call_process(name, *arguments)
             process, load = self._start_load()
             while not wait([load], POLL_SECONDS).done:
                 raise_if_cancelled()

@@ -33,6 +33,7 @@ from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, Task
 from gradcode.stores.blobs import has_remote_dataset
+from gradcode.tasks.pytorch.checked_versions import is_checked_version
 from gradcode.tasks.registry import create_local_task
 from gradcode.tasks.task_process import ProcessTask
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
@@ -47,6 +48,7 @@ MIN_DISPUTE_GROUP_COUNT, DISPUTED_SHARD_COUNT = 3, 8
 MEMORY_FRACTION = 0.25  # Of the available memory, if each child is as large as its parent.
 # For a recomputation that runs a job's code. The factor is of the slowest one or of the load.
 MIN_TIMEOUT_SECONDS, TIMEOUT_FACTOR = 30.0, 5
+CHECKED_VERSION_FACTOR = 4  # Of that timeout, for a shard that is also compared with its halves.
 
 
 def count_audit_processes(spec: JobSpec, audit_thread_count: int) -> int:
@@ -222,32 +224,40 @@ class OffloadingJobResources(JobResources):
             if isinstance(result, ShardResult):
                 return result
             try:
-                with self._enforce_timeout(f"shard {shard} of version {version}"):
+                with self._enforce_timeout(version, shard):
                     return super().compute_shard(weights, version, shard, scales)
             except ComputationCancelled:
                 return ShardFailure("unavailable", "the recomputation was cancelled")
 
     @contextmanager
-    def _enforce_timeout(self, shard_name: str) -> Iterator[None]:
+    def _enforce_timeout(self, version: int, shard: int) -> Iterator[None]:
         """Each expiry doubles timeout_seconds, so a shard that is only slow finishes in a retry."""
-        task, timeout, cancellation = self.task, self.timeout_seconds, get_cancellation()
-        if not (isinstance(task, ProcessTask) and timeout):
+        task, base_timeout, cancellation = self.task, self.timeout_seconds, get_cancellation()
+        if not (isinstance(task, ProcessTask) and base_timeout):
             yield
             return
+        is_checked = is_checked_version(version, self.spec.config.training.steps)
+        factor = CHECKED_VERSION_FACTOR if is_checked else 1
+        timeout, is_finished = factor * base_timeout, threading.Event()
+        started_at, was_isolated = time.monotonic(), task.has_evaluation_process
 
-        def abort_recomputations() -> None:
+        def watch_recomputation() -> None:
+            if is_finished.wait(timeout):
+                return
+            # The shard may have waited for a validation batch.
+            if not was_isolated and task.isolate_evaluation() and is_finished.wait(timeout):
+                return
             if not cancellation.is_set():
-                self.timeout_seconds = max(self.timeout_seconds, 2 * timeout)
+                self.timeout_seconds = max(self.timeout_seconds, 2 * base_timeout)
                 cancellation.set()
                 task.kill_process()
-                message = f"the leader has not recomputed {shard_name} within {timeout:.0f} s"
-                self.report_timeout(GradcodeError(message))
+                message = f"the leader has not recomputed shard {shard} of version {version}"
+                self.report_timeout(GradcodeError(f"{message} within {timeout:.0f} s"))
 
-        timer, started_at = threading.Timer(timeout, abort_recomputations), time.monotonic()
-        timer.daemon = True
-        timer.start()
+        threading.Thread(target=watch_recomputation, daemon=True).start()
         try:
             yield
         finally:
-            timer.cancel()
-        self.extend_timeout(time.monotonic() - started_at)
+            is_finished.set()
+        if was_isolated == task.has_evaluation_process:
+            self.extend_timeout((time.monotonic() - started_at) / factor)

@@ -18,6 +18,7 @@ from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batches import PartCollator
+from gradcode.tasks.pytorch.checked_versions import is_checked_version
 from gradcode.tasks.pytorch.divisor import (
     SeveralDivisorsError,
     ShardDivisor,
@@ -40,13 +41,7 @@ from gradcode.tasks.pytorch.shard_comparison import (
     list_penalties,
 )
 
-# Every shard is compared in these versions, in each multiple of the last, and in the job's last.
-CHECKED_VERSIONS = (4, 8, 16, 32, 64)
 MIN_SPLIT_SIZE = 4  # Many models treat a batch of one sample differently.
-
-
-def is_checked_version(version: int, step_count: int) -> bool:
-    return version in (*CHECKED_VERSIONS, step_count) or version % CHECKED_VERSIONS[-1] == 0
 
 
 @dataclass
