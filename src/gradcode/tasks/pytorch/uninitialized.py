@@ -18,7 +18,7 @@ class _ZeroingMode(TorchFunctionMode):
         if func in ALLOCATORS and type(result) is torch.Tensor:
             is_plain = result.is_cpu and result.layout is torch.strided and not result.is_nested
             if is_plain and result.untyped_storage().nbytes() <= MAX_DIGESTED_BYTES:
-                result.untyped_storage().fill_(0)
+                result.untyped_storage().fill_(0)  # type: ignore[attr-defined]
         return result
 
 
