@@ -1,5 +1,6 @@
 """The append stage of `gradcode night`, with the real `prepare` in this process."""
 
+import os
 import random
 import shutil
 from datetime import date
@@ -132,6 +133,26 @@ def test_delivery_does_not_replace_a_table_that_waits_after_an_outage(nights):
         nights.on_append = Mock(return_value=int(day < 3))
         nights.run_night(day)
     assert nights.appended == expected
+
+
+def test_table_that_cannot_be_claimed_delays_only_the_later_ones(nights, monkeypatch):
+    def rename_except_b(source, destination, rename=os.rename):
+        if os.path.basename(source) == "b":
+            raise PermissionError(source)
+        rename(source, destination)
+
+    nights.runs_prepare = False
+    for name in "abc":
+        nights.deliver_table(name, name)
+    monkeypatch.setattr(os, "rename", rename_except_b)
+    assert (nights.run_night(1), nights.appended) == (1, ["a"])
+
+
+def test_summary_names_a_rejected_table_whose_name_is_not_utf_8(nights):
+    write_csv(nights.incoming / "a.csv", build_rows())
+    write_csv(nights.incoming / os.fsdecode(b"k\xf6ln.csv"), CORRECTION)
+    assert nights.run_night(1) == 2
+    assert "ln.csv" in (nights.state / "nights/2030-01-01/summary.json").read_text()
 
 
 def test_table_that_release_0_4_0_claimed_is_appended_first(nights):

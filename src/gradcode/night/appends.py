@@ -42,7 +42,7 @@ class TableAppender:
         self._failed_tables = list(options.tables)  # Of NightSources.tables.
 
     def _list_batches(self) -> list[Path]:
-        return sorted((self._incoming / CLAIM_DIRECTORY).glob(f"{BATCH_PREFIX}*"))
+        return sorted((self._incoming / CLAIM_DIRECTORY).glob(BATCH_PREFIX + "[0-9]" * 6))
 
     def _list_claimed_tables(self) -> list[Path]:
         """Return the oldest claim first."""

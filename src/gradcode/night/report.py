@@ -28,9 +28,11 @@ def insert_problems(page: str, problems: Sequence[str]) -> str:
 
 def write_night_problems(night: RunDirectory, problems: Sequence[str]) -> None:
     """Replace the problems of an earlier call in the report and the summary, where they exist."""
+    # The name of a table need not be UTF-8.
+    problems = [text.encode(errors="backslashreplace").decode() for text in problems]
     if night.report_file.exists():
         page = insert_problems(night.report_file.read_text("utf-8"), problems)
-        write_atomically(night.report_file, page.encode(errors="backslashreplace"))
+        write_atomically(night.report_file, page.encode())
     if night.summary_file.exists():
         summary = json.loads(night.summary_file.read_bytes())
         earlier = summary.get("night_problems", ())

@@ -172,8 +172,14 @@ class Night:
         return status
 
     def _append_tables(self) -> int:
-        self._appender.claim_tables()
-        return self._wait_for_sources("append") or self._appender.append_tables(self._sources)
+        claim_status = ExitStatus.DONE
+        try:
+            self._appender.claim_tables()
+        except OSError as error:  # The tables before that one are appended.
+            logger.warning("night: append: %s", error)
+            claim_status, self._failure_causes["append"] = ExitStatus.FAILED, str(error)
+        status = self._wait_for_sources("append") or self._appender.append_tables(self._sources)
+        return status or claim_status
 
     def _report_missing_result(self, reason: str) -> None:
         """The results of an earlier run of this night stay."""
