@@ -10,6 +10,7 @@
   config has float32. The export loads it with `from_pretrained`, and omits it if a layer or a tensor differs.
   `save_pretrained` is not used for a transformers model: it refuses generation configs that load, and would write a
   second `model.safetensors`.
+  A new job may not ship a `config.json` that would have the same effect.
 - **Test:** `test_export_of_an_adapter_gives_the_trained_logits`,
   `test_from_pretrained_fails_if_it_would_build_another_model` and
   `test_bfloat16_base_with_rotary_embeddings_is_exported_as_float32` in `tests/pytorch/test_pretrained_export.py`.
