@@ -224,3 +224,49 @@ def test_offline_replacement_needs_no_certificate_file(credentials, tmp_path):
     options = [f"--cluster={tmp_path / 'cluster'}", "--offline"]
     assert main(["replace-coordinator", "coordinator", *options]) == 0
     assert certificate_file.exists()
+
+
+def test_restore_counts_an_address_that_another_token_has_enrolled(create_backup, tmp_path):
+    enroll_worker, restore_backup = create_backup(count=1)
+    enroll_worker(1)
+    authority = Authority.load(tmp_path / "cluster")
+    authority.register_name("worker-127-0-0-2", "worker", "a", "127.0.0.2")
+    restore_backup()
+    with pytest.raises(InputError, match="already admitted"):
+        enroll_worker(2)
+
+
+@pytest.mark.parametrize(
+    "values", [("operator", "a", "late"), ("worker", "b", "late"), ("worker", "a", "other")]
+)
+def test_restore_keeps_the_role_site_and_host_of_a_name(create_backup, tmp_path, values):
+    _, restore_backup = create_backup()
+    Authority.load(tmp_path / "cluster").enroll("late", "worker", "a", "late", tmp_path / "late")
+    restore_backup()
+    authority = Authority.load(tmp_path / "cluster")
+    with pytest.raises(InputError, match="already enrolled with another role, site or host"):
+        authority.enroll("late", *values, tmp_path / "other")
+    authority.enroll("late", "worker", "a", "late", tmp_path / "late")
+
+
+@pytest.mark.parametrize("has_token_directory", [False, True])
+def test_merge_during_a_restore_withdraws_no_token(create_backup, tmp_path, has_token_directory):
+    enroll_worker, _ = create_backup()
+    authority, backup = Authority.load(tmp_path / "cluster"), tmp_path / "backup"
+    shutil.rmtree(authority.directory)
+    shutil.copytree(backup, authority.directory, ignore=shutil.ignore_patterns("tokens"))
+    if has_token_directory:
+        (authority.directory / "tokens").mkdir()
+    authority.update_records()
+    shutil.copytree(backup / "tokens", authority.directory / "tokens", dirs_exist_ok=True)
+    assert enroll_worker(1) == 1
+
+
+def test_deletion_of_a_restored_grant_withdraws_its_token(create_backup, tmp_path):
+    enroll_worker, restore_backup = create_backup()
+    restore_backup()
+    Authority.load(tmp_path / "cluster").update_records()
+    shutil.rmtree(tmp_path / "cluster/authority/tokens")
+    restore_backup()
+    with pytest.raises(InputError, match="withdrawn"):
+        enroll_worker(1)

@@ -264,23 +264,23 @@ def run_enroll(args: argparse.Namespace) -> int:
     if known_names := [name for name in args.names if authority.is_enrolled_node(name)]:
         _check_not_barred(authority, known_names)
 
-    replaced_names = known_names if role in ("worker", "relay") else []
-
     def enroll_name(name: str) -> None:
         directory = args.output_dir or authority.directory.parent / name
         if directory.resolve() == authority.directory.resolve():
             raise InputError(f"{directory} holds the authority and cannot hold credentials")
         check_replaceable(directory, authority.cluster.cluster_id, name)
         identity = (name, role, args.site or "none", args.host or name)
-        authority.enroll(*identity, directory, replaces_key=name in replaced_names)
+        authority.enroll(*identity, directory, replaces_key=name in known_names)
         sys.stdout.write(f"Enrolled {name} in {directory}\n")
 
-    with ThreadPoolExecutor(WRITE_THREAD_COUNT) as executor:
-        list(executor.map(enroll_name, dict.fromkeys(args.names)))
-    if replaced_names:
-        _invalidate_old_keys(authority)
-    elif is_reachable:  # A restored authority takes the new names from the cluster.
-        _try_merge_revocations(authority)
+    try:
+        with ThreadPoolExecutor(WRITE_THREAD_COUNT) as executor:
+            list(executor.map(enroll_name, dict.fromkeys(args.names)))
+    finally:  # If one name is refused, others may have their new keys.
+        if known_names:
+            _invalidate_old_keys(authority)
+        elif is_reachable:  # A restored authority takes the new names from the cluster.
+            _try_merge_revocations(authority)
     return ExitStatus.DONE
 
 
@@ -300,7 +300,10 @@ def _invalidate_old_keys(authority: "Authority") -> None:
     try:
         AuthorityClient(authority, timeout=0).merge_revocations()
     except GradcodeError as error:
-        warning = "an old key is refused only while the new one is connected"
+        warning = (
+            f"until `gradcode status {authority.directory.parent}` has reached the cluster, an old "
+            "key is refused only while the new one is connected"
+        )
         print(f"gradcode: warning: {warning}: {error}", file=sys.stderr)
 
 

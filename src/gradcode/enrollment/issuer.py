@@ -24,9 +24,10 @@ from gradcode.enrollment.messages import (
 )
 from gradcode.errors import InputError
 from gradcode.pki.authority import (
-    CREATED_TOKEN_DIRECTORY,
+    TOKEN_NODES_DIRECTORY,
     Authority,
     check_label,
+    create_node_record,
     get_issued_host,
     get_token_id,
 )
@@ -43,9 +44,6 @@ MAX_UNTRUSTED_NODES_PER_ADDRESS = CodingConfig().max_colluders - 1
 # enroll too few workers to forge a step.
 MAX_UNRESTRICTED_WORKERS = CodingConfig().max_colluders
 UNRESTRICTED_DIRECTORY = "unrestricted"  # In the authority's; it has a file for each of them.
-# For each token, the nodes that have used it: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
-# A grant is never written again, since that would undo a concurrent deletion of it.
-TOKEN_NODES_DIRECTORY = "token-nodes"
 UNRESTRICTED_ADVICE = (
     f"all tokens without --network together admit {MAX_UNRESTRICTED_WORKERS} workers, because a "
     "holder with more addresses could forge a step; create the token with --network CIDR, a subnet "
@@ -82,7 +80,7 @@ def create_token(authority: Authority, server: tuple[str, int], grant: Grant) ->
         )
     token = Token(*server, (authority.directory / CA_FILE).read_text(), secrets.token_hex(32))
     write_json(path := _get_grant_path(authority, token.secret), grant)
-    write_atomically(authority.directory / CREATED_TOKEN_DIRECTORY / path.name, b"")
+    authority.mark_grant(path)
     return token
 
 
@@ -115,6 +113,19 @@ def read_token_usage(authority: Authority, secret: str) -> RevocationRecord:
     token_id = get_token_id(_get_grant_path(authority, secret))
     use_count = authority.read_records().get_value("token_uses", token_id)
     return RevocationRecord("token_uses", token_id, use_count)
+
+
+def _format_node(grant: Grant, request: EnrollmentRequest, address: str) -> str:
+    has_suffix = grant.nodes_per_address > 1
+    return f"{address}/{request.machine_id}{request.node_id}" if has_suffix else address
+
+
+def list_usage_records(
+    authority: Authority, grant: Grant, request: EnrollmentRequest, address: str
+) -> list[RevocationRecord]:
+    """Return the unsigned records of the token, once redeem_token has accepted request."""
+    path, node = _get_grant_path(authority, request.secret), _format_node(grant, request, address)
+    return [read_token_usage(authority, request.secret), create_node_record(path, node)]
 
 
 def read_grant(authority: Authority, secret: str) -> Grant:
@@ -159,20 +170,21 @@ def redeem_token(
         raise InputError(f"address {address} is outside the token's --network {grant.network}")
     public_key = Ed25519PublicKey.from_public_bytes(request.public_key)
     address_label = _format_address_label(address)
-    name, host, node = f"{grant.role}-{address_label}", address, address
+    name, host = f"{grant.role}-{address_label}", address
     if grant.nodes_per_address > 1:
-        suffix = request.machine_id + request.node_id
-        name, node = f"{name}-{suffix}", f"{address}/{suffix}"
+        name = f"{name}-{request.machine_id}{request.node_id}"
         host = _derive_host(name)
-    grant_name = _get_grant_path(authority, request.secret).name
-    nodes_path = authority.directory / TOKEN_NODES_DIRECTORY / grant_name
-    nodes = grant.nodes | {node}
+    grant_path = _get_grant_path(authority, request.secret)
+    nodes_path = authority.directory / TOKEN_NODES_DIRECTORY / grant_path.name
+    nodes, node = set(grant.nodes), _format_node(grant, request, address)
     if nodes_path.exists():
         nodes |= msgspec.json.decode(nodes_path.read_bytes(), type=set[str])
-    usage = read_token_usage(authority, request.secret)
-    # After a restore, nodes lacks the later ones. An enrolled name may be one of those.
+    usage, node_record = list_usage_records(authority, grant, request, address)
+    # After a restore, only the records have the later nodes.
+    is_counted = node in nodes or authority.read_records().implies_record(node_record)
+    nodes.add(node)
     is_enrolled = authority.is_enrolled_node(name)
-    if (use_count := max(len(nodes), usage.value + (not is_enrolled))) > grant.count:
+    if (use_count := max(len(nodes), usage.value + (not is_counted))) > grant.count:
         raise InputError(f"the token has already admitted its {grant.count} machines")
     used_votes = {item for item in nodes if item.partition("/")[0] == address}
     if grant.nodes_per_address > 1 and not grant.is_network_trusted:
@@ -208,7 +220,7 @@ def redeem_token(
     rank = _assign_address_rank(authority, address_label, name) if is_ranked else 0
     certificate = authority.certify_key(public_key, name, grant.role, grant.site, host, rank)
     write_json(nodes_path, sorted(nodes))
-    authority.add_records([msgspec.structs.replace(usage, value=use_count)])
+    authority.add_records([msgspec.structs.replace(usage, value=use_count), node_record])
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(), read_public_files(authority)
     )

@@ -14,7 +14,13 @@ from cryptography import x509
 
 from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.submission import READY_STATES
-from gradcode.enrollment.issuer import read_grant, read_public_files, read_token_usage, redeem_token
+from gradcode.enrollment.issuer import (
+    Grant,
+    list_usage_records,
+    read_grant,
+    read_public_files,
+    redeem_token,
+)
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
     PUBLIC_FILES_PATH,
@@ -25,7 +31,6 @@ from gradcode.enrollment.messages import (
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials, get_peer_identity, parse_identity
-from gradcode.schema.revocations import RevocationRecord
 from gradcode.transport.http import serve_http
 from gradcode.transport.quotas import RateLimit
 
@@ -98,11 +103,13 @@ class EnrollmentServer:
         names = (self._barred_names, self._connected_names)
         return redeem_token(self._authority, message, address, self._replace_key, *names)
 
-    def _store_enrollment(self, secret: str, response: EnrollmentResponse) -> None:
+    def _store_enrollment(
+        self, grant: Grant, message: EnrollmentRequest, address: str, response: EnrollmentResponse
+    ) -> None:
         """A restored authority counts the cluster's names and uses."""
         name = parse_identity(x509.load_pem_x509_certificate(response.certificate.encode())).name
-        usage = read_token_usage(self._authority, secret)
-        self._client.store_records([RevocationRecord("enrolled_name", name), usage])
+        records = list_usage_records(self._authority, grant, message, address)
+        self._client.store_records([self._authority.create_name_record(name), *records])
 
     def _replace_key(self, name: str, generation: int) -> None:
         limit, now = self._replacements[name], time.monotonic()
@@ -115,14 +122,14 @@ class EnrollmentServer:
         address = request.remote or ""
         try:
             message = msgspec.json.decode(await request.read(), type=EnrollmentRequest)
-            read_grant(self._authority, message.secret)  # Before loading the cluster.
+            grant = read_grant(self._authority, message.secret)  # Before loading the cluster.
             received_at = time.monotonic()
             async with self._lock:
                 response = await asyncio.to_thread(
                     self._redeem_token, message, address, received_at
                 )
             # Outside the lock, so that concurrent enrollments share a write to the cluster's log.
-            await asyncio.to_thread(self._store_enrollment, message.secret, response)
+            await asyncio.to_thread(self._store_enrollment, grant, message, address, response)
         except (InputError, ValueError) as error:
             logger.warning("refused an enrollment: %s", error, extra={"address": address})
             raise web.HTTPForbidden(text=str(error)) from error

@@ -45,7 +45,11 @@ from gradcode.schema.revocations import ClusterRevocations, RevocationRecord, Re
 
 AUTHORITY_DIRECTORY = "authority"
 KEY_DIRECTORY = "keys"  # An empty file NAME.GENERATION.PUBLIC_KEY for each certificate.
-CREATED_TOKEN_DIRECTORY = "created-tokens"  # An empty file for each one that tokens/ has had.
+# A file for each one that tokens/ has had, with the _get_copy_id of the directory that had it.
+CREATED_TOKEN_DIRECTORY = "created-tokens"
+# For each token, the nodes that have used it: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
+# A grant is never written again, since that would undo a concurrent deletion of it.
+TOKEN_NODES_DIRECTORY = "token-nodes"
 OPERATOR_NAME = "operator"
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _SERVER_ROLES = ("coordinator", "relay")
@@ -65,6 +69,17 @@ def check_label(key: str, value: str) -> None:
 
 def get_token_id(grant_path: Path) -> str:
     return grant_path.stem[:32]
+
+
+def create_node_record(grant_path: Path, node: str) -> RevocationRecord:
+    """Return the unsigned record that the token has admitted node."""
+    digest = compute_digest(f"{get_token_id(grant_path)} {node}".encode())
+    return RevocationRecord("token_node", digest[:32])
+
+
+def _compute_description_digest(description: str) -> int:
+    """Return a positive integer that JSON represents exactly."""
+    return 1 + int(compute_digest(description.encode())[:13], 16)
 
 
 def _compute_host_digest(name: str, host: str) -> str:
@@ -297,24 +312,55 @@ class Authority:
             self._host_digests[name] = _compute_host_digest(name, host) if is_needed else None
         return self._host_digests[name]
 
-    def update_records(self) -> None:
-        """Add the records that issued/ and tokens/ imply. A deleted grant is a withdrawal."""
-        names = self.list_issued_names("[!.]")
-        records = [RevocationRecord("enrolled_name", name) for name in names]
-        for digest in filter(None, map(self._find_host_digest, names)):
-            records.append(RevocationRecord("enrolled_host", digest))
+    def create_name_record(self, name: str) -> RevocationRecord:
+        """Return the unsigned record of a name in issued/."""
+        if any(name == address.name for address in self.cluster.coordinators):
+            return RevocationRecord("enrolled_name", name)  # A replacement may move it.
+        description = (self.directory / "issued" / name).read_text()
+        if not description:  # A restore in progress has not written the file yet.
+            return RevocationRecord("enrolled_name", name)
+        return RevocationRecord("enrolled_name", name, _compute_description_digest(description))
+
+    def _get_copy_id(self) -> bytes:
+        """Return a value that a restore changes: no copy keeps the ctime of a file."""
+        return str(self._node_issuer.key_path.stat().st_ctime_ns).encode()
+
+    def mark_grant(self, grant_path: Path) -> None:
+        """Note that this copy of the directory has had grant_path, so its absence is a deletion."""
+        marker = self.directory / CREATED_TOKEN_DIRECTORY / grant_path.name
+        if not (marker.exists() and marker.read_bytes() == self._get_copy_id()):
+            write_atomically(marker, self._get_copy_id())
+
+    def _list_token_records(self) -> list[RevocationRecord]:
+        records = []
         for path in self.directory.glob("tokens/[!.]*.json"):
-            if not (marker := self.directory / CREATED_TOKEN_DIRECTORY / path.name).exists():
-                write_atomically(marker, b"")  # Releases up to 0.2.0 wrote none.
+            self.mark_grant(path)
             # A grant that was just deleted, or is malformed, admits no machine.
             with suppress(FileNotFoundError, msgspec.DecodeError):
-                usage = msgspec.json.decode(path.read_bytes(), type=_GrantUsage)
-                if use_count := len(usage.addresses):
-                    records.append(RevocationRecord("token_uses", get_token_id(path), use_count))
+                nodes = msgspec.json.decode(path.read_bytes(), type=_GrantUsage).addresses
+                if nodes:
+                    records.append(RevocationRecord("token_uses", get_token_id(path), len(nodes)))
+                if (nodes_path := self.directory / TOKEN_NODES_DIRECTORY / path.name).exists():
+                    nodes = msgspec.json.decode(nodes_path.read_bytes(), type=list[str])
+                records += [create_node_record(path, node) for node in nodes]
         for path in self.directory.glob(f"{CREATED_TOKEN_DIRECTORY}/[!.]*"):
-            if not (self.directory / "tokens" / path.name).exists():
+            # A restore in progress may have copied the marker, but not yet the grant.
+            is_absent = not (self.directory / "tokens" / path.name).exists()
+            if is_absent and path.read_bytes() == self._get_copy_id():
                 records.append(RevocationRecord("withdrawn_token", get_token_id(path)))
-        self.add_records(records)
+        return records
+
+    def update_records(self) -> None:
+        """Add the records that issued/ and tokens/ imply. A deleted grant is a withdrawal."""
+        names, known = self.list_issued_names("[!.]"), self.read_records()
+        records = [
+            self.create_name_record(name)
+            for name in names
+            if not known.get_value("enrolled_name", name)
+        ]
+        for digest in filter(None, map(self._find_host_digest, names)):
+            records.append(RevocationRecord("enrolled_host", digest))
+        self.add_records([*records, *self._list_token_records()])
 
     def merge_revocations(self, revocations: ClusterRevocations) -> None:
         """Record what the cluster knows and this directory, perhaps a restored one, does not."""
@@ -354,6 +400,12 @@ class Authority:
         description = f"role {role}, site {site} and host {host}"
         with lock_directory(path.parent):
             if get_issued_host(self.directory, name) is None:
+                digest = self.read_records().get_value("enrolled_name", name)
+                if digest not in (0, _compute_description_digest(description)):
+                    raise InputError(
+                        f"name {name!r} is already enrolled with another role, site or host, "
+                        f"after the backup of {self.directory}"
+                    )
                 write_atomically(path, description.encode())
             elif (existing := path.read_text()) != description:
                 raise InputError(f"name {name!r} is already enrolled with {existing}")

@@ -13,9 +13,10 @@ RecordKind = Literal[
     "replaced_key",  # The name's keys of a generation below value are invalid.
     "withdrawn_token",
     # The other kinds keep a restored authority within the limits on enrollments.
-    "enrolled_name",
+    "enrolled_name",  # The value is a digest of its role, site and host, or 0 if they are unknown.
     "enrolled_host",  # The subject is a digest of a name and its IP address.
     "token_uses",
+    "token_node",  # The subject is a digest of a token's id and a node that it has admitted.
 ]
 RECORDS_PER_MESSAGE = 256  # At most about 200 KiB.
 _LEGACY_TOKEN_PREFIX, _LEGACY_HOST_PREFIX = "gradcode-token-", "gradcode-host-"

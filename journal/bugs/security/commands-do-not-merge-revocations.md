@@ -1,0 +1,11 @@
+# `status`, `jobs` and `submit` did not merge the authority's records
+
+- **Found by:** an independent test of the operator's tools.
+- **How it showed:** a key was replaced while the coordinators were down. After their restart and those three
+  commands, the old key joined a job.
+- **Cause:** a client merged only after status 428, although the manual promises a merge from every command beside
+  `authority/`.
+- **Fix:** such a client merges once, after its first reply. A failed merge fails no request. The warning of `enroll`
+  names the command to run.
+- **Test:** `test_client_beside_the_authority_merges_once` in `tests/transport/test_replaced_keys.py`.
+- **Cost:** Each such command reads and verifies the authority's records, and sends two more requests.

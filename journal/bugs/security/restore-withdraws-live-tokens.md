@@ -1,0 +1,14 @@
+# A slow restore of the authority withdrew its tokens for good
+
+- **Found by:** an independent test of the operator's tools.
+- **How it showed:** `rsync -a` restored `authority/` while `enroll-server` ran. Every machine was then refused with
+  "the token was withdrawn".
+- **Cause:** a merge between the copies of `created-tokens/` and of `tokens/` took each absent grant for a deleted
+  one.
+- **Fix:** a marker holds the ctime of the authority's key file, which no copy keeps. An absent grant is a withdrawal
+  only if its marker was written in this copy of the directory, beside the grant.
+- **Test:** `test_merge_during_a_restore_withdraws_no_token` and
+  `test_deletion_of_a_restored_grant_withdraws_its_token` in `tests/transport/test_restored_authority.py`.
+- **Cost:** A grant that is deleted after a restore or an upgrade, but before the first merge, admits no machine but
+  leaves no record. A merge during the removal of the directory itself, after `tokens/` and before the markers and the
+  key, still records withdrawals.
