@@ -104,6 +104,39 @@ def test_repeated_submission_id_returns_the_running_job(client, job_file):
     assert first.spec.job_id == second.spec.job_id
 
 
+def test_repeated_submission_id_returns_its_job_while_the_next_one_runs(client, job_file):
+    config, endless_config = (
+        load_job_config(job_file, [f"training.steps={count}"]) for count in (1, ENDLESS)
+    )
+    job_id = client.submit(config, WORKER_COUNT, submission_id="night/3?").spec.job_id
+    list(client.watch_versions(job_id=job_id))
+    client.submit(endless_config, WORKER_COUNT)
+    job = client.submit(config, WORKER_COUNT, submission_id="night/3?")
+    assert (job.spec.job_id, job.state) == (job_id, "finished")
+
+
+def test_submission_id_that_takes_effect_during_the_preparation_returns_its_job(
+    client, job_file, monkeypatch
+):
+    config = load_job_config(job_file, [f"training.steps={ENDLESS}"])
+
+    def prepare_after_other_call(*arguments, **options):
+        monkeypatch.undo()
+        client.submit(config, WORKER_COUNT, submission_id="night-4")
+        return prepare_remote_job(*arguments, **options)
+
+    monkeypatch.setattr("gradcode.client.submission.prepare_remote_job", prepare_after_other_call)
+    assert client.submit(config, WORKER_COUNT, submission_id="night-4") == client.get_ledger().job
+
+
+def test_submit_returns_the_stored_record(client, job_file):
+    config = load_job_config(job_file, [f"training.steps={ENDLESS}"])
+    running, queued = (client.submit(config, WORKER_COUNT, queue=queue) for queue in (False, True))
+    client.stop(queued.spec.job_id)
+    assert (running.state, queued.state) == ("running", "queued")
+    assert all(job.owner == "operator" and job.submitted_at for job in (running, queued))
+
+
 def test_repeated_stop_does_not_end_a_resumed_job(client, prepare_job, monkeypatch):
     job = client.submit(prepare_job(ENDLESS))
     lose_response(monkeypatch, "/stop", lambda: client.submit(job))

@@ -23,6 +23,9 @@ class AuthorityClient(BaseClient):
     def _find_authority(self) -> Authority:
         return self._authority
 
+    def _handle_first_reply(self) -> None:
+        """The callers of this class merge explicitly."""
+
     def _supply_revocations(self) -> bool:
         self.merge_revocations()
         return True

@@ -68,6 +68,7 @@ class BaseClient(ABC):
         self._allows_single_replica = single_replica
         self.directory = parse_local_path(directory).absolute()
         self.timeout = timeout
+        self._has_reply = False
         self._run: RunDirectory | None = None
         self._remote: RemoteCluster | None = None
         for candidate in (self.directory, self.directory / "operator"):
@@ -295,7 +296,8 @@ class BaseClient(ABC):
         deadline, has_merged = time.monotonic() + self.timeout, False
         while True:
             try:
-                return operation(self._open_source())
+                result = operation(self._open_source())
+                break
             except ClusterUnavailable as error:
                 is_merged = isinstance(error, RevocationsMissing) and self._supply_revocations()
                 if is_merged and not has_merged:
@@ -304,6 +306,14 @@ class BaseClient(ABC):
                 if time.monotonic() > deadline:
                     raise
             time.sleep(RETRY_SECONDS)
+        if not self._has_reply:
+            self._has_reply = True
+            self._handle_first_reply()
+        return result
+
+    @abstractmethod
+    def _handle_first_reply(self) -> None:
+        """Called once, when a request has succeeded."""
 
     @abstractmethod
     def _supply_revocations(self) -> bool:

@@ -1,9 +1,11 @@
 """The synchronous client of a cluster. docs/python-api.md describes it."""
 
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
+from urllib.parse import quote
 
 import msgspec
 from msgspec.structs import replace
@@ -12,7 +14,7 @@ from gradcode.client.base import BaseClient, create_request_id
 from gradcode.client.outage import retry_during_outage
 from gradcode.client.remote import ClusterUnavailable
 from gradcode.common.paths import parse_local_path
-from gradcode.errors import GradcodeError
+from gradcode.errors import GradcodeError, InputError
 from gradcode.schema.job import redact_source_paths
 from gradcode.schema.records import JobRecord, VersionRecord
 
@@ -63,13 +65,32 @@ class Client(BaseClient):
         the shards for worker_count workers (default: the connected workers). Of several calls
         with the same submission_id, at most one takes effect.
         """
-        if not isinstance(job, JobRecord):
-            from gradcode.client.submission import prepare_remote_job
+        if isinstance(job, JobRecord):
+            return self._send_job(job, name, queue, submission_id)
+        from gradcode.client.submission import prepare_remote_job
 
-            latest = self.get_ledger().job if submission_id else None
-            if latest and latest.submission_id == submission_id:
-                return latest
-            job = prepare_remote_job(self, job, worker_count, queue=queue)
+        if (job_id := self._find_submitted_job(submission_id)) is None:
+            try:
+                record = prepare_remote_job(self, job, worker_count, queue=queue)
+                job_id = self._send_job(record, name, queue, submission_id).spec.job_id
+            except InputError:  # A concurrent call may have started the job meanwhile.
+                if (job_id := self._find_submitted_job(submission_id)) is None:
+                    raise
+        return self.get_ledger(job_id).get_job()
+
+    def _find_submitted_job(self, submission_id: str | None) -> str | None:
+        """Return the id of the job that the cluster has accepted for submission_id."""
+        if not submission_id:
+            return None
+        path = f"/v1/submission?id={quote(submission_id, safe='')}"
+        reply = self._retry(lambda source: self._require_running(source).send_request("GET", path))
+        job_id: str | None = msgspec.msgpack.decode(reply)
+        return job_id
+
+    def _send_job(
+        self, job: JobRecord, name: str, queue: bool, submission_id: str | None
+    ) -> JobRecord:
+        """Return the record as it was sent, or the stored one if submission_id has another job."""
         job = replace(job, spec=redact_source_paths(job.spec), name=name or job.name)
         job = replace(job, submission_id=submission_id or create_request_id())
         path = "/v1/jobs?queue" if queue else "/v1/jobs"
@@ -82,9 +103,18 @@ class Client(BaseClient):
                 )
         return job if job_id == job.spec.job_id else self.get_ledger(job_id).get_job()
 
+    def _handle_first_reply(self) -> None:
+        """The authority may have replaced a key while the cluster was unreachable."""
+        if self._run is None:  # No other machine has the credentials of a local run.
+            with suppress(GradcodeError, OSError):  # The next client tries again.
+                self._merge_revocations(timeout=0)
+
     def _supply_revocations(self) -> bool:
+        return self._merge_revocations(self.timeout)
+
+    def _merge_revocations(self, timeout: float) -> bool:
         from gradcode.client.authority_sync import AuthorityClient
 
         if authority := self._find_authority():
-            AuthorityClient(authority, self.timeout).merge_revocations()
+            AuthorityClient(authority, timeout).merge_revocations()
         return authority is not None

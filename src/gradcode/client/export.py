@@ -16,6 +16,7 @@ from gradcode.client.outage import retry_during_outage
 from gradcode.client.provenance import Provenance
 from gradcode.client.remote import ClusterUnavailable
 from gradcode.common.parallel import ComputationCancelled, cancel_on
+from gradcode.errors import find_store_error
 from gradcode.jobs.export_archive import open_export_reader
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
@@ -88,6 +89,9 @@ def judge_version(
         cause = redact_text(f"{type(error).__name__}: {error}")[:MAX_CAUSE_LENGTH]
         logger.warning("version %d cannot be validated: %s", version, cause)
         stored = job.quality_gate if version == ledger.saved_version else None
+        if job.state == "failed" and find_store_error(error) and not stored:
+            # Releases up to 0.4.0 deleted the inputs of a failed job without a validation.
+            return {}, QualityVerdict("unchecked", f"the job's data is unavailable: {cause}")
         return {}, stored or judge_missing_validation(training, version, cause)
     return metrics, judge_quality(training, version, metrics)
 

@@ -5,6 +5,7 @@ import tempfile
 from pathlib import Path
 
 from gradcode.common.hashing import Buffer
+from gradcode.errors import StoreUnavailable
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import BlobReader, Task, TrialExportTask
 from gradcode.storage.entry import DIGEST_PATTERN
@@ -41,6 +42,16 @@ def list_export_inputs(spec: JobSpec, read_blob: BlobReader, work_directory: Pat
     if not has_remote_dataset(spec.inputs):
         run_trial_export(create_task(spec, record_read), work_directory)
     return digests
+
+
+def list_irreproducible_inputs(spec: JobSpec, read_blob: BlobReader) -> set[str]:
+    """Return the uploaded blobs that a resume may not get from the job's unchanged table."""
+    if spec.rules.has_current_table_reader or spec.inputs.dataset_location:
+        return set()
+    try:
+        return list_training_inputs(spec, read_blob)
+    except StoreUnavailable:  # An earlier release has deleted them.
+        return set()
 
 
 def run_trial_export(task: Task, work_directory: Path) -> None:

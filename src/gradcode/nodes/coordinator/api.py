@@ -100,6 +100,7 @@ class OperatorApi:
                 web.get("/v1/ledger", self._get_ledger),
                 web.get("/v1/jobs", self._list_jobs),
                 web.post("/v1/jobs", self._submit_job),
+                web.get("/v1/submission", self._find_submitted_job),
                 web.post(f"{JOB_PATH}/deletion", self._delete_job),
                 web.post(f"{JOB_PATH}/stop", self._stop_job),
                 web.post(f"{JOB_PATH}/upload", self._register_upload),
@@ -214,6 +215,10 @@ class OperatorApi:
         return _encode_response(
             await self._coordinator.submit_job(record, "queue" in request.query)
         )
+
+    async def _find_submitted_job(self, request: web.Request) -> web.Response:
+        submission_id = request.query.get("id", "")
+        return _encode_response(await self._coordinator.find_submitted_job(submission_id))
 
     async def _register_upload(self, request: web.Request) -> web.Response:
         await self._coordinator.register_upload(request.match_info["job_id"])

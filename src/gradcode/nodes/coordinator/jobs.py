@@ -74,6 +74,12 @@ def _is_transient(error: Exception) -> bool:
     return isinstance(error, Unavailable | RestoreError) or find_store_error(error) is not None
 
 
+def _needs_deferral(job: JobRecord) -> bool:
+    """No job waits for the validation of a failed one, but retention must keep its inputs."""
+    is_exportable = job.state == "failed" and job.invalid_version is None
+    return is_exportable and job.quality_gate is None and not job.is_verdict_deferred
+
+
 class JobManager:
     """For one term."""
 
@@ -154,13 +160,13 @@ class JobManager:
     def _has_client(self, submission_id: str) -> bool:
         return time.monotonic() - self._polled_at[submission_id] < SUBMISSION_TIMEOUT_SECONDS
 
-    async def _find_submitted_job(self, submission_id: str) -> str | None:
+    async def find_submitted_job(self, submission_id: str) -> str | None:
         """Return the id of the job that the saved state has for submission_id."""
         await self._index.read_control(get_index(await self._replica.read_head(CONTROL_STREAM)))
         return self._index.submitted_job_ids.get(submission_id) if submission_id else None
 
     async def _start_job(self, record: JobRecord) -> str:
-        if submitted_id := await self._find_submitted_job(record.submission_id):
+        if submitted_id := await self.find_submitted_job(record.submission_id):
             return submitted_id
         job_id, operator = record.spec.job_id, record.owner
         queue.check_direct_start(self._control.latest, job_id)
@@ -186,7 +192,7 @@ class JobManager:
     async def enqueue_job(self, record: JobRecord) -> str:
         """Return the job's id. Repeating the call changes nothing, even if it has run since."""
         async with self._queue_lock:
-            if submitted_id := await self._find_submitted_job(record.submission_id):
+            if submitted_id := await self.find_submitted_job(record.submission_id):
                 return submitted_id
             if record.spec.job_id not in await self._retention.read_submission_times():
                 await self._check_storage(record)
@@ -319,7 +325,7 @@ class JobManager:
         previous = self._control.latest.job
         if job.deadline and time.time() >= job.deadline:
             return  # enforce_deadlines removes it.
-        if previous and previous.needs_verdict:
+        if previous and (previous.needs_verdict or _needs_deferral(previous)):
             return  # It has ended since the last call of _store_verdict.
         if not has_all_records(self._replica, self._control.saved):
             return  # Its owner may be revoked.
@@ -408,6 +414,8 @@ class JobManager:
     async def _store_verdict(self, outage_timeout: float) -> None:
         """Store the quality verdict of the current job if it has ended without one."""
         job = self._control.latest.job
+        if job and _needs_deferral(job) and self._has_next_job():
+            await self._update_control(job=replace(job, is_verdict_deferred=True))
         if job is None or not job.needs_verdict:
             return
         has_finished = job.state == "finished"

@@ -215,6 +215,9 @@ class Coordinator:
         jobs = self._get_jobs()
         return await self._run_write((jobs.enqueue_job if is_queued else jobs.submit_job)(record))
 
+    async def find_submitted_job(self, submission_id: str) -> str | None:
+        return await self._get_jobs().find_submitted_job(submission_id)
+
     async def delete_job(self, job_id: str) -> None:
         leader = self._get_leader()
         if not self.control or job_id not in self.control.deleted_job_ids:

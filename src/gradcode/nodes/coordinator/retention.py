@@ -18,7 +18,11 @@ from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.catalog import JobIndex
 from gradcode.jobs.export_archive import create_archive_chunks
-from gradcode.jobs.inputs import list_export_inputs, list_training_inputs
+from gradcode.jobs.inputs import (
+    list_export_inputs,
+    list_irreproducible_inputs,
+    list_training_inputs,
+)
 from gradcode.jobs.queue import MAX_CLOCK_SKEW_SECONDS, MAX_UPLOAD_SECONDS, list_open_uploads
 from gradcode.jobs.reader import (
     RETENTION_CAUSES,
@@ -343,6 +347,7 @@ class Retention:
             spec, read_blob = job.spec, self._open_reader(job.spec)
             if spec.job_id in compacted_ids and await self._cache_export_inputs(spec):
                 kept |= await asyncio.to_thread(self._load_export_inputs, spec, read_blob)
+                kept |= await asyncio.to_thread(list_irreproducible_inputs, spec, read_blob)
             else:
                 kept |= await asyncio.to_thread(list_training_inputs, spec, read_blob)
             kept.update(exclusion.evidence for exclusion in job.inherited_exclusions)
