@@ -5,7 +5,6 @@ Nothing in the manifest is estimated again (journal/design/resume-from-manifest.
 
 import logging
 from collections.abc import Iterable
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -65,37 +64,61 @@ def _compute_target_checksum(dataset: Dataset) -> tuple[int, int]:
     return dataset.manifest.target_count, sum(dataset.map_panels(sum_bits))
 
 
-def _restore_from_table(
-    stored: JobSpec, config: DataConfig, digest: str, work_directory: Path, read_blob: BlobReader
-) -> None:
-    """Write the job's dataset, which has the given digest, to work_directory."""
+def _read_table(config: DataConfig, copy: Dataset | None, digest: str, directory: Path) -> Dataset:
+    """Write the table's dataset to directory, in the layout that has the given digest if any."""
     from gradcode.ingest.prepare import prepare_dataset
 
-    error = _create_change_error(stored, f"data.path = {config.path!r} has other rows")
-    copy = None if stored.inputs.dataset_location else Dataset(digest, read_blob)
     if copy is not None:  # Then the covariate tables need not exist any more.
         columns, unset = copy.manifest.config.future_columns, msgspec.UNSET
         config = replace(config, future_columns=columns, covariate_paths=unset, open_column=unset)
         config = replace(config, past_columns=copy.manifest.config.past_columns)
     # The output of `prepare` has other blocks than the dataset that a job makes of a table.
     if config.path and (copy is None or copy.manifest.group_starts is not None):
-        prepared = prepare_dataset(config.path, str(work_directory), config)
+        prepared = prepare_dataset(config.path, str(directory), config)
         if prepared.dataset.digest == digest:
-            return
-    if copy is None or (stored.rules.has_current_table_reader and copy.manifest.format_version > 1):
-        if resolve_dataset(config, work_directory)[0].digest != digest:
-            raise error
+            return prepared.dataset
+    return resolve_dataset(config, directory)[0]
+
+
+def _restore_from_earlier_table(
+    stored: JobSpec, config: DataConfig, copy: Dataset, work_directory: Path
+) -> None:
+    """The release of stored may have read the same table differently, so copy is the fallback."""
+    dataset, cause = None, "it reads the table differently, or the table has changed"
+    if copy.manifest.format_version > 1:  # No table gives format 1.
+        try:
+            dataset = _read_table(config, copy, copy.digest, work_directory)
+        except UnsupportedTableError as error:
+            cause = str(error)
+    if dataset is not None and dataset.digest == copy.digest:
         return
-    # An earlier release may have read the same table differently. No table gives format 1.
-    if copy.manifest.format_version > 1:
-        with suppress(UnsupportedTableError):
-            dataset = resolve_dataset(config, work_directory)[0]
-            if dataset.digest == digest:
-                return
-            if _compute_target_checksum(dataset) != _compute_target_checksum(copy):
-                raise error
-    _copy_blobs(copy.list_blobs(), read_blob, work_directory)
+    advice = (
+        "run `gradcode prepare` on the job's original table with the release and the data keys "
+        "that created the job, and resume with --data DATASET"
+    )
+    checksum = dataset and _compute_target_checksum(dataset)
+    try:
+        if checksum and checksum != _compute_target_checksum(copy):
+            change = f"data.path = {config.path!r} has other rows. If it is unchanged, {advice}"
+            raise _create_change_error(stored, change)
+        _copy_blobs(copy.list_blobs(), copy.read_blob, work_directory)
+    except StoreUnavailable as error:
+        raise InputError(
+            f"cannot resume job {stored.job_id}: its data is no longer stored, and this release "
+            f"cannot produce it from data.path = {config.path!r} ({cause}); {advice}"
+        ) from error
     logger.warning("The job keeps the data that an earlier release read from data.path.")
+
+
+def _restore_from_table(
+    stored: JobSpec, config: DataConfig, digest: str, work_directory: Path, read_blob: BlobReader
+) -> None:
+    """Write the job's dataset, which has the given digest, to work_directory."""
+    copy = None if stored.inputs.dataset_location else Dataset(digest, read_blob)
+    if copy and not (stored.rules.has_current_table_reader and copy.manifest.format_version > 1):
+        _restore_from_earlier_table(stored, config, copy, work_directory)
+    elif _read_table(config, copy, digest, work_directory).digest != digest:
+        raise _create_change_error(stored, f"data.path = {config.path!r} has other rows")
 
 
 def _restore_dataset(
