@@ -7,5 +7,5 @@
 - **Fix:** before the next job starts, the verdict of a failed job without an invalid version is deferred. It keeps
   its inputs until an idle leader has validated it. If an earlier release has deleted them, the verdict is
   `unchecked`.
-- **Test:** the last two tests of `tests/protocol/test_queue_transitions.py`.
+- **Test:** `tests/protocol/test_failed_job_verdict.py`.
 - **Cost:** One control entry and one validation for each failed job that another job follows.

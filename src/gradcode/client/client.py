@@ -106,7 +106,7 @@ class Client(BaseClient):
     def _handle_first_reply(self) -> None:
         """The authority may have replaced a key while the cluster was unreachable."""
         if self._run is None:  # No other machine has the credentials of a local run.
-            with suppress(GradcodeError, OSError):  # The next client tries again.
+            with suppress(GradcodeError, OSError, msgspec.DecodeError):  # The next client retries.
                 self._merge_revocations(timeout=0)
 
     def _supply_revocations(self) -> bool:

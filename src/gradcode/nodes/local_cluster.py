@@ -211,9 +211,8 @@ class LocalCluster:
         if cluster_ids - {cluster.cluster_id}:
             raise InputError(f"{self.run.credentials} belongs to another cluster than the run's")
         write_atomically(directory / CLUSTER_FILE, msgspec.toml.encode(cluster))
-        for path in (directory / "issued").iterdir():
-            path.unlink()
         self._authority = Authority(directory)
+        self._authority.release_names()
         self._enroll_name(OPERATOR_NAME, "operator", "none", LOOPBACK)
         for address in addresses:
             self._enroll_name(address.name, "coordinator", address.site, address.host)

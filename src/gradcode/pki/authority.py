@@ -140,6 +140,7 @@ class Authority:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.cluster = read_cluster_config(directory)
+        self._has_released_names = False
         self._host_digests: dict[str, str | None] = {}  # The results of _find_host_digest.
         try:
             self._node_issuer = Issuer(directory, "")
@@ -392,6 +393,12 @@ class Authority:
         elif any(name in (item.name, item.host.lower()) for item in addresses):
             raise InputError(f"name {name!r} is the name or the host of a coordinator")
 
+    def release_names(self) -> None:
+        """Let this object enroll each name with other values, as a resumed local run does."""
+        for path in (self.directory / "issued").iterdir():
+            path.unlink()
+        self._has_released_names = True
+
     def register_name(self, name: str, role: str, site: str, host: str) -> None:
         """Raise InputError unless name is new, or is enrolled with these values."""
         check_identity(name, role, site, host)
@@ -401,7 +408,8 @@ class Authority:
         with lock_directory(path.parent):
             if get_issued_host(self.directory, name) is None:
                 digest = self.read_records().get_value("enrolled_name", name)
-                if digest not in (0, _compute_description_digest(description)):
+                is_changed = digest not in (0, _compute_description_digest(description))
+                if is_changed and not self._has_released_names:
                     raise InputError(
                         f"name {name!r} is already enrolled with another role, site or host, "
                         f"after the backup of {self.directory}"

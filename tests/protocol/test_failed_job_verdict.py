@@ -1,4 +1,4 @@
-"""What the leader stores when a job leaves the queue."""
+"""The verdict of a job that has failed."""
 
 import asyncio
 from contextlib import suppress
@@ -12,22 +12,6 @@ from gradcode.client import export
 from gradcode.errors import GradcodeError, StoreUnavailable
 from gradcode.schema.ledger import Ledger
 from gradcode.schema.records import ControlState
-
-
-def test_revocation_during_a_load_fails_the_job_in_the_same_term():
-    async def start_job():
-        async def submit_job(*_, **__):
-            leader.control.update(revoked=("alice",))
-            leader._check_not_revoked("alice")
-
-        job = replace(create_job("job", "queued"), owner="alice")
-        leader, manager = create_manager(ControlState(queue=(job,)), AsyncMock())
-        leader.submit_job = submit_job
-        await manager._perform_due_work()
-        return leader.control.saved
-
-    (job,) = asyncio.run(start_job()).dequeued
-    assert job.state == "failed" and "revoked" in job.message
 
 
 @pytest.mark.parametrize("is_queued", [False, True])
