@@ -14,11 +14,13 @@
   whose first trial batch has no target is no longer refused for its NaN. Stored jobs keep their rule.
 - **Failed attempt:** the comparison first gave the missing count of a penalty to its first shard. A masked sum passed
   when its only target was in that shard. All shards of a comparison now share that count.
+- **Regression of the fix:** in the first run with long shards, the compared steps made the leader call all twelve workers slow, and
+  report a stall. It now measures the tasks of such steps separately (`tests/protocol/test_checked_versions.py`).
 - **Still open:** weights that the batch normalizes leave no trace in the graph, so only a comparison shows them. It
   proves nothing with padding, batch statistics or random numbers. Without a scan, as for Parquet files and streams,
   a job with small batches may end before a compared step has a rare sample.
 - **Test:** `tests/pytorch/test_rare_losses.py`, whose expected failures show the open cases.
 - **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes: four to
-  eight times the CPU time of a shard in the examples. The leader's timeout is four times as long there. Every pass
+  eight times the CPU time of a shard in the examples. The leader's deadlines grow with them. Every pass
   digests up to 24 nodes of each term. A model whose result depends on the size of its batch now needs
   `model.loss_reduction`.

@@ -11,6 +11,7 @@ from gradcode.monitoring.hangs import HangDetector
 from gradcode.monitoring.profile import add_profiles
 from gradcode.protocol.leader.pipeline import OUTAGE_PREFIX
 from gradcode.protocol.leader.status import JOIN_WAIT_PREFIX
+from gradcode.schema.job import CHECKED_SHARD_FACTOR
 from gradcode.schema.profile import StepProfile
 from gradcode.schema.status import (
     HEALTHY_STATES,
@@ -166,7 +167,10 @@ class JobObserver:
             return
         timeout = START_WAIT_SECONDS if status.waiting else START_STALL_SECONDS
         if status.steps_per_hour:
-            timeout = max(STALL_INTERVAL_COUNT * 3600 / status.steps_per_hour, MIN_STALL_SECONDS)
+            interval_count = STALL_INTERVAL_COUNT
+            if status.job and status.job.spec.is_checked_version(status.saved_version + 1):
+                interval_count += CHECKED_SHARD_FACTOR
+            timeout = max(interval_count * 3600 / status.steps_per_hour, MIN_STALL_SECONDS)
         if (self._stall is None and seconds > timeout) or self._has_new_reason(status):
             self._stall = _has_lasting_reason(status), status.activity
             self._events.append(("stall", status.activity))

@@ -28,6 +28,8 @@ CONTROL_BITS = 0.25
 # Framing does not shrink with the model, so a smaller model is budgeted as one of this size.
 MIN_BUDGETED_PARAMETERS = 262_144
 REGION_ALIGNMENT = 4096  # A message pads each region to a multiple of the least segment length.
+CHECKED_VERSIONS = (4, 8, 16, 32, 64)  # Also each multiple of the last, and the job's last version.
+CHECKED_SHARD_FACTOR = 8  # The time of a shard of such a version, in ordinary shards, at most.
 
 
 class PlateauSettings(Struct, frozen=True):
@@ -158,6 +160,13 @@ class JobSpec(Struct, frozen=True):
         if self.first_float32_version or self.precision == "float32":
             return self
         return replace(self, first_float32_version=saved_version + 1)
+
+    def is_checked_version(self, version: int) -> bool:
+        """Return whether each shard of version is also compared with its halves."""
+        model, step_count = self.config.model, self.config.training.steps
+        if not model.factory or model.loss_reduction or not self.rules.compares_shard_halves:
+            return False
+        return version in (*CHECKED_VERSIONS, step_count) or version % CHECKED_VERSIONS[-1] == 0
 
     @property
     def has_plateau_schedule(self) -> bool:

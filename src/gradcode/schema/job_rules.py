@@ -65,6 +65,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     tracks_tied_tensors: bool = True
     mixes_series_for_batch_norm: bool = True
     disables_torch_compile: bool = True
+    compares_shard_halves: bool = True  # See JobSpec.is_checked_version.
     zeroes_empty_tensors: bool = True  # In the factory.
     splits_streams: bool = False  # Each shard reads IterableDataset.shard, which has other samples.
     runs_lightning_hooks: bool = True  # Such as configure_optimizers, on each node and in predict.
@@ -81,6 +82,7 @@ _RULES = {JOB_REVISION: JobRules()}
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
     splits_streams=True,
+    compares_shard_halves=False,
     zeroes_empty_tensors=False,
     runs_lightning_hooks=False,
     checks_library_models=False,

@@ -30,10 +30,9 @@ from gradcode.gpu.fallback import FallbackBackend
 from gradcode.gpu.selection import create_coordinator_backend
 from gradcode.nodes.audit_process import AuditProcess, JoinRequest
 from gradcode.protocol.evidence.recomputer import select_trusted_shards
-from gradcode.schema.job import JobSpec
+from gradcode.schema.job import CHECKED_SHARD_FACTOR, JobSpec
 from gradcode.schema.task import BlobReader, FloatArray, Task
 from gradcode.stores.blobs import has_remote_dataset
-from gradcode.tasks.pytorch.checked_versions import is_checked_version
 from gradcode.tasks.registry import create_local_task
 from gradcode.tasks.task_process import ProcessTask
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
@@ -48,7 +47,6 @@ MIN_DISPUTE_GROUP_COUNT, DISPUTED_SHARD_COUNT = 3, 8
 MEMORY_FRACTION = 0.25  # Of the available memory, if each child is as large as its parent.
 # For a recomputation that runs a job's code. The factor is of the slowest one or of the load.
 MIN_TIMEOUT_SECONDS, TIMEOUT_FACTOR = 30.0, 5
-CHECKED_VERSION_FACTOR = 4  # Of that timeout, for a shard that is also compared with its halves.
 
 
 def count_audit_processes(spec: JobSpec, audit_thread_count: int) -> int:
@@ -236,8 +234,7 @@ class OffloadingJobResources(JobResources):
         if not (isinstance(task, ProcessTask) and base_timeout):
             yield
             return
-        is_checked = is_checked_version(version, self.spec.config.training.steps)
-        factor = CHECKED_VERSION_FACTOR if is_checked else 1
+        factor = CHECKED_SHARD_FACTOR if self.spec.is_checked_version(version) else 1
         timeout, is_finished = factor * base_timeout, threading.Event()
         started_at, was_isolated = time.monotonic(), task.has_evaluation_process
 

@@ -7,6 +7,8 @@ times that the observer has measured itself. journal/design/data-plane.md explai
 from collections import deque
 from math import ceil, inf
 
+from gradcode.schema.job import CHECKED_SHARD_FACTOR
+
 # Once a fraction of a cohort has finished after t seconds, the rest have until factor * t.
 QUANTILE_FACTORS = ((0.5, 2.2), (0.75, 1.5), (0.9, 1.2))
 # Every deadline has this slack, so that none is shorter than the noise of a step.
@@ -80,6 +82,14 @@ class Timings:
         self.step = RollingMedian(15, 0.0)  # From a plan to its sum.
         self.task = RollingMedian(512, 0.0)  # Between two reports of a worker that has tasks.
         self.upload = RollingMedian(15, 0.0)  # From a lane's last order to half of its terms.
+        # The time of a task of a checked version (JobSpec.is_checked_version), over the median.
+        self.checked_task_factor = RollingMedian(512, CHECKED_SHARD_FACTOR)
+        self.is_checking = False  # Such a version is unverified, and so delays every worker.
+
+    @property
+    def task_factor(self) -> float:
+        factor = self.checked_task_factor.seconds if self.is_checking else 1
+        return min(max(factor, 1), 2 * CHECKED_SHARD_FACTOR)
 
     @property
     def step_seconds(self) -> float:
@@ -88,7 +98,7 @@ class Timings:
 
     @property
     def task_seconds(self) -> float:
-        return self.task.seconds or self.step_seconds / 2
+        return self.task_factor * (self.task.seconds or self.step_seconds / 2)
 
     @property
     def upload_seconds(self) -> float:
@@ -100,7 +110,7 @@ class Timings:
 
     @property
     def stall_seconds(self) -> float:
-        return max(MIN_STALL_SECONDS, STALL_STEP_COUNT * self.step_seconds)
+        return max(MIN_STALL_SECONDS, STALL_STEP_COUNT * self.task_factor * self.step_seconds)
 
     @property
     def tick_seconds(self) -> float:

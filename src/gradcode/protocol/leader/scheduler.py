@@ -71,6 +71,7 @@ class Scheduler:
 
     def start_step(self, step: StepTasks, placement: Placement, trusted: set[int]) -> None:
         self.steps.append(step)
+        self._update_checking_flag()
         step.settled.update(trusted)
         shards = [shard for shard in range(step.spec.shard_count) if shard not in trusted]
         self._environment.random.shuffle(shards)
@@ -103,6 +104,11 @@ class Scheduler:
                     self._cancel_task(queue, entry)
                 if queue.hidden_count:
                     self._changed[queue] = None
+            self._update_checking_flag()
+
+    def _update_checking_flag(self) -> None:
+        is_checking = any(step.spec.is_checked_version(step.version) for step in self.steps)
+        self._fleet.timings.is_checking = is_checking
 
     def handle_progress(self, step: StepTasks, name: str, report: Progress) -> bool:
         """Return whether the worker has ever had that task, and has not reported it before."""
@@ -125,8 +131,11 @@ class Scheduler:
             step.cohort.record_finish(now + report.is_reused * fleet.timings.task_seconds)
         if queue and (entry := queue.find_entry(step, shard)):
             queue.remove_entry(entry)
-            if not report.is_reused:
-                seconds = now - queue.busy_since
+            seconds, median = now - queue.busy_since, fleet.timings.task.seconds
+            if fleet.timings.is_checking:  # Its time says nothing about the worker's speed.
+                if median and not report.is_reused and step.spec.is_checked_version(step.version):
+                    fleet.timings.checked_task_factor.add_sample(seconds / median)
+            elif not report.is_reused:
                 fleet.timings.task.add_sample(seconds)
                 fleet.record_task_time(queue.member, seconds, now)
                 # seconds includes a first task's wait for the update, and is too short if reports
@@ -287,7 +296,8 @@ class Scheduler:
 
     def _estimate_speeds(self, step: StepTasks, queues: list[Queue], now: float) -> None:
         """Set each worker's task time, deadlines and memory limit for step."""
-        fleet, median = self._fleet, self._fleet.timings.task_seconds
+        fleet, factor = self._fleet, self._fleet.timings.task_factor
+        median = fleet.timings.task_seconds / factor
         known = sorted(filter(None, (queue.member.speed.seconds for queue in queues)))
         typical = known[len(known) // 2] if known else median
         for queue in queues:
@@ -307,6 +317,8 @@ class Scheduler:
             # The median includes the time between two computations, which no report does.
             is_fast, scale = seconds < FAST_FRACTION * typical, max(median / typical, 1)
             queue.allowed_seconds = OVERDUE_FACTOR * seconds * scale if is_fast else 0.0
+            queue.extra_seconds *= factor
+            queue.allowed_seconds *= factor
             share = max(step_seconds / seconds, step.share)
             own_count = equal_count + queue.member.spare_bytes // value_count
             count = min(int(MAX_HELD_SHARES * share), own_count)
@@ -466,15 +478,16 @@ class Scheduler:
         seconds, member = now - queue.busy_since, queue.member
         timeout = PENALTY_FACTOR * (fleet.timings.task_seconds + queue.extra_seconds)
         is_late = queue.is_overdue and seconds > timeout and step.cohort.median_seconds is not None
+        ordinary_seconds = seconds / fleet.timings.task_factor
         is_running = entry is queue.entries[0] and queue.is_busy
         if is_late and queue.name not in step.penalized:
             step.penalized.add(queue.name)
-            fleet.record_task_time(member, seconds, now)
+            fleet.record_task_time(member, ordinary_seconds, now)
             fleet.penalize(queue.name, Offense.LATE_TASK, now)
         elif is_running:
-            fleet.record_abandoned_task(member, seconds, now)
+            fleet.record_abandoned_task(member, ordinary_seconds, now)
         if is_running and queue.is_overdue:  # The task would have taken even longer.
-            member.speed.add_sample(max(seconds, member.speed.seconds))
+            member.speed.add_sample(max(ordinary_seconds, member.speed.seconds))
         self._remove_task(queue, entry)
         if queue.is_overdue:
             self._restore_queue(queue, now)

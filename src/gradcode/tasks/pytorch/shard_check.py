@@ -18,7 +18,6 @@ from gradcode.schema.gradient_metadata import GradientMetadata
 from gradcode.schema.job import JobSpec
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.pytorch.batches import PartCollator
-from gradcode.tasks.pytorch.checked_versions import is_checked_version
 from gradcode.tasks.pytorch.divisor import (
     SeveralDivisorsError,
     ShardDivisor,
@@ -61,7 +60,7 @@ class ShardChecker:
         structure, layout = self.manifest.loss_structure, self.manifest.layout
         assert structure is not None and layout is not None
         run_pass = partial(self._run_pass, weights, batch, gradient)
-        is_scheduled = is_checked_version(batch.step_count + 1, self.spec.config.training.steps)
+        is_scheduled = self.spec.is_checked_version(batch.step_count + 1)
         result = None
         with suppress(SeveralDivisorsError):  # One may be that of a penalty which starts late.
             result = run_pass(structure)
