@@ -1,16 +1,22 @@
 """A command deletes or overwrites only what gradcode has written."""
 
+import errno
+import itertools
 import json
 import shutil
 from contextlib import closing
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from cli.cli_fixtures import read_json
 
+from gradcode.client import export_directory
 from gradcode.client.export_directory import list_files, replace_export
 from gradcode.errors import InputError
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.storage.database import Database
+from gradcode.tasks.forecast_model import DESCRIPTION_FILE
 
 
 @pytest.fixture
@@ -171,3 +177,44 @@ def test_resumed_run_leaves_the_credentials_of_another_cluster(run, call_main, m
     with pytest.raises(InputError, match="another cluster"):
         LocalCluster(run, 0).__enter__()
     assert read_files(run / "credentials") == expected
+
+
+@pytest.fixture
+def volume(tmp_path, monkeypatch):
+    """Return an empty directory that behaves like the mount point of an ext4 volume."""
+    (directory := tmp_path / "volume" / "lost+found").mkdir(parents=True)
+    busy_error = OSError(errno.EBUSY, "Device or resource busy")
+    monkeypatch.setattr(export_directory, "replace_directory", Mock(side_effect=busy_error))
+    monkeypatch.setattr("os.path.ismount", lambda path: Path(path) == directory.parent)
+    return directory.parent
+
+
+def test_export_to_a_mount_point_replaces_the_earlier_one(volume):
+    write_export(volume, {DESCRIPTION_FILE: "1", "code/old.py": "1"})
+    write_files(volume, {"forecast.csv": "user"})
+    write_export(volume, {DESCRIPTION_FILE: "2", "package/new.py": "2"})
+    files = read_files(volume)
+    assert files.pop("provenance.json")
+    assert files == {DESCRIPTION_FILE: "2", "package/new.py": "2", "forecast.csv": "user"}
+    assert {path.name for path in volume.iterdir() if path.is_dir()} == {"lost+found", "package"}
+    with pytest.raises(InputError, match="not a part of the earlier export"):
+        write_export(volume, {DESCRIPTION_FILE: "3", "forecast.csv": "3"})
+    assert read_files(volume).items() >= files.items()
+
+
+@pytest.mark.parametrize("move_count", range(3))
+def test_interrupted_export_to_a_mount_point_is_not_a_model(volume, monkeypatch, move_count):
+    write_export(volume, {DESCRIPTION_FILE: "1", "weights": "1"})
+    move_file, counter = Path.replace, itertools.count()
+
+    def move_or_interrupt(source, target):
+        if next(counter) == move_count:
+            raise KeyboardInterrupt
+        return move_file(source, target)
+
+    monkeypatch.setattr(Path, "replace", move_or_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        write_export(volume, {DESCRIPTION_FILE: "2", "weights": "2"})
+    assert not (volume / DESCRIPTION_FILE).exists() and "1" not in read_files(volume).values()
+    write_export(volume, files := {DESCRIPTION_FILE: "3", "weights": "3"})
+    assert read_files(volume).items() >= files.items()

@@ -35,3 +35,11 @@ def test_queued_job_whose_inherited_exclusions_do_not_fit_fails():
     job = replace(create_job("a", "queued"), inherited_exclusions=create_exclusions(6000))
     (job,) = asyncio.run(run_queue(ControlState(queue=(job,)))).dequeued
     assert job.state == "failed" and "the control state would have" in job.message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each entry lists every deleted job")
+def test_job_starts_after_40_000_deletions():
+    deleted_ids = tuple(f"job-20270101-000000-{index:06x}" for index in range(40_000))
+    state = ControlState(queue=(create_job("a", "queued"),), deleted_job_ids=deleted_ids)
+    (job,) = asyncio.run(run_queue(state)).dequeued
+    assert "the load has begun" in job.message

@@ -6,18 +6,22 @@ import os
 import shutil
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
-from gradcode.common.atomic_files import replace_directory, sync_directory
+from gradcode.common.atomic_files import create_parents, replace_directory, sync_directory
 from gradcode.errors import GradcodeError, InputError
+from gradcode.pki.files import lock_directory
 from gradcode.storage.run_directory import create_output_directory
 from gradcode.tasks.forecast_model import DESCRIPTION_FILE, TORCH_DESCRIPTION_FILE, WEIGHTS_FILE
 
 logger = logging.getLogger(__name__)
 PROVENANCE_FILE = "provenance.json"
+PARTIAL_DIRECTORY = ".export.partial"  # Inside a directory that cannot be renamed.
+_IGNORED_NAMES = (PARTIAL_DIRECTORY, "lost+found")
+_DESCRIPTION_FILES = (DESCRIPTION_FILE, TORCH_DESCRIPTION_FILE)
 
 
 class _ProvenanceHeader(msgspec.Struct):
@@ -56,7 +60,7 @@ def check_export_directory(path: Path) -> None:
     """Raise InputError unless path is absent, an empty directory or an earlier export."""
     if not path.exists() or _list_exported_files(path):
         return
-    if not path.is_dir() or any(path.iterdir()):
+    if not path.is_dir() or any(entry.name not in _IGNORED_NAMES for entry in path.iterdir()):
         raise InputError(f"{path} exists and is not an exported model, so it is not replaced")
 
 
@@ -119,11 +123,57 @@ def _finish_interrupted_export(directory: Path) -> None:
                 logger.warning("cannot empty %s: %s", old_directory, error)
 
 
+def _move_export_files(work_directory: Path, directory: Path) -> None:
+    """At every moment, the provenance lists all exported files, and those are of one export.
+
+    The description, without which no command loads a model, exists only beside all the others.
+    """
+    old_files = _list_exported_files(directory) - {directory / PROVENANCE_FILE}
+    old_entries = list(_iterate_entries(directory, old_files))
+    parents = {parent for file in old_files for parent in file.parents}
+    for path in sorted(old_entries, key=lambda path: path.name not in _DESCRIPTION_FILES):
+        if path in old_files and not _is_real_directory(path):
+            path.unlink()
+        elif path in parents and _is_real_directory(path) and not any(path.iterdir()):
+            path.rmdir()
+        sync_directory(path.parent)
+    names = list_files(work_directory)
+    names.sort(key=lambda name: (name != PROVENANCE_FILE, name in _DESCRIPTION_FILES))
+    for name in names:
+        create_parents(destination := directory / name)
+        (work_directory / name).replace(destination)
+        sync_directory(destination.parent)
+
+
 @contextmanager
-def replace_export(directory: Path) -> Iterator[Path]:
-    """Yield an empty directory whose files then replace the export in directory, all at once."""
+def _replace_export_in_place(directory: Path) -> Iterator[Path]:
+    with lock_directory(directory):
+        shutil.rmtree(work_directory := directory / PARTIAL_DIRECTORY, ignore_errors=True)
+        work_directory.mkdir()
+        try:
+            yield work_directory
+            check_export_directory(directory)
+            _check_conflicts(directory, work_directory)
+            _move_export_files(work_directory, directory)
+        finally:
+            shutil.rmtree(work_directory)
+
+
+def replace_export(directory: Path) -> AbstractContextManager[Path]:
+    """Yield an empty directory whose files then replace the export in directory.
+
+    They do so all at once, unless directory cannot be renamed.
+    """
     directory = directory.resolve()
     check_export_directory(directory)
+    is_movable = os.access(directory.parent, os.W_OK) and not os.path.ismount(directory)
+    if directory.exists() and not is_movable:
+        return _replace_export_in_place(directory)
+    return _exchange_export(directory)
+
+
+@contextmanager
+def _exchange_export(directory: Path) -> Iterator[Path]:
     create_output_directory(directory.parent)
     _finish_interrupted_export(directory)
     work_directory = directory.with_name(f"{directory.name[:50]}.swap-{uuid.uuid4().hex[:8]}")
