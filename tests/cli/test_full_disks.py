@@ -38,10 +38,14 @@ def fill_disk(directory):
                 file.write(bytes(1 << 20))
 
 
-@pytest.mark.parametrize(("full_count", "reboots"), [(1, False), (2, False), (3, True)])
+@pytest.mark.parametrize(
+    ("full_count", "reboots", "has_reserve"),
+    [(1, False, True), (2, False, True), (3, True, True), (3, True, False)],
+)
 def test_cluster_with_full_disks_is_stopped_and_cleaned_by_commands(
-    cluster, job_file, call_main, full_count, reboots
+    cluster, job_file, call_main, full_count, reboots, has_reserve
 ):
+    """A disk that release 0.4.0 has filled has no reserve file."""
     client, directory = cluster.client, cluster.directory
     client.timeout = 120
     submit = ["submit", job_file, f"--cluster={directory}", f"--workers={WORKER_COUNT}"]
@@ -57,6 +61,8 @@ def test_cluster_with_full_disks_is_stopped_and_cleaned_by_commands(
         cluster.kill(name)
         cluster.wait_for_exit(name)
     for name in names:
+        if not has_reserve:
+            (cluster.get_data_directory(name) / "etcd" / "reserve").unlink()
         fill_disk(cluster.get_data_directory(name))
     for name in COORDINATOR_NAMES if reboots else ():
         (cluster.get_data_directory(name) / "etcd" / "sentinel").unlink()

@@ -14,6 +14,9 @@
     leader starts no step until two disks have room, and serves commands meanwhile.
   - Three kinds of write may go down to 48 MiB, because refusing them would deadlock: a control entry's blobs, a
     snapshot that replaces payloads, and the blobs of a committed entry that no other peer records.
+  - A first version needed 160 MiB for a new etcd member. On ext4, root's `dd` also took the reserved blocks, the reserve
+    went to repay those, and three rebooted coordinators waited with 129 MiB each. A member now starts with 93 MiB,
+    without its second log file.
   - A replica acknowledges a staged blob only if the entries that it lacks fit too.
 - **Test:** `tests/storage/test_disk_space.py`; `tests/cli/test_full_disks.py` fills one, two and three file systems.
 - **Cost:** 96 MiB of each disk, within the 500 MB that `submit` already required, and a few `statvfs` calls for each

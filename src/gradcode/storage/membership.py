@@ -41,7 +41,12 @@ from gradcode.storage.positions import EntriesLost, PositionTracker
 from gradcode.storage.progress import MIN_RAFT_STALL_S, decide_suspension, is_cut_off
 from gradcode.storage.raft_monitor import RaftMonitor
 from gradcode.storage.repair import StreamRepairer
-from gradcode.storage.space import MIN_FREE_BYTES, MIN_UNALLOCATED_BYTES, DiskFull
+from gradcode.storage.space import (
+    MIN_FREE_BYTES,
+    MIN_NEW_MEMBER_BYTES,
+    MIN_UNALLOCATED_BYTES,
+    DiskFull,
+)
 from gradcode.storage.starvation import Starvation
 from gradcode.storage.store import LocalStore
 
@@ -245,7 +250,7 @@ class Membership:
     async def _check_member_fits(self) -> None:
         """Raise DiskFull unless etcd can start. Until then, copy the deletions that free space."""
         store = self._store
-        required_bytes = MIN_UNALLOCATED_BYTES if store.state.generation else MIN_FREE_BYTES
+        required_bytes = MIN_UNALLOCATED_BYTES if store.state.generation else MIN_NEW_MEMBER_BYTES
         if (unused_bytes := store.space.get_unused_bytes()) >= required_bytes:
             return
         if store.state.generation:  # Its files are the only space that is left for the database.
@@ -379,6 +384,10 @@ class Membership:
             [*(item.status.lost_position for item in sources), *(item.position for item in sources)]
         )
 
+    async def _create_member_directory(self) -> None:
+        await asyncio.to_thread(self._process.create_member_directory)
+        await asyncio.to_thread(self._store.space.prepare_new_member)
+
     async def _found_cluster(self) -> None:
         inventories = await self._read_inventories(Action.FOUND)
         statuses = [self.get_status(), *(inventory.status for inventory in inventories)]
@@ -395,7 +404,7 @@ class Membership:
             version = (0, previous.version[1] + 1 if previous else 1)
             note = Note(FOUNDING_NOTE_KEY, version, generation.encode())
             await self._store.merge_notes(_NO_GENERATION, [note])
-        await asyncio.to_thread(self._process.create_member_directory)
+        await self._create_member_directory()
         await self._store.update_state(generation=generation, **_RECOVERED_STATE)
         await asyncio.sleep(FOUNDING_STAGGER_S * sum(p.name < self._name for p in self._peers))
         self._process.start(generation, "new")
@@ -417,7 +426,7 @@ class Membership:
             await self._store.update_state(**_RECOVERED_STATE)
             await self._check_etcd_version(client, target.generation)
             member_id = await self._replace_member(client)
-            await asyncio.to_thread(self._process.create_member_directory)
+            await self._create_member_directory()
             self._process.start(target.generation, "existing")
             await self._promote_learner(client, member_id)
         await self._store.update_state(generation=target.generation)

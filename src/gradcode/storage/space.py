@@ -20,13 +20,15 @@ from gradcode.storage.etcd_process import ETCD_DIRECTORY
 from gradcode.storage.files import sum_file_sizes
 
 RESERVE_FILE = f"{ETCD_DIRECTORY}/reserve"  # It is deleted with the member, for the next one.
-ETCD_BYTES = 128 * 10**6  # A new member preallocates two log files.
-MIN_FREE_BYTES = 160 << 20  # Including the reserve file. A new etcd member needs as much.
+ETCD_LOG_BYTES = 64 * 10**6
+ETCD_BYTES = 2 * ETCD_LOG_BYTES  # A new member preallocates its log file and the next one.
+MIN_FREE_BYTES = 160 << 20  # Including the reserve file.
 HARD_MIN_FREE_BYTES = 48 << 20  # The same limit for a write with uses_reserve.
 RESERVE_FILE_BYTES = 96 << 20
 # The file shrinks by one step at a time, because the other program may still be writing.
 RESERVE_STEP_BYTES = 16 << 20
 MIN_UNALLOCATED_BYTES = 4 << 20
+MIN_NEW_MEMBER_BYTES = ETCD_LOG_BYTES + 2 * RESERVE_STEP_BYTES
 RECENT_REFUSAL_S = 10.0
 
 
@@ -67,8 +69,10 @@ class DiskSpace:
 
     def get_available_bytes(self, uses_reserve: bool = False) -> int:
         """Return the bytes that further blobs and snapshots may take. It can be negative."""
-        min_bytes = HARD_MIN_FREE_BYTES if uses_reserve else MIN_FREE_BYTES
-        min_bytes += 0 if self._has_member() else ETCD_BYTES
+        if self._has_member():
+            min_bytes = HARD_MIN_FREE_BYTES if uses_reserve else MIN_FREE_BYTES
+        else:
+            min_bytes = MIN_NEW_MEMBER_BYTES if uses_reserve else MIN_FREE_BYTES + ETCD_BYTES
         return self.get_unused_bytes() - self._pending_bytes - min_bytes
 
     def check_space(self, size: int, uses_reserve: bool = False) -> None:
@@ -129,10 +133,22 @@ class DiskSpace:
     def resize_reserve(self, may_grow: bool) -> None:
         """Shrink the reserve file on a full disk, or grow it into the free space. This blocks."""
         self.release_reserve()
+        if may_grow:
+            self._grow_reserve(RESERVE_STEP_BYTES)
+
+    def prepare_new_member(self) -> None:
+        """Keep etcd's second log file from taking the database's space. This blocks.
+
+        etcd runs without that file until the first is full, and is then restarted.
+        """
+        if self._get_free_bytes() < ETCD_BYTES + MIN_UNALLOCATED_BYTES:
+            self._grow_reserve(ETCD_LOG_BYTES + RESERVE_STEP_BYTES)
+
+    def _grow_reserve(self, kept_bytes: int) -> None:
         with self._reserve_lock:
-            if not may_grow or (size := self._get_reserve_bytes()) >= RESERVE_FILE_BYTES:
+            if (size := self._get_reserve_bytes()) >= RESERVE_FILE_BYTES:
                 return
-            spare_bytes = self._get_free_bytes() - self._pending_bytes - RESERVE_STEP_BYTES
+            spare_bytes = self._get_free_bytes() - self._pending_bytes - kept_bytes
             if spare_bytes >= RESERVE_STEP_BYTES:
                 self._reserve_path.touch(0o600)
                 with self._reserve_path.open("r+b") as file:
