@@ -153,7 +153,7 @@ class RemoteCluster:
     ) -> bytes:
         """Return the response's body. Raise KeyError if the resource does not exist."""
         pending = {address.name: address for address in self.credentials.cluster.coordinators}
-        name, causes, position = self._preferred_name, [], self._position_file.position
+        name, causes, position = self._preferred_name, [], self._position_file.refresh_position()
         headers = {POSITION_HEADER: encode_position(position)} if position else {}
         while pending:
             address = pending.pop(name if name in pending else next(iter(pending)))

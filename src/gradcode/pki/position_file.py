@@ -18,7 +18,7 @@ class PositionFile:
 
     def __init__(self, credentials: Credentials) -> None:
         self.path = credentials.directory / f"position-{credentials.cluster.cluster_id}.txt"
-        self.position = self._read_position()
+        self.position = self._stored_position = self._read_position()
         self._is_coordinator = credentials.identity.role == "coordinator"
         self._has_failed = False
         self._lock = threading.Lock()
@@ -27,6 +27,15 @@ class PositionFile:
         with suppress(OSError):
             return decode_position(self.path.read_text(errors="replace"))
         return None
+
+    def refresh_position(self) -> LogPosition | None:
+        """Return position, with what another process has stored since the last call."""
+        with self._lock:
+            # An unchanged file, as a read-only one, may precede a recovery that position follows.
+            if (stored := self._read_position()) and stored != self._stored_position:
+                self.position = merge_positions(self.position, stored)
+                self._stored_position = stored
+            return self.position
 
     def advance_position(self, position: LogPosition) -> None:
         with self._lock:
