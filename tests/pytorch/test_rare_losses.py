@@ -260,6 +260,18 @@ def test_training_with_a_penalty_and_steps_without_targets_follows_plain_pytorch
     assert np.linalg.norm(error) < 0.02 * np.linalg.norm(expected - initial)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts the other shards' targets")
+def test_first_shard_with_a_penalty_runs_no_more_passes_than_its_deadline_covers(tmp_path):
+    """The leader calls a worker slow whose tasks take over twice the median."""
+    task = load_task(prepare_loss(tmp_path, f"{MASKED_MEAN} + {PENALTY}", 5000))
+    passes, weights = [], task.create_weights()
+    task._training.model.register_forward_hook(lambda *_: passes.append(1))
+    versions = [version for version in range(1, STEP_COUNT) if version % 4]
+    for version in versions:
+        task.compute_gradient(weights, task.load_batch(version, 0), weights.copy())
+    assert len(passes) <= 2 * len(versions)
+
+
 def test_finder_keeps_extremes_absent_values_and_the_rarest_class():
     values, labels = torch.zeros(1000, 40), torch.arange(1000) % 2 * 2
     values[123, 7], values[345, 39], values[567, 0], labels[789] = 5, -5, torch.nan, 1
