@@ -1,5 +1,6 @@
 """Restores that keep every inode, which only a position outside the data directories reveals."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -7,7 +8,7 @@ from storage.replica_cluster import ALL, STREAM, wait_until
 
 from gradcode.pki.credentials import Credentials
 from gradcode.pki.position_file import PositionFile
-from gradcode.schema.position import LogPosition, decode_position, encode_position
+from gradcode.schema.position import LogPosition, decode_position, encode_position, merge_positions
 from gradcode.storage.replica import Unavailable
 
 long = pytest.mark.long
@@ -21,9 +22,11 @@ def restore_in_place(backup, directory):
     shutil.copytree(backup, directory, dirs_exist_ok=True)
 
 
-async def reboot_replicas(cluster, backup_name=None, restored_name=None, **options):
+async def reboot_replicas(
+    cluster, backup_name=None, restored_name=None, keeps_marks=False, **options
+):
     await cluster.stop(*ALL)
-    cluster.reboot_hosts(*ALL)
+    cluster.reboot_hosts(*() if keeps_marks else ALL)
     for index in ALL:
         shutil.rmtree((directory := cluster.get_data_directory(index)) / "etcd", ignore_errors=True)
         if backup_name:
@@ -88,6 +91,29 @@ async def test_position_of_an_operator_stops_a_restored_cluster(cluster, count, 
     await leadership.lost.wait()
     await reboot_replicas(cluster)
     await wait_for_refusal(cluster, text)
+
+
+@long
+@pytest.mark.parametrize(("keeps_marks", "text"), [(False, "end at 3"), (True, "empty or old")])
+async def test_current_directories_end_a_long_wait_without_a_reboot(cluster, keeps_marks, text):
+    position = await save_entries_after_backup(cluster)
+    await cluster[0].store_position(position)
+    await reboot_replicas(cluster, "new", "old", keeps_marks)
+    await wait_until(lambda: all(text in cluster[index].state for index in ALL))
+    for replica in cluster.replicas.values():
+        for _ in range(100):  # The retries of a wait.
+            await replica._bridge.run(replica._service.store.update_state())
+    await reboot_replicas(cluster, restored_name="new", keeps_marks=True)
+    await asyncio.wait_for(cluster.wait_until_ready(), 60)
+    assert await cluster[1].read_head(STREAM) == cluster.saved[-1]
+
+
+def test_abandoned_history_does_not_supersede_a_later_one():
+    first, second = (LogPosition((name,), {"control": (1, name)}) for name in "ab")
+    position = merge_positions(merge_positions(first, second), first)
+    assert position.entries == second.entries
+    assert not position.is_superseded(("a",))
+    assert position.is_superseded(("a", "accepted"))
 
 
 @long

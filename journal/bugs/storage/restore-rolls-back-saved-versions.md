@@ -12,6 +12,10 @@
   - It has only saved entries. A committed entry that only one lost disk had recorded would be a false alarm.
   - It lists the history and each accepted loss. It is superseded once the log has one that it does not list, so a
     second restore of the same backup needs a second acceptance.
+- **Found in the fix** by an independent test:
+  - The retries of the wait raised the high-water mark above the current directories, which then counted as old. The
+    mark now stands still while a disk is incomplete, and is reset while a position is lost.
+  - After `--bootstrap`, the earlier history counted as a later one. A position now keeps the ids that it replaced.
 - **Rejected by reasoning:** a durable copy of the high-water mark. It counts one replica's writes, so the
   credentials of one coordinator or of an operator could not reveal a restore of all three. Waiting for an operator
   after every reboot would cover the rest, but ends unattended recovery.

@@ -16,11 +16,12 @@ class LogPosition(msgspec.Struct, frozen=True):
     # The log's history, and the generation of each founding with accept_data_loss since.
     recovery_ids: tuple[str, ...]
     entries: dict[str, EntryId]  # By stream.
+    abandoned_ids: tuple[str, ...] = ()  # Recovery ids of earlier positions that the log lacks.
     format: int = POSITION_FORMAT
 
     def is_superseded(self, recovery_ids: tuple[str, ...]) -> bool:
         """Return whether the operator has since created a new history, or accepted a loss."""
-        return not set(recovery_ids) <= set(self.recovery_ids)
+        return not set(recovery_ids) <= {*self.recovery_ids, *self.abandoned_ids}
 
     def get_index(self, stream: str) -> int:
         return self.entries.get(stream, (0, ""))[0]
@@ -28,13 +29,19 @@ class LogPosition(msgspec.Struct, frozen=True):
 
 def merge_positions(known: LogPosition | None, new: LogPosition) -> LogPosition:
     """Return the later entry of each stream. The later control entry selects the streams."""
-    if known is None or known.recovery_ids != new.recovery_ids:
+    if known is None:
         return new
+    all_ids = {*known.recovery_ids, *known.abandoned_ids, *new.abandoned_ids}
+    abandoned_ids = tuple(sorted(all_ids.difference(new.recovery_ids)))
+    if known.is_superseded(new.recovery_ids):
+        return LogPosition(new.recovery_ids, new.entries, abandoned_ids)
+    if known.recovery_ids != new.recovery_ids:  # new predates a recovery.
+        return known
     later, other = new, known
     if new.get_index(CONTROL_STREAM) < known.get_index(CONTROL_STREAM):
         later, other = known, new
     entries = {key: max(item, other.entries.get(key, item)) for key, item in later.entries.items()}
-    return LogPosition(new.recovery_ids, entries)
+    return LogPosition(new.recovery_ids, entries, abandoned_ids)
 
 
 def encode_position(position: LogPosition) -> str:

@@ -14,6 +14,8 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from gradcode.common.hashing import Buffer
 from gradcode.errors import InputError
 from gradcode.schema.records import CONTROL_STREAM
@@ -130,6 +132,7 @@ class LocalStore:
         self._mark_file = MarkFile(mark_directory, self._owner, self.directory)
         self._etcd_identity = read_etcd_identity(self.directory)
         mark = self._mark_file.read_mark()
+        self._marked_count = mark.write_count if mark else 0
         is_complete = self.state.is_complete and not has_lost_commits
         disk, reason = assess_disk(self._get_mark(), is_complete, mark)
         logger.info("disk is %s: %s", disk.name.lower(), reason)
@@ -146,7 +149,7 @@ class LocalStore:
                 is_complete=disk is not DiskState.INCOMPLETE,
                 is_copy=is_copy and disk is not DiskState.CURRENT,
                 generation=self.state.generation if disk is DiskState.CURRENT else "",
-                write_count=max(self.state.write_count, mark.write_count if mark else 0) + 1,
+                write_count=max(self.state.write_count, self._marked_count) + 1,
                 **identities,
             )
         )
@@ -187,6 +190,14 @@ class LocalStore:
     def _get_mark(self) -> Mark:
         return Mark(self.state.incarnation, self.state.write_count, self._etcd_identity)
 
+    def _write_mark(self) -> None:
+        """A replica that waits for newer data must not outgrow it. It acknowledges nothing."""
+        if self.state.lost_position:  # The positions decide which data is new enough.
+            self._marked_count = 0
+        elif self.state.is_complete:
+            self._marked_count = self.state.write_count
+        self._mark_file.write_mark(replace(self._get_mark(), write_count=self._marked_count))
+
     def _execute(self, function: Callable[[Database], T]) -> T:
         state = self.state
         try:
@@ -197,7 +208,7 @@ class LocalStore:
             raise OSError(f"{self.database.path}: {error}") from error
         finally:
             if self.state is not state:
-                self._mark_file.write_mark(self._get_mark())
+                self._write_mark()
 
     async def execute(self, function: Callable[[Database], T]) -> T:
         """Call function in the database thread, which serializes every call."""
