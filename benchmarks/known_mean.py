@@ -32,8 +32,8 @@ from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.forecast_predict import predict_table
 
 GROSS_RATIO, BASELINE_RATIO = 5, 2
-# No ratio to a true mean of zero exists. A forecast up to 1, or up to this fraction of the lane's
-# usual volume, is therefore never too high.
+# No ratio to a true mean of zero exists. A forecast from -1 to 1, or up to this fraction of the
+# lane's usual volume, is therefore no gross error for it.
 NEGLIGIBLE_FRACTION = 0.05
 COLUMNS = ("forecast", "mean")
 VARIANTS = list(product(COLUMNS, [True, False]))  # A column, and whether the fallback is used.
@@ -54,7 +54,7 @@ class SeriesResult:
         true_values = self.lane.true_means if column == "mean" else self.lane.true_medians
         lower, upper = sorted([true_values.mean(), self.lane.true_means.mean()])
         maximum = max(ratio * upper, 1, NEGLIGIBLE_FRACTION * self.lane.usual_volume)
-        return (lower / ratio if lower > 1 else 0) <= value <= maximum
+        return (lower / ratio if lower > 1 else -1) <= value <= maximum
 
     def is_gross_error(self, variant):
         lane, column = self.lane, variant[0]

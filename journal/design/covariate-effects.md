@@ -135,7 +135,8 @@ changes followed these runs. A group needs the same least gain as a shared term,
 gave an irrelevant price an effect. A fit has up to ten iterations, because five gave 525 for a factor of 300.
 
 On the withheld horizon of the four real tables with covariates, three have 0.97 to 0.99 times the WAPE of
-0.3.0. Daily ridership has 1.13 times, also without the mask of earlier levels. The cause is unknown.
+0.3.0. Daily ridership has 1.13 times, also without the mask of earlier levels. The cause was
+[a large series' offset](../bugs/forecaster/large-series-keeps-shared-offset.md); job revision 6 has 0.82 times the error of 0.4.0.
 
 A large table's sample has a few windows of each series at most. Its series get one number for each term
 instead: the slope of their seasonal differences on those that the term predicts. That has a closed form, so

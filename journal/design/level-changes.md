@@ -70,8 +70,27 @@ Comparing a covariate's event with the whole earlier context, and not with its l
 had reopened in a peak season. The test without phases, on the whole context, missed outages, because its first split
 has mostly ordinary values on both sides.
 
+## Hourly tables
+
+The default hourly context has one week, in which a weekend and a discontinuation are the same values, so the
+test did not apply. I trained one model on each of four generated tables (100 and 500 lanes, with weekends of 0.3 and 0),
+and forecast one day from seven origins. The cells are the mean absolute error over the true level, by the age of the
+change, for the 500 lanes with weekends of 0.3 and of 0:
+
+| Design | 4.25 to 7 days | 7 to 14 days | No change |
+| --- | --- | --- | --- |
+| No test | 0.71, 0.74 | 0.12, 0.12 | 0.115, 0.126 |
+| A context of 336 hours, which the known issue advised | 0.61, 0.91 | 0.18, 0.23 | 0.122, 0.132 |
+| Test the daily means of 8 weeks, and mask | 0.47, 0.84 | 0.14, 0.16 | 0.115, 0.126 |
+| The same, rescaled, with the two days around the change masked | 0.43, 0.83 | 0.14, 0.16 | 0.115, 0.126 |
+| **The same, rescaled without any absent value** | 0.25, 0.54 | 0.12, 0.12 | 0.115, 0.126 |
+
+The gross errors at 4.25 to 7 days fell from 78 to 26 and from 77 to 55 of 281 forecasts without the fallback, and
+from 11 to 5 and from 16 to 11 with it. As in a daily table, a change needs about five days with demand, which take up to
+a week. Masking loses the only weekend of the context, and this network has seen almost no absent values. Masking only the
+zeros before a launch gained nothing overall. Only forecasts read the 8 weeks, so training has the same cost and digests.
+
 ## Limits
 
-The default hourly context has one week, in which a weekend and a discontinuation are the same values.
-The test applies there only to a longer `model.context_length`. A run of about ten extreme values in the
+A run of about ten extreme values in the
 middle of a context has no significant edge; the gate still has to catch it.

@@ -145,3 +145,11 @@ def test_omitted_zeros_before_a_cutoff_give_the_forecast_of_stored_zeros(tmp_pat
         tables.append(pq.read_table(tmp_path / name / "out/forecasts.parquet"))
     assert min(tables[0]["ds"].to_pylist()) == get_date(CUTOFF_DAY + 1)
     assert tables[0].equals(tables[1])
+
+
+def test_seasonal_naive_is_zero_on_closed_days(tmp_path):
+    rows = [("a", get_date(day), 100 * (day % 7 < 5), int(day % 7 < 5)) for day in range(150)]
+    options = f"--cutoff={get_date(CUTOFF_DAY)}", "--set=data.open_column=is_open"
+    assert run_backtest(tmp_path, rows, *options, header=(*HEADER, "is_open")) == 0
+    table = pq.read_table(tmp_path / "out/forecasts.parquet")
+    assert table["seasonal_naive"].to_pylist() == table["actual"].to_pylist()

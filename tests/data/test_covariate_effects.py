@@ -259,10 +259,31 @@ def test_series_without_a_promotion_in_its_history_keeps_the_shared_factor(tmp_p
     assert {series for term in terms for series in term.series_values} <= set(range(8))
 
 
+def test_series_of_every_volume_gets_its_own_offset(tmp_path):
+    volumes = np.array([1, 1, 1, 1, 1, 1, 30, 300])[:, None]
+    holidays = np.broadcast_to(np.arange(SHAPE[1]) % 20 == 3, SHAPE)
+    offsets = -8 * volumes
+    targets = volumes * (40 * NOISE - 40) + offsets * holidays
+    spec = create_table_spec(tmp_path, 1 * holidays, targets)
+    effects = open_task(spec).features.covariate_effects
+    term = effects.terms[0]
+    actual = [np.diff(term.series_values.get(series, term.values)) for series in range(8)]
+    assert effects.form == "offset"
+    np.testing.assert_allclose(actual, offsets, rtol=0.3)
+
+
 def test_factor_of_days_without_demand_is_bounded_away_from_zero(tmp_path):
     spec = create_table_spec(tmp_path, FLAGS, DEMAND * (1 - FLAGS))
     [term] = open_task(spec).features.covariate_effects.terms
     assert term.values[1] / term.values[0] == pytest.approx(0.001, rel=0.01)
+
+
+def test_holiday_of_only_sparse_series_gets_its_factor(tmp_path):
+    holidays = np.broadcast_to(1 * (np.arange(SHAPE[1]) % 26 == 5), (40, SHAPE[1]))
+    targets = np.random.default_rng(0).poisson(0.2 * (1 - 0.8 * holidays))
+    task = open_task(create_table_spec(tmp_path, holidays, targets))
+    ordinary_factor, holiday_factor = task.features.covariate_effects.terms[0].values
+    assert holiday_factor / ordinary_factor == pytest.approx(0.2, rel=0.4)
 
 
 def test_rare_holiday_of_mostly_sparse_series_gets_its_factor_and_a_bounded_input(tmp_path):
@@ -287,3 +308,29 @@ def test_warm_start_of_a_large_table_fits_a_column_that_was_constant(
     forecasts, weights = compute_forecasts(spec, tmp_path, 20)
     assert ("covariate_baseline_wape" in judge_weights(spec, weights)[1]) == has_effects
     assert (compute_wape(forecasts, targets) < 0.1) == has_effects
+
+
+def fit_holiday_effects(directory, holidays, targets):
+    spec = create_table_spec(directory, np.broadcast_to(1 * holidays, targets.shape), targets)
+    return open_task(spec).features.covariate_effects
+
+
+def test_sparse_series_gets_its_own_factor_only_for_a_real_effect(tmp_path):
+    """A large factor for a rare flag moves the baseline to 0, which is a sparse series' median."""
+    generator, shape = np.random.default_rng(0), (120, SHAPE[1])
+    holidays = np.arange(shape[1]) % 40 == 3
+    targets = generator.poisson(10, shape) * (generator.random(shape) < 0.1)
+    targets[0] = generator.poisson(np.where(holidays, 100, 0.1))
+    terms = fit_holiday_effects(tmp_path, holidays, targets).terms
+    assert {series for term in terms for series in term.series_values} == {0}
+
+
+def test_offset_of_a_large_series_needs_few_flagged_days(tmp_path):
+    """The signed series rule out factors, and the shared offset is theirs."""
+    holidays = np.arange(SHAPE[1]) % 100 == 70
+    targets = 20 * (NOISE - 1) - 10 * holidays
+    targets[0] = 1000 * NOISE[0] - 700 * holidays
+    effects = fit_holiday_effects(tmp_path, holidays, targets)
+    term = effects.terms[0]
+    assert effects.form == "offset"
+    assert np.diff(term.series_values.get(0, term.values)) == pytest.approx(-700, rel=0.15)

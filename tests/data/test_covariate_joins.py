@@ -2,6 +2,7 @@
 
 import logging
 import random
+from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -348,3 +349,18 @@ def test_nightly_appends_keep_an_unchanged_plan_and_revise_whole_weeks(tmp_path)
     table = write_nightly_table(tmp_path / "plan.csv", range(77, 84), 0, 1)
     run_command("prepare", table, location, "--append")
     assert read_column(find_dataset(str(location)), 10, 12).tolist() == [[0, 1]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset stores no spellings")
+def test_static_code_of_an_append_does_not_join_an_equal_number(tmp_path):
+    first, second = (
+        write_csv(
+            tmp_path / f"{name}.csv", [(*r, depot) for r in build_rows(name)], (*HEADER, "depot")
+        )
+        for name, depot in (("a", "4.1"), ("b", "4.10"))
+    )
+    prepare_table(first, location := tmp_path / "dataset", static_columns=("depot",))
+    with suppress(InputError):
+        run_command("prepare", second, location, "--append")
+    values = find_dataset(str(location)).read_panel(0).header.static_values
+    assert values != [["4.1"], ["4.1"]]

@@ -18,6 +18,7 @@ from gradcode.dataset.windows import Windows
 from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.forecaster.effects import CovariateEffects, EffectTerm
 from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.intraday_levels import rescale_earlier_levels
 from gradcode.tasks.forecaster.levels import mask_earlier_levels
 from gradcode.tasks.forecaster.means import estimate_means
 
@@ -132,7 +133,38 @@ def test_mean_of_a_sparse_forecast_follows_the_last_level_in_a_table_of_offsets(
     np.testing.assert_allclose(means, [[0] * 14, [100] * 13 + [125]], atol=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one week shows no weekday twice")
-def test_default_hourly_context_starts_at_a_discontinuation():
-    history = np.float32([[100] * 24 + [0] * 144])
-    assert np.isnan(mask_earlier_levels(history, NAMED_FREQUENCIES["hour"], 24)[0, :24]).all()
+HOUR_COUNT, DAILY_PROFILE = 8 * 168, 1 + np.arange(24) % 12 / 4
+
+
+def create_hourly_means(weekday_factors, hour_count=HOUR_COUNT):
+    return np.resize(np.outer(weekday_factors, 100 * DAILY_PROFILE), hour_count)
+
+
+@pytest.mark.parametrize("factor", [0, 0.1, 10])
+@pytest.mark.parametrize("age", [130, 144, 160])
+def test_hourly_context_is_rescaled_to_its_last_level(factor, age):
+    means = create_hourly_means([1, 1, 1, 1, 1, 0.9, 0.8])
+    lookback = np.float32([means * np.where(np.arange(-HOUR_COUNT, 0) < -age, 1, factor)])
+    actual = rescale_earlier_levels(lookback[:, -168:], lookback, NAMED_FREQUENCIES["hour"])
+    np.testing.assert_allclose(actual[0], factor * means[-168:], rtol=1e-5)
+
+
+@pytest.mark.parametrize("weekday_factors", [WORKING_WEEK, [1] + [0] * 6, [0] * 5 + [1, 1]])
+def test_weekdays_and_a_long_weekend_do_not_rescale_an_hourly_context(weekday_factors):
+    means = create_hourly_means(weekday_factors, HOUR_COUNT + 168)
+    means = np.stack([means[hour : hour + HOUR_COUNT] for hour in range(0, 168, 5)])
+    means[0, -96:] = 0
+    lookback = np.float32(np.random.default_rng(0).poisson(means))
+    actual = rescale_earlier_levels(lookback[:, -168:], lookback, NAMED_FREQUENCIES["hour"])
+    np.testing.assert_array_equal(actual, lookback[:, -168:])
+
+
+def test_default_hourly_forecast_follows_a_change_of_level_in_the_last_week(tmp_path):
+    means = np.tile(create_hourly_means([1] * 7), (4, 1))
+    means[:, -135:] *= [[0], [0.05], [1], [1]]
+    targets, start = np.random.default_rng(0).poisson(means), np.datetime64("2024-01-01T00:00")
+    rows = [(row, start + 60 * hour, y) for (row, hour), y in np.ndenumerate(targets)]
+    spec = create_spec(tmp_path, write_csv(tmp_path / "table.csv", rows), shard_count=2, horizon=24)
+    assert open_task(spec).features.context_length == 168
+    expected = means[:, -24:].mean(axis=1)
+    np.testing.assert_allclose(compute_mean_forecasts(spec, tmp_path), expected, rtol=0.1)

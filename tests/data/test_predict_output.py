@@ -2,6 +2,7 @@
 
 import gzip
 import os
+from datetime import UTC, datetime, timedelta, timezone
 from statistics import NormalDist
 
 import numpy as np
@@ -174,3 +175,16 @@ def test_means_of_shipment_rows_add_up_to_the_volume(tmp_path):
     assert uppers[:-1, is_sunday].mean() < 0.05 * uppers[:, ~is_sunday].mean()
     metrics = open_task(spec).evaluate(weights)
     assert metrics["validation_median_bias"] < -0.05 < metrics["validation_bias"] < 0.05
+
+
+def test_csv_totals_add_series_with_different_utc_offsets(tmp_path):
+    times = [datetime(2025, 5, 1, tzinfo=UTC) + timedelta(hours=hour) for hour in range(400)]
+    rows = [
+        (f"lane-{offset}", time.astimezone(timezone(timedelta(hours=offset))).isoformat(), 9, "eu")
+        for offset in (1, 2)
+        for time in times
+    ]
+    table = write_csv(tmp_path / "table.csv", rows, (*HEADER, "region"))
+    export_model(create_spec(tmp_path / "inputs", table), tmp_path / "model", step_count=1)
+    gradcode.predict(tmp_path / "model", table, tmp_path / "totals.csv", group_by="region")
+    assert {row["series_count"] for row in read_csv(tmp_path / "totals.csv")} == {"2"}

@@ -136,6 +136,7 @@ class Backtest:
             naive = forecast_seasonal_naive(
                 windows.history, features.season_length, features.horizon
             )
+            naive[windows.is_closed] = 0  # The context has no targets of closed time steps.
             values = {"mean": forecasts.means, "naive": naive}
             for name, index in (("lower", 0), ("median", levels.index(0.5)), ("upper", -1)):
                 values[name] = forecasts.quantiles[:, :, index]

@@ -1,4 +1,4 @@
-"""Estimates one whole period for each series that has only a dataset's incomplete last period."""
+"""Estimates a whole period for each series that has none before a dataset's incomplete last one."""
 
 from functools import cached_property
 
@@ -6,6 +6,8 @@ import numpy as np
 
 from gradcode.dataset.reader import PANEL_SIZE, Dataset, Panel
 from gradcode.dataset.windows import Windows
+
+MAX_LAUNCH_RATIO = 2  # Of a series' second period over a first one that counts as whole.
 
 
 class PartialPeriodEstimator:
@@ -40,4 +42,8 @@ class PartialPeriodEstimator:
                 target = self._read_targets(panel, self._index)[row]
                 windows.history[sample, -1] = self._scale * target
                 count += 1
+            elif panel.header.starts[row] == self._index - 1:  # Its first period may be partial.
+                estimate = self._scale * self._read_targets(panel, self._index)[row]
+                if estimate > MAX_LAUNCH_RATIO * windows.history[sample, -1] >= 0:
+                    windows.history[sample, -1] = estimate
         return count

@@ -44,6 +44,8 @@ class JobRules(Struct, frozen=True, kw_only=True):
     masks_earlier_levels: bool = True  # A context starts at its last change of level.
     selects_lasting_levels: bool = True  # That mask keeps the season, and skips temporary levels.
     adds_effects_to_warm_starts: bool = True  # Also to the model of a large table that has none.
+    refines_covariate_effects: bool = True  # For sparse series, rare events and uneven volumes.
+    has_weekly_context: bool = True  # By default, for any interval below a day.
     zeroes_idle_phases: bool = True  # Such as a weekday that is zero in the whole context.
     filters_outliers: bool = True
     fits_covariate_effects: bool = True
@@ -87,6 +89,8 @@ _RULES[5] = replace(  # Release 0.4.0.
     runs_lightning_hooks=False,
     checks_library_models=False,
     selects_lasting_levels=False,
+    refines_covariate_effects=False,
+    has_weekly_context=False,
     adds_effects_to_warm_starts=False,
     has_current_table_reader=False,
 )

@@ -1,4 +1,4 @@
-"""Reads what a context cannot show about a closure from the time steps before it.
+"""Reads what a context cannot show about a closure or a level from the time steps before it.
 
 A closure is a time step with a small factor. Only forecasts read this far back; training does not.
 Only a model of job revision 4 infers a reopening. Later ones have data.open_column.
@@ -11,8 +11,14 @@ from msgspec.structs import replace
 
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import WindowReader, Windows
-from gradcode.tasks.forecaster.effects import MIN_RELATIVE_FACTOR, Float64Array, find_small_factors
+from gradcode.tasks.forecaster.effects import (
+    MIN_RELATIVE_FACTOR,
+    Float64Array,
+    find_small_factors,
+    remove_effects,
+)
 from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.intraday_levels import choose_lookback_length, rescale_earlier_levels
 
 LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
 ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
@@ -92,18 +98,26 @@ def add_earlier_evidence(
 ) -> Windows:
     """Return the windows to forecast from. translate_windows gives them the model's indices.
 
+    A context of about one week gets the last level of its series' daily means.
     A series whose context has no small factor is marked if its earlier ones refute those factors.
     In revision 4, a series that reopens after a closed context gets its last open one.
     """
     windows, effects = translate_windows(dataset_windows), features.covariate_effects
-    if effects is None or effects.form != "factor":
-        return windows
+    effects = effects if effects and effects.form == "factor" else None
 
     def read_earlier_windows(samples: np.ndarray, length: int) -> Windows:
         reader = WindowReader(dataset, length, features.horizon)
         series, origins = dataset_windows.series[samples], dataset_windows.origins[samples]
         return translate_windows(reader.read_windows(series, origins))
 
+    lookback_length = choose_lookback_length(features.frequency, features.context_length)
+    if features.selects_lasting_levels and lookback_length:
+        earlier = read_earlier_windows(np.arange(len(windows.series)), lookback_length)
+        lookback = (remove_effects(effects, earlier)[0] if effects else earlier).history
+        history = rescale_earlier_levels(windows.history, lookback, features.frequency)
+        windows = replace(windows, history=history)
+    if effects is None:
+        return windows
     length, factors = features.context_length, effects.compute_values(windows)
     open_limits = MIN_RELATIVE_FACTOR * factors[:, length:].max(axis=1)
     infers_reopenings = features.covariate_join is None

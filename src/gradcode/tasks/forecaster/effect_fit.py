@@ -28,9 +28,16 @@ from gradcode.tasks.forecaster.effects import (
     find_idle_windows,
     interpolate_values,
 )
-from gradcode.tasks.forecaster.features import MAX_TARGET, FeatureSpec, ForecastBatch, build_batch
+from gradcode.tasks.forecaster.features import (
+    MAX_TARGET,
+    MIN_SCALE,
+    FeatureSpec,
+    ForecastBatch,
+    build_batch,
+)
 from gradcode.tasks.forecaster.interactions import iterate_interactions
 from gradcode.tasks.forecaster.series_effects import add_series_effects
+from gradcode.tasks.forecaster.sparse_effects import estimate_flag_ratio
 
 DRAW_COUNT = 32
 SAMPLED_TARGETS_PER_TARGET = 4  # At most; windows overlap, so more add few distinct targets.
@@ -100,7 +107,7 @@ def _list_terms(features: FeatureSpec, windows: Windows, form: Form) -> list[Eff
     return sorted(terms, key=lambda term: abs(term.lag))
 
 
-def _sum_groups(groups: IntegerArray, values: Float64Array) -> Float64Array:
+def _sum_groups(groups: IntegerArray, values: np.ndarray) -> Float64Array:
     return np.bincount(groups, values.sum(axis=1)).astype(np.float64)
 
 
@@ -132,8 +139,14 @@ class _Regression:
     """Minimizes the absolute error of SeasonalBaseline, in units of each window's scale."""
 
     def __init__(
-        self, features: FeatureSpec, windows: Windows, batch: ForecastBatch, form: Form
+        self,
+        features: FeatureSpec,
+        windows: Windows,
+        batch: ForecastBatch,
+        form: Form,
+        is_refined: bool,
     ) -> None:
+        self._is_refined = is_refined  # JobRules.refines_covariate_effects.
         self._features, self._windows, self._form = features, windows, form
         self._baseline = SeasonalBaseline(windows, features.season_length)
         self._weights = batch.has_target / np.where(batch.scales > 0, batch.scales, 1).astype(float)
@@ -146,6 +159,19 @@ class _Regression:
         # [sample]: its targets, each divided by the number of windows that share it.
         self._distinct_counts = np.bincount(rows, 1 / counts[inverse.ravel()], len(windows.series))
         self._target_count = max(len(counts), 1)
+        self.is_sparse = is_refined and form == "factor" and self._has_sparse_targets()
+
+    def _select_busy_rows(self) -> IntegerArray:
+        weights = self._weights.max(axis=1)  # The reciprocals of the scales.
+        rows = np.flatnonzero(weights)
+        return rows[np.argsort(weights[rows], kind="stable")[: 1 + int(BUSY_FRACTION * len(rows))]]
+
+    def _has_sparse_targets(self) -> bool:
+        """Return whether even a phase's nonzero target is mostly followed by 0 a season later."""
+        history, lag = self._windows.history[self._select_busy_rows()], self._features.season_length
+        later = history[:, lag:][history[:, :-lag] > 0]
+        is_signed = (self._windows.history < 0).any() or (self._targets < 0).any()
+        return bool((later == 0).sum() > (later > 0).sum()) and not is_signed
 
     def _compute_residuals(self, effects: Float64Array) -> Float64Array:
         errors = self._targets - self._baseline.compute_forecasts(self._form, effects)
@@ -161,6 +187,13 @@ class _Regression:
             values, MIN_FACTOR * values.max(axis=1, keepdims=True, initial=MIN_FACTOR)
         )
 
+    def _compute_group_scales(self, groups: IntegerArray) -> Float64Array:
+        """Return [group, 1]: the unit of a group's errors, which is also that of its offsets."""
+        counts = np.bincount(groups, self._has_target.sum(axis=1))
+        weights = _sum_groups(groups, self._weights)
+        scales = np.divide(counts, weights, np.full_like(counts, self._unit), where=weights > 0)
+        return scales[:, None]
+
     def _fit_values(
         self, other_effects: Float64Array, term: EffectTerm, groups: IntegerArray | None = None
     ) -> tuple[Float64Array, Float64Array]:
@@ -175,17 +208,27 @@ class _Regression:
         indices, fractions = term.locate_inputs(self._windows)
         indices += len(term.values) * groups[:, None]
         values = prior_values = np.tile(term.values, (groups.max() + 1, 1))
+        step_units = np.full((len(values), 1), self._unit)
+        if penalty and self._form == "offset" and self._is_refined:
+            step_units = self._compute_group_scales(groups)
+
+        def compute_effects(values: Float64Array) -> Float64Array:
+            effects = interpolate_values(values, indices, fractions)
+            return combine_effects(self._form, other_effects, effects)
 
         def compute_residuals(values: Float64Array) -> Float64Array:
-            effects = interpolate_values(values, indices, fractions)
-            return self._compute_residuals(combine_effects(self._form, other_effects, effects))
+            return self._compute_residuals(compute_effects(values))
 
         def sum_errors(values: Float64Array) -> Float64Array:
             magnitudes = np.abs(compute_residuals(values))
             return _sum_groups(groups, magnitudes / (1 + magnitudes / max_error))
 
-        def compute_units(values: Float64Array) -> Float64Array | float:
-            return (values + prior_values) / 2 if self._form == "factor" else self._unit
+        # The distance of an offset is relative to its group's volume, as that of a factor is.
+        volumes = np.maximum(self._average_magnitudes(groups, self._targets)[:, None], step_units)
+        volumes = volumes if self._is_refined else step_units
+
+        def compute_units(values: Float64Array) -> Float64Array:
+            return (values + prior_values) / 2 if self._form == "factor" else volumes
 
         def compute_distances(values: Float64Array) -> Float64Array:
             return np.abs(values - prior_values) / compute_units(values)
@@ -207,15 +250,15 @@ class _Regression:
         accept_improvements(np.full_like(values, self._form == "factor"))
         for _ in range(ITERATION_COUNT):
             residuals, last_error = compute_residuals(values), errors.sum()
-            shifts = self._unit * DERIVATIVE_STEP * np.eye(len(term.values))
+            shifts = step_units * DERIVATIVE_STEP * np.eye(len(term.values))[:, None]
             slopes = [(residuals - compute_residuals(values + s)) / DERIVATIVE_STEP for s in shifts]
             magnitudes = np.abs(residuals)
             weights = 1 / (magnitudes + 0.3 * magnitudes.mean() + 1e-9)
             weights /= np.square(1 + magnitudes / max_error)
-            prior_weights = penalties[:, None] * np.square(self._unit / compute_units(values))
+            prior_weights = penalties[:, None] * np.square(step_units / compute_units(values))
             prior_weights = prior_weights / (compute_distances(values) + 0.3)
-            prior = (prior_values - values) / self._unit, prior_weights
-            step = self._unit * _solve_least_squares([*slopes, residuals], weights, groups, *prior)
+            prior = (prior_values - values) / step_units, prior_weights
+            step = step_units * _solve_least_squares([*slopes, residuals], weights, groups, *prior)
             for candidate in [values + length * step for length in (0.5, 1, 2)]:
                 accept_improvements(self._bound_values(candidate))
             if errors.sum() >= (1 - MIN_GAIN / 10) * last_error:
@@ -226,7 +269,27 @@ class _Regression:
             # Only ratios matter, and a product of many terms must stay near 1.
             values = values / values.mean(axis=1, keepdims=True)
         min_gains = MIN_GAIN + PARAMETER_COST * (len(term.values) - 1) / target_counts
-        return values, (first_errors - errors) / totals - min_gains
+        gains = (first_errors - errors) / totals
+        if penalty and self._is_refined:
+            gains = np.minimum(
+                gains, self._compute_gains_over_zero(groups, compute_effects(values))
+            )
+        return values, gains - min_gains
+
+    def _compute_gains_over_zero(self, groups: IntegerArray, effects: Float64Array) -> Float64Array:
+        """Return the fraction by which each group's error is below that of a forecast of 0.
+
+        The median of a sparse series is 0, so any values that shrink its baseline lower its error.
+        """
+        errors = self._targets - self._baseline.compute_forecasts(self._form, effects)
+        ratios = self._average_magnitudes(groups, errors)
+        ratios /= self._average_magnitudes(groups, self._targets).clip(min=MIN_SCALE)
+        return 1 - ratios
+
+    def _average_magnitudes(self, groups: IntegerArray, values: np.ndarray) -> Float64Array:
+        """Return each group's mean of the absolute values at its targets."""
+        counts = _sum_groups(groups, self._has_target).clip(min=1)
+        return _sum_groups(groups, np.abs(values) * self._has_target) / counts
 
     def _remove_seasonal_profile(self, term: EffectTerm, values: Float64Array) -> Float64Array:
         """Make each phase neutral near the covariate's mean. The baseline has the profile."""
@@ -239,15 +302,21 @@ class _Regression:
 
     def _fit_term(self, other_effects: Float64Array, term: EffectTerm) -> EffectTerm:
         """Return term with the values that lower the error by enough."""
-        values, gains = self._fit_values(other_effects, term)
-        if gains[0] > 0:
+        if is_sparse_flag := self.is_sparse and len(term.values) == 2:
+            season_length = self._features.season_length
+            ratio = estimate_flag_ratio(self._windows, other_effects, term, season_length)
+            values = self._bound_values(np.array([[2, 2 * ratio]]) / (1 + ratio))
             term = replace(term, values=tuple(values[0].tolist()))
+        else:
+            values, gains = self._fit_values(other_effects, term)
+            if gains[0] > 0:
+                term = replace(term, values=tuple(values[0].tolist()))
         if term.moderator is not None:
             return term
         if self._features.has_seasonal_baseline:
             _, by_series = self._fit_groups(other_effects, term, self._windows.series)
             return replace(term, series_values=by_series)
-        if self._form == "factor" and len(term.knots) == 2:
+        if self._form == "factor" and len(term.knots) == 2 and not is_sparse_flag:
             term = self._refit_reduction(other_effects, term)
         # The sample of a large table has few targets of each series.
         best_gain, best_term = 0.0, term
@@ -269,9 +338,7 @@ class _Regression:
         values, knot = np.array(term.values), int(fractions.mean() < 0.5)
         if 2 * values[knot] >= values[1 - knot]:
             return term
-        weights = self._weights.max(axis=1)  # The reciprocals of the scales.
-        rows = np.flatnonzero(weights)
-        rows = rows[np.argsort(weights[rows], kind="stable")[: 1 + int(BUSY_FRACTION * len(rows))]]
+        rows = self._select_busy_rows()
 
         def compute_error(candidate: Float64Array) -> float:
             effects = other_effects * interpolate_values(candidate, indices, fractions)
@@ -342,7 +409,11 @@ class _Regression:
             if (new_terms := self._add_interaction(terms, main_candidates)) is None:
                 break
             terms = self._refit_terms(new_terms, [self._reset_term(t) for t in new_terms.values()])
-        return self._compute_error(terms), CovariateEffects(self._form, tuple(terms.values()))
+        error = self._compute_error(terms)
+        if self._is_refined:  # A series gets the shared values for an event that it has not had.
+            shared = {k: replace(t, series_values={}, category_values={}) for k, t in terms.items()}
+            error += self._compute_error(shared)
+        return error, CovariateEffects(self._form, tuple(terms.values()))
 
     def _reset_term(self, term: EffectTerm) -> EffectTerm:
         values = (float(self._form == "factor"),) * len(term.values)
@@ -350,7 +421,7 @@ class _Regression:
 
 
 def _fit_idle_terms(
-    features: FeatureSpec, windows: Windows, batch: ForecastBatch
+    features: FeatureSpec, windows: Windows, batch: ForecastBatch, is_refined: bool
 ) -> tuple[EffectTerm, ...]:
     """Fit the windows whose context is zero, with their median nonzero target as the scale."""
     has_target = find_idle_windows(windows)[:, None] & ~np.isnan(windows.targets)
@@ -358,7 +429,7 @@ def _fit_idle_terms(
         return ()
     scales = np.full_like(batch.scales, np.median(np.abs(targets)))
     batch = replace(batch, scales=scales, has_target=has_target.astype(np.float32))
-    regression = _Regression(features, windows, batch, "offset")
+    regression = _Regression(features, windows, batch, "offset", is_refined)
     return regression.fit_effects()[1].terms
 
 
@@ -371,9 +442,15 @@ def fit_covariate_effects(
     windows = _sample_windows(dataset, features, target_count, revision)
     active_windows = _mask_inactive_targets(windows)
     batch, forms = build_batch(features, active_windows), get_args(Form)
-    results = [_Regression(features, active_windows, batch, form).fit_effects() for form in forms]
+    is_refined = get_job_rules(revision).refines_covariate_effects
+    regressions = [_Regression(features, active_windows, batch, f, is_refined) for f in forms]
+    # The absolute errors of sparse series cannot choose the form either.
+    regressions = [regression for regression in regressions if regression.is_sparse] or regressions
+    results = [regression.fit_effects() for regression in regressions]
     _, effects = min(results, key=lambda result: result[0])
+    if is_refined:
+        effects = replace(effects, season_length=features.season_length)
     if not features.has_seasonal_baseline:
         effects = add_series_effects(effects, dataset, features, revision)
-    effects = replace(effects, idle_terms=_fit_idle_terms(features, windows, batch))
+    effects = replace(effects, idle_terms=_fit_idle_terms(features, windows, batch, is_refined))
     return effects if effects.terms or effects.idle_terms else None

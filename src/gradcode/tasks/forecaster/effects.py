@@ -7,7 +7,7 @@ from itertools import chain
 from typing import Literal
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -17,6 +17,7 @@ from gradcode.schema.task import FloatArray
 # Of a context's mean factor. Dividing a target by a smaller factor would amplify its noise.
 MIN_RELATIVE_FACTOR = 0.2
 MAX_SEASON_COUNT = 8
+MIN_SEASON_COUNT = 4  # Of a context whose phases have their own usual targets.
 
 Float64Array = NDArray[np.float64]
 Form = Literal["factor", "offset"]
@@ -111,6 +112,7 @@ class CovariateEffects(Struct, frozen=True):
     terms: tuple[EffectTerm, ...]
     # Offsets that alone give the forecast after a context of zeros, which has no scale.
     idle_terms: tuple[EffectTerm, ...] = ()
+    season_length: int | UnsetType = UNSET  # From revision 6, for compute_checked_values.
 
     def compute_values(self, windows: Windows) -> Float64Array:
         """Return [sample, time]: the combined effect of all terms."""
@@ -127,6 +129,9 @@ class CovariateEffects(Struct, frozen=True):
         is_small, is_present = find_small_factors(values, windows), ~np.isnan(windows.history)
         masks = is_small[:, :length] & is_present, ~is_small[:, :length] & is_present
         small_means, other_means = (_average_rows(np.abs(windows.history), m) for m in masks)
+        if self.season_length and length >= MIN_SEASON_COUNT * self.season_length:
+            usual = _average_phases(np.abs(windows.history), masks[1], self.season_length)
+            other_means = np.maximum(other_means, _average_rows(usual, masks[0]))
         stays_open = (2 * small_means > other_means)[:, 0] | windows.stays_open
         is_refuted = is_small & stays_open[:, None]
         return np.where(is_refuted, _average_rows(values[:, :length], masks[1]), values)
@@ -135,6 +140,16 @@ class CovariateEffects(Struct, frozen=True):
 def _average_rows(values: NDArray[np.floating], mask: NDArray[np.bool_]) -> Float64Array:
     sums = np.where(mask, values, 0).astype(np.float64).sum(axis=1, keepdims=True)
     return np.asarray(sums / np.maximum(mask.sum(axis=1, keepdims=True), 1))
+
+
+def _average_phases(values: FloatArray, mask: NDArray[np.bool_], period: int) -> Float64Array:
+    """Return [sample, time]: the mean of the values in mask that have the same phase, or 0."""
+    padding, shape = ((0, 0), (0, -values.shape[1] % period)), (len(values), -1, period)
+    sums, counts = (
+        np.pad(part, padding).reshape(shape).sum(axis=1, dtype=np.float64)
+        for part in (np.where(mask, values, 0), mask)
+    )
+    return np.asarray((sums / np.maximum(counts, 1))[:, np.arange(values.shape[1]) % period])
 
 
 def find_small_factors(values: Float64Array, windows: Windows) -> NDArray[np.bool_]:

@@ -34,6 +34,7 @@ YEAR = 31_556_952
 YEAR_KNOT_COUNT = 12
 LEVEL_FEATURE_COUNT = 3
 SEASON_COUNTS = {7: 8, 24: 7}  # By season length: 8 weeks of days, or 7 days of hours.
+MAX_WEEKLY_CONTEXT_LENGTH = 2016  # A week of 5-minute steps.
 _SEASON_WEIGHTS = np.array([[1], [2], [4], [8], [16], [32], [64], [128]], np.float32)
 _IDENTITY = np.eye(24, dtype=np.float32)
 
@@ -122,12 +123,13 @@ def restore_input_filters(spec: FeatureSpec, trained: FeatureSpec) -> FeatureSpe
     )
 
 
-def choose_context_length(season_length: int, horizon: int) -> int:
-    """Return a whole number of seasons that covers at least two seasons and two horizons.
+def choose_context_length(season_length: int, horizon: int, week_length: int = 0) -> int:
+    """Return a whole number of seasons that covers two seasons, two horizons and week_length.
 
     A longer context overfits short monthly series (journal/design/forecaster.md).
     """
     least_length = max(SEASON_COUNTS.get(season_length, 2) * season_length, 2 * horizon, 8)
+    least_length = max(least_length, week_length * (week_length <= MAX_WEEKLY_CONTEXT_LENGTH))
     return season_length * -(-least_length // season_length)
 
 

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gradcode.calendars.frequency import DAY
 from gradcode.dataset.covariate_join import list_join_blobs
 from gradcode.dataset.covariates import normalize_label, respell_categories
 from gradcode.dataset.reader import FORMAT_VERSION, Dataset, decode_document, list_uploaded_blobs
@@ -56,7 +57,7 @@ def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> ForecastManifest:
     return decode_document(read_blob(inputs.manifest), ForecastManifest, "the job manifest")
 
 
-def choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
+def choose_features(config: JobConfig, dataset: Dataset, covers_week: bool = False) -> FeatureSpec:
     manifest, horizon = dataset.manifest, config.data.horizon
     if manifest.max_series_length < 2 * horizon:
         raise InputError(
@@ -64,7 +65,10 @@ def choose_features(config: JobConfig, dataset: Dataset) -> FeatureSpec:
             f"training and validation, but the longest has {manifest.max_series_length}"
         )
     season_length = config.data.season_length or manifest.frequency.season_length
-    context_length = config.model.context_length or choose_context_length(season_length, horizon)
+    week_length = manifest.frequency.week_length * covers_week
+    context_length = config.model.context_length or choose_context_length(
+        season_length, horizon, week_length
+    )
     has_covariates = manifest.future_covariates or config.data.covariate_columns
     # Seasonal naive needs one season, and the future covariates one earlier horizon.
     minimum = max(season_length, horizon if has_covariates else 1)
@@ -128,6 +132,14 @@ def _adapt_model(
         logger.warning(
             "The new season exceeds the context of model.warm_start; its weights are unused."
         )
+        return None
+    if (
+        architecture.features.context_length
+        < features.frequency.week_length
+        <= features.context_length
+        and (get_job_rules(revision).has_weekly_context and features.frequency.step < DAY)
+    ):
+        logger.warning("The context of model.warm_start is under a week; its weights are unused.")
         return None
     # The covariates keep the encoding that the weights were trained on.
     static_covariates = respell_categories(
@@ -214,7 +226,7 @@ def prepare_forecast_inputs(config: JobConfig, work_directory: Path, revision: i
     except InputError as error:
         raise InputError(f"model.warm_start: {error}") from error
     dataset, dataset_location = resolve_dataset(config.data, work_directory)
-    features = choose_features(config, dataset)
+    features = choose_features(config, dataset, rules.has_weekly_context)
     if rules.joins_covariates:
         dataset, features = join_job_covariates(config.data, dataset, features, work_directory)
     size = estimate_table_size(dataset, features.season_length)

@@ -11,12 +11,16 @@ from statistics import NormalDist
 
 import numpy as np
 
+from gradcode.calendars.frequency import DAY
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
 
 MAX_INTEGRAL_FACTOR = 3.0  # The rest of a total follows the context's seasonal profile.
 PROFILE_PRIOR_COUNT = 4.0  # The nonzero targets at which the profile is halfway to a flat one.
+MIN_SEASON_COUNT = 4  # In which a phase must be zero for that to count as its schedule.
+MIN_SPARSE_FRACTION = 0.1  # Of zeros outside a schedule. With fewer, the quantiles miss no volume.
+MAX_STOP_CHANCE = 1e-3  # Of the last run of zeros, given the earlier values of its phases.
 
 
 @cache
@@ -37,12 +41,47 @@ def _divide_or_zero(numerators: np.ndarray, denominators: np.ndarray) -> np.ndar
     return np.asarray(numerators / np.where(denominators > 0, denominators, np.inf))
 
 
+def _choose_period(features: FeatureSpec) -> int:
+    """Return the season, or the week if the time steps are shorter than a day."""
+    frequency = features.frequency
+    has_week = frequency.step < DAY and features.season_length < frequency.week_length
+    is_covered = frequency.week_length <= features.context_length
+    return frequency.week_length if has_week and is_covered else features.season_length
+
+
+def _split_seasons(history: FloatArray, period: int) -> FloatArray:
+    """Return [sample, season, phase]. Phase 0 is that of the horizon's first time step."""
+    seasons = np.pad(history, ((0, 0), (-history.shape[1] % period, 0)), constant_values=np.nan)
+    return seasons.reshape(len(history), -1, period)
+
+
+def _compute_zero_fractions(seasons: FloatArray) -> np.ndarray:
+    """Return [sample, 1]: the fraction of zeros, without those of a schedule such as weekends."""
+    counts, zero_counts = (~np.isnan(seasons)).sum(axis=1), (seasons == 0).sum(axis=1)
+    is_counted = (zero_counts < counts) | (counts < MIN_SEASON_COUNT)
+    sums = ((part * is_counted).sum(axis=1, keepdims=True) for part in (zero_counts, counts))
+    return _divide_or_zero(*sums)
+
+
+def _find_stopped_series(seasons: FloatArray) -> np.ndarray:
+    """Return [sample, 1]: whether the last run of zeros is too long to be chance."""
+    is_nonzero, is_known = np.abs(seasons) > 0, ~np.isnan(seasons)
+    later_counts = is_nonzero.reshape(len(seasons), -1)[:, ::-1].cumsum(axis=1)[:, ::-1]
+    is_in_run = (later_counts == 0).reshape(seasons.shape)
+    rates = is_nonzero.sum(axis=1) / ((is_known & ~is_in_run).sum(axis=1) + 1)
+    chances = np.where(is_in_run & is_known, 1 - rates[:, None], 1).prod(axis=(1, 2))
+    return np.asarray(chances < MAX_STOP_CHANCE)[:, None]
+
+
 def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarray:
     """Return [sample, horizon]: the context's mean by phase, with the horizon's covariates."""
     filtered, values = filter_windows(features, windows)
-    history, effects, period = filtered.history, features.covariate_effects, features.season_length
-    seasons = np.pad(history, ((0, 0), (-history.shape[1] % period, 0)), constant_values=np.nan)
-    seasons = seasons.reshape(len(history), -1, period)
+    history, effects, period = (
+        filtered.history,
+        features.covariate_effects,
+        _choose_period(features),
+    )
+    seasons = _split_seasons(history, period)
     sums, counts = np.nan_to_num(seasons).sum(axis=1), (~np.isnan(seasons)).sum(axis=1)
     levels = _divide_or_zero(sums.sum(axis=1, keepdims=True), counts.sum(axis=1, keepdims=True))
     nonzero_counts = (np.abs(history) > 0).sum(axis=1, keepdims=True)
@@ -61,6 +100,11 @@ def estimate_means(
 ) -> FloatArray:
     """Return [sample, horizon], given the quantiles as [sample, horizon, level]."""
     weights = compute_integral_weights(tuple(levels))
+    seasons = _split_seasons(windows.history, _choose_period(features))
+    zero_fractions = _compute_zero_fractions(seasons)
+    # The volume of a sparse series lies above its quantiles, which are 0 up to their noise.
+    is_sparse = (zero_fractions > 0.5) & (np.nansum(windows.history, axis=1, keepdims=True) > 0)
+    quantiles = np.where(is_sparse[:, :, None], quantiles.clip(min=0), quantiles)
     integrals = sum(weight * quantiles[:, :, index] for index, weight in enumerate(weights))
     assert isinstance(integrals, np.ndarray)
     medians = quantiles[:, :, list(levels).index(0.5)]
@@ -68,16 +112,18 @@ def estimate_means(
     # 0 for a symmetric forecast, and 1 if the median is at most half of the integral.
     shares = (2 - 2 * _divide_or_zero(medians.sum(axis=1, keepdims=True), totals)).clip(0, 1)
     if levels[-1] == 0.5:  # Such quantiles show no skew.
-        shares = np.maximum(shares, (windows.history == 0).mean(axis=1, keepdims=True))
+        shares = np.maximum(shares, zero_fractions)
+    shares = shares * ~_find_stopped_series(seasons)
     context_means = _forecast_context_means(features, windows)
     context_totals = context_means.sum(axis=1, keepdims=True)
     blended_totals = totals + shares * (context_totals - totals)
     factors = np.minimum(_divide_or_zero(blended_totals, totals), MAX_INTEGRAL_FACTOR)
     remainders = (blended_totals - factors * totals) * (blended_totals >= factors * totals)
+    remainders *= zero_fractions >= MIN_SPARSE_FRACTION
     means = factors * integrals + _divide_or_zero(remainders, context_totals) * context_means
     # Each quantile is reached with the probability above its level.
     masses = np.diff([*levels, 1])
     lower_bounds = sum(mass * quantiles[:, :, index] for index, mass in enumerate(masses))
     is_signed = (np.hstack([windows.history, quantiles[:, :, 0]]) < 0).any(axis=1, keepdims=True)
-    means = np.where(is_signed, integrals, np.maximum(means, lower_bounds))
+    means = np.where(is_signed & ~is_sparse, integrals, np.maximum(means, lower_bounds))
     return means.astype(np.float32)

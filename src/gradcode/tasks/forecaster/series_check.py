@@ -11,7 +11,14 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import WEEK, IntegerArray
+from gradcode.calendars.frequency import (
+    DAY,
+    WEEK,
+    Frequency,
+    IntegerArray,
+    convert_to_months,
+    convert_to_seconds,
+)
 from gradcode.dataset.windows import WindowReader, Windows
 from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.effects import find_idle_windows, remove_effects
@@ -27,6 +34,7 @@ MIN_REGULAR_FRACTION = 0.6
 RECENT_HOLDOUT_AGES, EARLIER_HOLDOUT_AGES = (0.25, 0.5, 1), (2, 3)
 # Of the baseline's error over all windows. A model below it has learned a monthly or annual event.
 LEARNED_EVENT_ERROR_RATIO = 0.5
+CALENDAR_CYCLE_COUNTS = (1, 2)  # The weeks and the months back to the windows of the same phase.
 
 
 class SeriesCheck(Struct, frozen=True):
@@ -157,6 +165,23 @@ def _compare_levels(features: FeatureSpec, windows: Windows, medians: FloatArray
     return np.asarray(np.stack([is_too_high, is_too_low]) & ~find_idle_windows(windows))
 
 
+def _list_same_phase_origins(
+    frequency: Frequency, season_length: int, origins: IntegerArray
+) -> list[IntegerArray]:
+    """Return the earlier origins on the same day of the week, and of the month."""
+    if frequency.unit != "second" or frequency.step > DAY:
+        return []
+    times = frequency.compute_times(origins)
+    months = convert_to_months(times + 15 * DAY)  # The late days count from the month's end.
+    earlier_times = [
+        times - convert_to_seconds(months) + convert_to_seconds(months - count)
+        for count in CALENDAR_CYCLE_COUNTS
+    ]
+    if season_length < frequency.week_length:  # Otherwise the reference levels have the weekdays.
+        earlier_times += [times - count * WEEK for count in CALENDAR_CYCLE_COUNTS]
+    return list(map(frequency.compute_indices, earlier_times))
+
+
 class SeriesChecker:
     """Checks a model's forecasts from the newest rows of reader's dataset.
 
@@ -199,6 +224,17 @@ class SeriesChecker:
             totals += np.nan_to_num(list(map(_average_magnitudes, errors)))
         return totals
 
+    def _find_recurring_flags(self, flagged: Windows) -> np.ndarray:
+        """Return [2, sample]: the flags that the targets of the same calendar phase would get."""
+        manifest, features = self._reader.dataset.manifest, self._features
+        flags = np.zeros((2, len(flagged.series)), bool)
+        season_length = features.season_length
+        for origins in _list_same_phase_origins(manifest.frequency, season_length, flagged.origins):
+            windows = self._reader.read_windows(flagged.series, np.maximum(origins, manifest.start))
+            windows = self._translate_windows(windows)
+            flags |= _compare_levels(features, windows, windows.targets)
+        return flags
+
     def check_forecasts(
         self, windows: Windows, translated: Windows, medians: FloatArray
     ) -> SeriesCheck:
@@ -220,6 +256,8 @@ class SeriesChecker:
             )
             model_errors, baseline_errors = recent + earlier
             has_event = model_errors < LEARNED_EVENT_ERROR_RATIO * baseline_errors
+            recurring_flags = self._find_recurring_flags(_select_samples(windows, samples))
+            has_event |= (flags[:, samples] & recurring_flags).any(axis=0)
             is_model_better[samples] = has_event | (recent[0] < recent[1])
             is_baseline_better[samples] = ~has_event & (recent[1] < recent[0])
         return SeriesCheck(flags[0], flags[1], is_baseline_better, is_model_better)

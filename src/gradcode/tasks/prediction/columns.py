@@ -109,10 +109,13 @@ class ForecastColumns:
             f"group_{index}": pa.array([row[index] for row in static_values]).take(samples)
             for index in self._group_indices
         }
-        columns["instant"] = compute_instants(forecasts.dates)  # Text would sort differently.
-        columns["time"] = self._create_time_column(forecasts.dates)
+        columns["instant"] = compute_instants(forecasts.dates)
         columns["mean"] = forecasts.means[is_open].astype(np.float64)
         columns["count"] = np.ones(len(samples), np.int64)
+        offsets = forecasts.dates.utc_offsets
+        columns["offset"] = (
+            np.zeros(len(samples), np.int64) if offsets is None else offsets[is_open]
+        )
         return _sum_rows([pa.table(columns)])
 
     def merge_totals(self, partial_totals: Iterable[pa.Table]) -> pa.Table:
@@ -124,15 +127,21 @@ class ForecastColumns:
         if not tables:
             return self.schema.empty_table()
         totals = _sum_rows(tables)
-        totals = totals.sort_by([(name, "ascending") for name in totals.column_names[:-2]])
-        columns = totals.drop_columns("instant").combine_chunks().columns
+        totals = totals.sort_by([(name, "ascending") for name in totals.column_names[:-3]])
+        *columns, instants, means, counts, offsets = totals.combine_chunks().columns
+        instants, offsets = instants.to_numpy()[:, None], offsets.to_numpy()[:, None]
+        has_offsets = self._frequency.utc_offset is not UNSET
+        is_open = np.ones(instants.shape, bool)
+        dates = ForecastDates(instants + offsets, offsets if has_offsets else None, is_open)
+        columns += [self._create_time_column(dates), means, counts]
         for index in range(len(self._group_indices) * self._escapes_formulas):
             columns[index] = escape_formulas(columns[index].combine_chunks())[0]
         return pa.Table.from_arrays(columns, schema=self.schema)
 
 
 def _sum_rows(tables: list[pa.Table]) -> pa.Table:
-    """Add the last two columns of the rows that agree in the others, in a fixed order."""
+    """Add the means and counts by group and instant in a fixed order; keep the least offset."""
     names = tables[0].column_names
-    groups = pa.concat_tables(tables).group_by(names[:-2], use_threads=False)
-    return groups.aggregate([(name, "sum") for name in names[-2:]]).rename_columns(names)
+    groups = pa.concat_tables(tables).group_by(names[:-3], use_threads=False)
+    aggregates = [("mean", "sum"), ("count", "sum"), ("offset", "min")]
+    return groups.aggregate(aggregates).rename_columns(names)

@@ -1,0 +1,51 @@
+"""Follows a change of level in a context of about one week, which shows no weekday twice.
+
+Only forecasts read this far back; training does not (journal/design/level-changes.md).
+"""
+
+import numpy as np
+
+from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.schema.task import FloatArray
+from gradcode.tasks.forecaster.levels import MIN_STEP_COUNT, find_level_starts
+
+LOOKBACK_WEEK_COUNT = 8  # The default context of a daily table.
+
+
+def choose_lookback_length(frequency: Frequency, context_length: int) -> int:
+    """Return the time steps that rescale_earlier_levels reads, or 0 if it does not apply.
+
+    It applies to a context that can hold a change of level, but is too short to detect it.
+    """
+    day_length, week_length = frequency.season_length, frequency.week_length
+    if frequency.step >= DAY or day_length >= week_length:
+        return 0
+    min_length = MIN_STEP_COUNT * (week_length / 7)
+    is_ambiguous = min_length < context_length < week_length + min_length
+    return LOOKBACK_WEEK_COUNT * week_length * is_ambiguous
+
+
+def rescale_earlier_levels(
+    history: FloatArray, lookback: FloatArray, frequency: Frequency
+) -> FloatArray:
+    """Return history at the last level of lookback's daily means. Both end at the origin.
+
+    Masking would remove the only values of some weekdays. Zeros before a launch stay.
+    """
+    day_length, week_length = frequency.season_length, frequency.week_length
+    days, day_count = lookback.reshape(len(lookback), -1, day_length), week_length // day_length
+    counts = (~np.isnan(days)).sum(axis=2)
+    means = np.nansum(days, axis=2) / np.where(counts, counts, np.nan)
+    starts = find_level_starts(means, day_count, MIN_STEP_COUNT)
+    # The change lies inside the day with the offset -1 or 0.
+    offsets = np.arange(means.shape[1]) - starts
+    earlier_means = np.roll(means, day_count, axis=1)
+    is_compared = (offsets > 0) & (offsets < day_count - 1) & ~np.isnan(means + earlier_means)
+    later, earlier = (np.where(is_compared, m, 0).sum(axis=1) for m in (means, earlier_means))
+    has_change = (starts[:, 0] >= day_count) & (earlier > 0) & ~(lookback < 0).any(axis=1)
+    ratios = np.divide(later, earlier, np.ones_like(later), where=has_change)[:, None]
+    length, rescaled = history.shape[1], (history * ratios).astype(np.float32)
+    expected = lookback[:, -length - week_length : -week_length] * ratios
+    is_nearer = np.abs(rescaled - expected) <= np.abs(history - expected)
+    offsets = offsets.repeat(day_length, axis=1)[:, -length:]
+    return np.where((offsets < -1) | (offsets <= 0) & is_nearer, rescaled, history)

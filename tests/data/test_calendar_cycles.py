@@ -1,0 +1,138 @@
+"""Contexts, means and the fallback follow the week and the month, whatever the season is."""
+
+import numpy as np
+import pytest
+from data.data_fixtures import (
+    create_spec,
+    export_model,
+    get_date,
+    open_task,
+    read_csv,
+    run_command,
+    write_csv,
+)
+
+from gradcode.calendars.frequency import NAMED_FREQUENCIES
+from gradcode.dataset.windows import Windows
+from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.means import estimate_means
+from gradcode.tasks.forecaster.network import Network
+
+MONDAY = np.datetime64("2024-01-01T00:00")
+
+
+def write_series(directory, targets, minute_count):
+    rows = [(name, MONDAY + minute_count * i, y) for name in "abcd" for i, y in enumerate(targets)]
+    return write_csv(directory / "table.csv", rows)
+
+
+def list_working_hours(day_count):
+    hours = np.arange(24 * day_count)
+    return 100 * ((hours // 24 % 7 < 5) & (hours % 24 >= 6) & (hours % 24 < 20))
+
+
+def list_monthly_peaks(day_count, peak_day):
+    days = [get_date(day + (peak_day < 0)).day for day in range(day_count)]
+    return np.where(np.equal(days, abs(peak_day)), 2000, 100)
+
+
+# The targets up to the end of the horizon, the minutes of a time step, and the horizon.
+CYCLES = {
+    "saturday": (list_working_hours(41), 60, 24),
+    "weekly_peak": (np.where(np.arange(24 * 43) // 24 % 7, 100, 600), 60, 24),
+    "first_of_month": (list_monthly_peaks(155, 1), 1440, 3),
+    "last_of_month": (list_monthly_peaks(122, -1), 1440, 2),
+}
+
+
+@pytest.mark.parametrize("name", CYCLES)
+def test_fallback_and_gate_accept_a_forecast_that_the_same_phase_confirms(
+    tmp_path, monkeypatch, name
+):
+    """The model is a quarter too high, so the baseline wins every ordinary holdout."""
+    targets, minute_count, horizon = CYCLES[name]
+    table = write_series(tmp_path, targets[:-horizon], minute_count)
+    task = open_task(create_spec(tmp_path, table, horizon=horizon))
+
+    def predict_quantiles(network, weights, windows):
+        steps = windows.origins[:, None] - task.dataset.manifest.start + np.arange(horizon)
+        return np.float32(1.25 * targets[steps])[:, :, None].repeat(3, axis=2)
+
+    monkeypatch.setattr("gradcode.tasks.forecast_model.build_batch", lambda _, windows: windows)
+    monkeypatch.setattr("gradcode.tasks.forecast_model.find_idle_steps", lambda *_: [])
+    monkeypatch.setattr(Network, "predict_quantiles", predict_quantiles)
+    task.export(weights := task.create_weights(), tmp_path / "model")
+    run_command("predict", tmp_path / "model", "--data", table, "--output", tmp_path / "out.csv")
+    forecasts = [float(row["forecast"]) for row in read_csv(tmp_path / "out.csv")]
+    assert forecasts[:horizon] == (1.25 * targets[-horizon:]).tolist()
+    assert task.evaluate(weights)["failed_series"] == 0
+
+
+@pytest.mark.parametrize(("minute_count", "length"), [(60, 168), (30, 336), (15, 672), (1, 2880)])
+def test_default_context_below_a_day_covers_a_week(tmp_path, minute_count, length):
+    table = write_series(tmp_path, np.arange(100), minute_count)
+    assert open_task(create_spec(tmp_path, table)).features.context_length == length
+
+
+def test_warm_start_does_not_keep_a_default_context_of_two_days(tmp_path):
+    table = write_series(tmp_path, np.arange(100), 30)
+    export_model(create_spec(tmp_path / "old", table, revision=5), tmp_path / "model", 1)
+    for context_length, expected in ((None, 336), (96, 96)):
+        model = {"warm_start": str(tmp_path / "model"), "context_length": context_length}
+        spec = create_spec(tmp_path / str(expected), table, model=model)
+        assert open_task(spec).features.context_length == expected
+        assert spec.inputs.ignores_warm_start == (context_length is None)
+
+
+def estimate_mean(history, quantiles, interval="day", levels=(0.1, 0.5, 0.9)):
+    """Return each context's mean over a horizon of 14 time steps with the same quantiles."""
+    frequency, history = NAMED_FREQUENCIES[interval], np.float32(np.atleast_2d(history))
+    count, length = history.shape
+    features = FeatureSpec(frequency, frequency.season_length, length, 14, (), ())
+    indices, targets = np.arange(count), np.full((count, 14), np.nan, np.float32)
+    covariates = np.zeros((count, 0, length + 14), np.float32)
+    windows = Windows(
+        indices, indices, history, targets, covariates, [[]] * count, [""] * count, indices < 0
+    )
+    return estimate_means(
+        features, windows, np.tile(np.float32(quantiles), (count, 14, 1)), levels
+    ).mean(axis=1)
+
+
+@pytest.mark.parametrize("first_target", [0, -10])
+def test_return_does_not_remove_the_mean_of_a_sparse_series(first_target):
+    history = 100 * (np.random.default_rng(0).random((2000, 56)) < 0.08)
+    history[:, 0] = first_target
+    assert estimate_mean(history, [-0.2, -0.01, 0.1]).mean() == pytest.approx(8, rel=0.1)
+
+
+def test_mean_of_a_discontinued_series_follows_its_quantiles():
+    history = 100 * (np.random.default_rng(0).random((200, 56)) < 0.7)
+    history[:, -16:] = 0
+    assert estimate_mean(history, [0, 0, 0.5]).max() < 1
+
+
+def test_mean_of_an_hourly_saturday_does_not_come_from_the_weekdays():
+    assert estimate_mean(list_working_hours(12)[-168:], [0, 0, 0.5], "hour") < 5
+
+
+@pytest.mark.parametrize(("quantiles", "levels"), [([0], [0.5]), ([0, 0, 1], [0.1, 0.5, 0.9])])
+def test_mean_of_a_fixed_schedule_follows_a_forecast_of_a_shutdown(quantiles, levels):
+    assert estimate_mean([100, 0, 100, 0, 100, 0, 0] * 8, quantiles, levels=levels) < 2
+
+
+def test_series_that_began_on_the_last_day_of_a_month_gets_a_whole_month(tmp_path):
+    first_days = {"a": 0, "b": 0, "c": 0, "new": 730}
+    rows = [(i, get_date(day), 100) for i, first in first_days.items() for day in range(first, 751)]
+    data = {"frequency": "month", "duplicates": "sum", "missing": "zero", "horizon": 2}
+    spec = create_spec(tmp_path, table := write_csv(tmp_path / "table.csv", rows), **data)
+    export_model(spec, tmp_path / "model", 20)
+    run_command("predict", tmp_path / "model", "--data", table, "--output", tmp_path / "out.csv")
+    assert float(read_csv(tmp_path / "out.csv")[-2]["forecast"]) == pytest.approx(3100, rel=0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the context's mean needs effects")
+def test_mean_of_a_sparse_series_without_effects_follows_a_forecast_of_a_shutdown():
+    """A PyTorch model has no covariate effects, and its median is 0 on ordinary days too."""
+    history = 100 * (np.random.default_rng(0).random((200, 56)) < 0.3)
+    assert estimate_mean(history, [0, 0, 0]).mean() < 3
