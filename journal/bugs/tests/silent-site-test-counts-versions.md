@@ -4,6 +4,7 @@
   idle cores, and in none of 29 on a busy machine.
 - **Cause:** the test was wrong. It expected the tenth version after the freeze to have at most 12 workers. The plans omit a
   silent worker after about a second, in which a fast machine saves more than ten versions without waiting for it.
-- **Fix:** the test still requires ten versions and no closed connection. It then waits for a record with at most 12 workers,
-  and checks both conditions again after ten more versions.
+- **Fix:** the test still requires ten versions and no closed connection. Ten versions after the leader's time to
+  detect silence (2.5 s), a record must have at most 12 workers, again with no closed connection. An independent review found a
+  first replacement weaker, since it waited up to 90 s for such a record.
 - **Cost:** none.
