@@ -84,7 +84,7 @@ def test_a_late_frame_counts_toward_the_budget_of_its_step(tmp_path, max_bytes):
     payload = bytes(SPEC.byte_budget // 2)
 
     def count_violations():
-        files = [*load_history([tmp_path]).files, create_file("disk", "disk-0", [], job_id="")]
+        files = [*load_history([tmp_path]).files, create_file("disk", "disk-0", [])]
         return len(check_history(History(files), CheckOptions()).violations["P6"])
 
     for version, step_id in enumerate([b"first", b"second", b"third"], 1):

@@ -1,6 +1,7 @@
 """An error with a surrogate, as os.listdir returns for a Latin-1 name, ends no worker or term."""
 
 import asyncio
+import logging
 import os
 from unittest.mock import AsyncMock, Mock
 
@@ -36,7 +37,9 @@ def test_shard_failure_can_be_encoded(tmp_path, monkeypatch, error_type):
     assert ESCAPED_MESSAGE in msgspec.msgpack.encode(failure.detail)
 
 
-def test_failure_of_a_queued_job_can_be_stored():
+def test_failure_of_a_queued_job_can_be_stored(caplog):
+    caplog.set_level(logging.ERROR, "gradcode")  # pytest-xdist cannot send a logged surrogate.
+
     async def fail_load():
         job = msgspec.structs.replace(create_job("job", "queued"), failed_leaders=("b",))
         load_job = AsyncMock(side_effect=ValueError(MESSAGE))
