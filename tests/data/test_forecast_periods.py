@@ -1,5 +1,7 @@
 """Forecasts of tables with time zones, incomplete periods and new times of the week."""
 
+from datetime import datetime, timedelta
+
 import pytest
 from data.data_fixtures import (
     build_rows,
@@ -141,6 +143,36 @@ def test_declared_whole_days_count_in_appends_and_forecasts(tmp_path, capsys, ca
     assert max(read_series(append_rows(tmp_path, build_shipments([54, 55])))["a"]) == "2024-02-25"
 
 
+@pytest.mark.parametrize("is_appended", [False, True])
+@pytest.mark.parametrize(
+    ("frequency", "minute_count", "last_time"),
+    [("week", 60, "02:00"), ("week", 37, "02:00"), ("day", 7, "23:10"), ("hour", 1, "08:52")],
+)
+def test_period_is_left_out_if_its_last_day_ends_early(
+    tmp_path, frequency, minute_count, last_time, is_appended
+):
+    """The rows end on Sunday, 21 January."""
+    end = datetime.fromisoformat(f"2024-01-21 {last_time}")
+    start = datetime(2024, 1, 20 if frequency == "hour" else 1)
+    step = timedelta(minutes=minute_count)
+    rows = [("a", start + step * index, 1) for index in range((end - start) // step + 1)]
+    data = {"frequency": frequency, "duplicates": "sum"}
+    dataset = prepare_rows(tmp_path, rows[: len(rows) - is_appended], **data)
+    dataset = append_rows(tmp_path, rows[-1:]) if is_appended else dataset
+    expected = {"week": "2024-01-08", "day": "2024-01-20", "hour": "2024-01-21T07:00:00"}
+    assert max(read_series(dataset)["a"]) == expected[frequency]
+    declared = prepare_rows(tmp_path, rows, last_complete="day", **data)
+    assert declared.manifest.end == dataset.manifest.end + 1
+
+
+def test_last_week_of_rows_at_regular_times_counts(tmp_path):
+    """Saturday has shorter hours."""
+    times = [(day, hour) for day in range(27) for hour in range(8, 14 if day % 7 == 5 else 18)]
+    rows = [("a", f"{get_date(day)} {hour:02}:30", 1) for day, hour in times if day % 7 < 6]
+    dataset = prepare_rows(tmp_path, rows, frequency="week", duplicates="sum")
+    assert read_series(dataset)["a"]["2024-01-22"] == 56
+
+
 def test_declared_date_does_not_cover_a_later_period(tmp_path):
     data = {"frequency": "month", "duplicates": "sum", "last_complete": "2024-02-29"}
     assert len(read_series(prepare_rows(tmp_path, build_rows("a", range(55)), **data))["a"]) == 2
@@ -213,7 +245,7 @@ def test_job_of_an_earlier_release_resumes_with_its_incomplete_quarter(tmp_path,
     table = write_csv(tmp_path / "table.csv", build_rows("a", range(0, 1130, 14)))
     data = {"frequency": "quarter", "duplicates": "sum", "horizon": 2}
     with monkeypatch.context() as patch:
-        patch.setattr("gradcode.ingest.prepare.find_incomplete_periods", lambda *_: (None, None))
+        patch.setattr("gradcode.ingest.prepare.find_incomplete_periods", lambda *_: (None, ()))
         spec = create_spec(tmp_path / "run", table, revision=3, **data)
     assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest
 

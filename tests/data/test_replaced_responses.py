@@ -151,7 +151,7 @@ def check_replaced_responses(directory, proxy, root, fault, is_table_remote):
     ("scheme", "fault"),
     [
         pytest.param(scheme, fault, marks=[pytest.mark.long] * (fault not in short_faults))
-        for scheme, short_faults in {"http": ["cached", 202, 204], "s3": [202]}.items()
+        for scheme, short_faults in {"http": ["cached", 204], "s3": [202]}.items()
         for fault in FAULTS
         if scheme == "http" or fault in short_faults
     ],

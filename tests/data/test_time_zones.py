@@ -5,7 +5,7 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
-from data.data_fixtures import prepare_rows
+from data.data_fixtures import prepare_rows, read_series
 from data.test_overlap import REPLACE, REPLACE_PERIODS, SummedDataset
 
 from gradcode.backtest.cutoffs import choose_origins, format_cutoff, truncate_dataset
@@ -150,3 +150,56 @@ def test_cutoff_is_an_instant_or_a_local_time(tmp_path, first_date):
 def test_cutoff_without_an_offset_is_refused_for_several_zones(tmp_path):
     with pytest.raises(InputError, match=r"--cutoff '2025-02-15' has no UTC offset"):
         choose_origins(prepare_times(tmp_path, DEPOT_TIMES), 24, ["2025-02-15"], 0, None)
+
+
+@pytest.mark.parametrize(("cut_hour", "last_date"), [(0, 13), (2, 13), (6, 14)])
+def test_day_that_a_western_zone_has_not_finished_is_left_out(tmp_path, cut_hour, last_date):
+    rows = create_rows(t for t in DEPOT_TIMES if t < WINDOW_START + timedelta(hours=cut_hour))
+    series = read_series(prepare_rows(tmp_path, rows, frequency="day", duplicates="sum"))
+    assert [max(sums.items()) for sums in series.values()] == [(f"2025-02-{last_date}", 240)] * 2
+
+
+def test_day_on_which_the_clock_changes_counts(tmp_path):
+    rows = create_rows(list_hours("2025-03-01", 30, BERLIN)[:-2])
+    [sums] = read_series(prepare_rows(tmp_path, rows, frequency="day", duplicates="sum")).values()
+    assert max(sums.items()) == ("2025-03-30", 230)
+
+
+def test_time_without_an_offset_is_refused_among_instants(tmp_path):
+    dataset = SummedDataset(tmp_path, rows := create_rows(list_hours("2025-03-20", 20, BERLIN)))
+    correction = [("Europe/Berlin", "2025-04-05T12:00", 7)]
+    dataset.assert_refused(r"fix\.csv, line 2.*no UTC offset", "fix.csv", correction, REPLACE)
+    with pytest.raises(InputError, match="no UTC offset"):
+        prepare_rows(tmp_path, rows + correction, duplicates="sum")
+
+
+def test_stored_rows_without_offsets_that_span_a_change_of_clock_get_none(tmp_path):
+    """Release 0.1.0 stored such rows for a table with offsets."""
+    rows = create_rows(list_hours("2025-03-20", 230, BERLIN))
+    dataset = SummedDataset(tmp_path, [(name, time[:19], y) for name, time, y in rows[:480]])
+    dataset.assert_refused("daylight saving.*without --append", "next.csv", rows[480:])
+
+
+def test_export_in_which_a_western_zone_changes_its_clock_needs_no_rule(tmp_path):
+    times = [time for zone in (BERLIN, NEW_YORK) for time in list_hours("2025-03-01", 10, zone)]
+    cut = datetime(2025, 3, 9, 6, tzinfo=UTC)
+    dataset = SummedDataset(tmp_path, create_rows(t for t in times if t < cut), frequency="day")
+    dataset.append_file("next.csv", create_rows(time for time in times if time >= cut))
+    dataset.assert_rows(create_rows(times))
+
+
+def test_window_of_two_zones_replaces_no_row_of_an_unknown_zone_outside_it(tmp_path):
+    dataset = SummedDataset(
+        tmp_path, [(n, t[:19], y) for n, t, y in create_rows(DEPOT_TIMES)], frequency="day"
+    )
+    rows = create_rows(t for t in DEPOT_TIMES if t >= WINDOW_START.replace(tzinfo=NEW_YORK))
+    dataset.assert_refused("part of the period of 2025-02-15", "a.csv", rows, REPLACE)
+    dataset.append_file("b.csv", [row for row in DATE_WINDOW if row[1] < "2025-02-18"], REPLACE)
+
+
+@pytest.mark.parametrize("zones", [[BERLIN], [BERLIN, NEW_YORK]])
+def test_stored_rows_get_no_offset_if_a_later_table_has_several(tmp_path, zones):
+    """The clock changes within the stored rows, or their zone is unknown."""
+    rows = create_rows(time for zone in zones for time in list_hours("2025-10-20", 8, zone))
+    dataset = SummedDataset(tmp_path, [(name, time[:19], y) for name, time, y in rows])
+    dataset.assert_refused("without --append", "window.csv", rows[120:], REPLACE)

@@ -6,6 +6,7 @@ import sys
 import zipfile
 import zlib
 from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
 
 import fsspec
 import pyarrow as pa
@@ -259,3 +260,11 @@ def test_invalid_list_gives_a_short_message():
     with pytest.raises(InputError, match=r"column_0.*length <= 64") as error:
         load_job_config(None, [f"data.future_columns={names}"])
     assert len(str(error.value)) < 300
+
+
+def test_dictionary_of_zoned_times_keeps_its_clock_dates(tmp_path):
+    times = [datetime(2025, 1, day, tzinfo=ZoneInfo("Europe/Berlin")) for day in range(1, 21)]
+    columns = {"unique_id": ["a"] * 20, "ds": pa.array(times).dictionary_encode(), "y": range(20)}
+    pq.write_table(pa.table(columns), table := tmp_path / "table.parquet")
+    series = read_series(prepare_table(table, tmp_path / "out", frequency="day"))
+    assert series == {"a": {str(time.date()): index for index, time in enumerate(times)}}

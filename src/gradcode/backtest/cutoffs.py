@@ -142,7 +142,7 @@ def truncate_dataset(
     if indices := [index for index in manifest.incomplete_indices if index < manifest.start]:
         times = manifest.frequency.compute_times(np.array(indices))
         first_incomplete = int(frequency.compute_indices(times)[0])
-    plan = WritePlan(location, config, frequency, first_incomplete, None)
+    plan = WritePlan(location, config, frequency, first_incomplete, ())
     source = _TruncatedSource(dataset, job_config, origin, stop, calendar)
     truncated = convert_dataset(source, plan, PrepareOptions().choose_memory_limit())
     end = int(frequency.compute_indices(manifest.frequency.compute_times(np.array([origin])))[0])

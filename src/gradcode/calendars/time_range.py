@@ -5,6 +5,7 @@ from datetime import date
 import numpy as np
 
 from gradcode.calendars.calendar_inference import TimestampError, find_exact_calendar
+from gradcode.calendars.closing_times import ClosingTimes, get_cycle_length, list_early_ends
 from gradcode.calendars.frequency import (
     DAY,
     NAMED_FREQUENCIES,
@@ -83,25 +84,39 @@ def find_incomplete_periods(
     summary: TimeSummary,
     frequency: Frequency,
     config: DataConfig,
+    closing: ClosingTimes,
     last_converted_time: int | None = None,
-) -> tuple[int | None, int | None]:
-    """Return the indices of the first and the last period, each unless the table covers it.
+) -> tuple[int | None, tuple[int, ...]]:
+    """Return the index of the first period, and those of the last, unless the table covers them.
+
+    Two last periods are incomplete if the table ends on different dates in two time zones.
 
     Up to last_converted_time, summary has only the start of each period, as format 1 stored it.
     """
     if not (config.frequency and config.duplicates == "sum" and len(summary.target_timestamps)):
-        return None, None
+        return None, ()
     times = np.unique(convert_to_times(summary.target_timestamps, frequency))
     start, stop = _find_covered_bounds(times, frequency)
     if last_converted_time is not None and times[-1] > last_converted_time:
         calendar = find_exact_calendar(times[times > last_converted_time])
         stop = int(calendar.compute_times(calendar.compute_indices(times[-1:]) + 1)[0])
     start = min([start, *parse_declared_bounds(config, "first_complete", times[0])])
-    stop = max([stop, *parse_declared_bounds(config, "last_complete", times[-1])])
+    declared_stops = parse_declared_bounds(config, "last_complete", times[-1])[1:]
     indices = np.unique(frequency.compute_indices(times))
+    if len(indices) < len(times):  # Otherwise each time labels its period.
+        ends = list_early_ends(closing, summary.target_timestamps, config.frequency)
+        cycle_length = get_cycle_length(config.frequency)
+        for end in convert_to_times(ends, frequency).tolist():
+            if max(declared_stops, default=end) < end - end % cycle_length + cycle_length:
+                stop = min(stop, end)
+    stop = max([stop, *declared_stops])
     first = int(indices[0]) if start > _find_period_bounds(times[0], frequency)[0] else None
-    last = int(indices[-1]) if stop < _find_period_bounds(times[-1], frequency)[1] else None
-    if {first, last}.issuperset(indices.tolist()):
+    last = tuple(
+        int(index)
+        for index, time in zip(indices[-2:], frequency.compute_times(indices[-2:]), strict=True)
+        if stop < _find_period_bounds(time, frequency)[1]
+    )
+    if {first, *last}.issuperset(indices.tolist()):
         raise UnsupportedTableError(
             f"the rows from {' to '.join(frequency.format_times(times[[0, -1]]))} cover no whole "
             f"{config.frequency}; add rows, or set data.first_complete and data.last_complete to "

@@ -16,6 +16,9 @@ from gradcode.errors import DatasetError
 
 SAMPLE_SERIES_COUNT = 64
 SAMPLE_TIME_COUNT = 256
+# An offset is in use at an end of a range if it occurs less than this many seconds from that end.
+# Consecutive dates of one zone are at least this far apart.
+MAX_OFFSET_AGE = 23 * HOUR
 _OFFSET_CODE_COUNT = 4096
 _ZERO_OFFSET_CODE = _OFFSET_CODE_COUNT // 2  # Code 0 is a time without an offset.
 # By data.frequency, in seconds. Fine enough to tell whether a period is complete.

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from gradcode.calendars.closing_times import ClosingTimes
 from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.common.hashing import Buffer
 from gradcode.dataset.blocks import PlaneLayout
@@ -105,6 +106,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     # False if release 0.2.0 or earlier began the dataset: conventions lacks its data.time_format.
     records_time_format: bool = False
     night_file_lists: tuple[str, ...] = ()  # The records of ingest/unchanged_files.py.
+    closing_times: ClosingTimes | None = None  # With sums of a data.frequency, from release 0.4.1.
 
 
 class PanelHeader(Struct, frozen=True):

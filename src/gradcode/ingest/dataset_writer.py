@@ -67,7 +67,7 @@ class WritePlan(Struct, frozen=True):
     config: DataConfig
     frequency: Frequency
     first_incomplete: int | None  # The time indices of periods that the rows cover only in part.
-    last_incomplete: int | None
+    last_incomplete: tuple[int, ...]
     overlap: OverlapPlan = OverlapPlan()
     group_starts: GroupStarts | None = None  # As in Manifest.
     is_exclusive: bool = True  # False: another command may need the blobs that this one wrote.
@@ -103,7 +103,7 @@ def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupS
         target_column = plan.config.target_column
         raise InputError(f"series {group.ids[rows[0]]!r} has no value in {target_column!r}")
     start = NO_END if plan.first_incomplete is None else plan.first_incomplete + 1
-    end = NO_START if plan.last_incomplete is None else plan.last_incomplete
+    end = min(plan.last_incomplete, default=NO_START)
     starts, ends = clip_extents(group.starts, group.ends, start, end)
     return GroupSummary(
         entry,
@@ -300,7 +300,7 @@ def write_manifest(parts: Sequence[PartSummary], plan: WritePlan) -> Dataset:
         allows_empty = has_tables or name in (config.future_defaults or {})
         return fit_numeric_covariate(name, moments, allows_empty)
 
-    incomplete_indices = (plan.first_incomplete, plan.last_incomplete)
+    incomplete_indices = (plan.first_incomplete, *plan.last_incomplete)
     manifest = Manifest(
         DATASET_FORMAT_VERSION,
         create_manifest_config(config),

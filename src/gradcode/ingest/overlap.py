@@ -9,14 +9,16 @@ import numpy as np
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import HOUR, Frequency, IntegerArray
+from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.calendars.timestamps import (
+    MAX_OFFSET_AGE,
     compute_time_indices,
     convert_to_instants,
     convert_to_times,
     get_clock_times,
     get_offset_codes,
     get_resolution,
+    get_utc_offsets,
     match_utc_offsets,
 )
 from gradcode.errors import InputError
@@ -33,9 +35,6 @@ CLEARING_ADVICE = (
     'last, or else "replace" or "add"'
 )
 REPLACING_RULES = ("replace", "replace_periods")
-# An offset is in use at an end of a range if it occurs less than this many seconds from that end.
-# Consecutive dates of one zone are at least this far apart.
-MAX_OFFSET_AGE = 23 * HOUR
 
 
 class OverlapPlan(Struct, frozen=True):
@@ -91,18 +90,18 @@ class TargetRange(Struct, frozen=True, array_like=True):
     ) -> bool:
         """Return False only if all targets follow those of other, or all precede them.
 
-        Instants decide between offsets that other has at that end. Any other timestamp may be a
-        stored one that lost or changed its offset, so its clock time must also lie beyond.
+        Instants decide if this range has an offset that other has at that end. Otherwise its times
+        may be stored ones that lost or changed their offset, so they must also lie beyond by clock.
         """
         timestamps, others = self.get_timestamps()[:, None], other.get_timestamps()
         clock_gaps = convert_to_times(timestamps, frequency) - convert_to_times(others, frequency)
         instant_gaps = convert_to_instants(timestamps) - convert_to_instants(others)
         has_offsets = match_utc_offsets(timestamps) & match_utc_offsets(others)
-        is_same_offset = get_offset_codes(timestamps) == get_offset_codes(others)
+        is_same_offset = has_offsets & (get_offset_codes(timestamps) == get_offset_codes(others))
         rounded_instants = convert_to_instants(others) - get_clock_times(others) % resolution
         for sign in (1, -1):
             ages = (sign * rounded_instants).max() - sign * rounded_instants
-            is_current = (is_same_offset & (ages < MAX_OFFSET_AGE)).any(axis=1, keepdims=True)
+            is_current = (is_same_offset & (ages < MAX_OFFSET_AGE)).any()
             is_beyond = (sign * clock_gaps > 0) | (has_offsets & is_current)
             if (is_beyond & ((sign * instant_gaps > 0) | ~has_offsets)).all():
                 return False
@@ -126,6 +125,22 @@ def _match_outside_times(times: IntegerArray, bounds: IntegerArray, resolution: 
     return np.asarray((times + resolution <= bounds.min()) | (times > bounds.max()))
 
 
+def _match_outside_instants(
+    timestamps: IntegerArray, bounds: IntegerArray, resolution: int
+) -> np.ndarray:
+    """A timestamp without an offset may have any that bounds have at their nearer end."""
+    if not match_utc_offsets(bounds).all():
+        return np.zeros(len(timestamps), bool)
+    instants, offsets = convert_to_instants(bounds), get_utc_offsets(bounds, 0)
+    first_offset = int(offsets[instants - instants.min() < MAX_OFFSET_AGE].max())
+    last_offset = int(offsets[instants.max() - instants < MAX_OFFSET_AGE].min())
+    earliest, latest = (
+        get_clock_times(timestamps) - get_utc_offsets(timestamps, default)
+        for default in (first_offset, last_offset)
+    )
+    return np.asarray((earliest + resolution <= instants.min()) | (latest > instants.max()))
+
+
 def check_replaced_periods(
     table: TargetRange,
     stored_timestamps: IntegerArray,
@@ -142,12 +157,11 @@ def check_replaced_periods(
     resolution = get_resolution(config.frequency)
     indices = compute_time_indices(stored_timestamps, frequency)
     is_replaced = (start <= indices) & (indices < stop)
-    is_outside_clock, is_outside = (
-        is_replaced & _match_outside_times(convert(stored_timestamps), convert(bounds), resolution)
-        for convert in (get_clock_times, convert_to_instants)
+    clock_times = get_clock_times(stored_timestamps)
+    is_outside_clock = is_replaced & _match_outside_times(
+        clock_times, get_clock_times(bounds), resolution
     )
-    has_offsets = match_utc_offsets(stored_timestamps) & match_utc_offsets(bounds).all()
-    is_outside &= has_offsets
+    is_outside = is_replaced & _match_outside_instants(stored_timestamps, bounds, resolution)
     if frequency.utc_offset is UNSET:
         is_outside |= is_outside_clock
     else:

@@ -23,7 +23,8 @@ from gradcode.calendars.calendar_inference import (
     keep_clock_times,
     match_frequency,
 )
-from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
+from gradcode.calendars.closing_times import ClosingTimes, find_closing_times, merge_closing_times
+from gradcode.calendars.frequency import DAY, Frequency
 from gradcode.calendars.time_range import (
     check_outliers,
     find_incomplete_periods,
@@ -36,6 +37,7 @@ from gradcode.calendars.timestamps import (
     fill_utc_offsets,
     get_clock_times,
     merge_time_summaries,
+    pack_timestamps,
 )
 from gradcode.calendars.trailing_dates import StoredDays, check_trailing_dates
 from gradcode.common.limits import get_available_memory
@@ -52,6 +54,7 @@ from gradcode.dataset.pointer_file import PointerFile, lock_dataset
 from gradcode.dataset.reader import Dataset, read_pointer
 from gradcode.errors import DatasetError, InputError, SettingsError, UnsupportedTableError
 from gradcode.ingest import added_files
+from gradcode.ingest.absent_offsets import check_absent_offsets, check_stored_offsets
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.covariate_tables import select_history_columns
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
@@ -110,6 +113,8 @@ class PrepareOptions(Struct, frozen=True):
     earlier_time_format: str | None = None  # For a table whose times all fit it.
     skips_unchanged_files: bool = False  # See ingest/unchanged_files.py.
     temporary_path_prefix: str = ""  # The path_prefix of select_changed_files.
+    # For a job of release 0.4.0 or earlier: without the later rules for times and last periods.
+    reads_as_release_4: bool = False
 
     def choose_memory_limit(self) -> int:
         available_size = int(MEMORY_FRACTION * get_available_memory())
@@ -169,7 +174,10 @@ def copy_dataset(
     indices = np.array(dataset.manifest.incomplete_indices, np.int64)
     new_indices = new_frequency.compute_indices(frequency.compute_times(indices))
     is_first = indices < dataset.manifest.start
-    first, last = (next(iter(new_indices[mask].tolist()), None) for mask in (is_first, ~is_first))
+    first, last = (
+        next(iter(new_indices[is_first].tolist()), None),
+        tuple(new_indices[~is_first].tolist()),
+    )
     plan = WritePlan(location, config, new_frequency, first, last, allows_empty_columns=True)
     memory_limit = PrepareOptions().choose_memory_limit()
     return convert_dataset(
@@ -213,7 +221,7 @@ class Preparation:
         else:
             config = replace(config, static_columns=config.series_columns)
         self.config = config = replace(config, missing=config.missing or "mask")
-        if options.expects_appends:
+        if options.expects_appends and not options.reads_as_release_4:
             check_overlap_settings(config, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
         self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
@@ -241,6 +249,7 @@ class Preparation:
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
         self._target_range: TargetRange | None = None
+        self._closing_times = ClosingTimes()
 
     def _select_history_columns(self) -> tuple[str, ...]:
         try:
@@ -361,18 +370,33 @@ class Preparation:
             parts.append(base_starts)
         return select_earliest_starts(merge_group_starts(parts))
 
-    def _check_trailing_dates(self, summary: TableSummary, timestamps: IntegerArray) -> None:
+    def _check_rows(self, summary: TableSummary, times: TimeSummary, frequency: Frequency) -> None:
+        """Refuse the rows of the table that frequency would store in the wrong cells."""
         stored = None
         if self.base:
-            days = np.unique(
-                get_clock_times(self._read_base_times(self.base).target_timestamps) // DAY
-            )
+            base_times = self._read_base_times(self.base)
+            days = np.unique(get_clock_times(base_times.target_timestamps) // DAY)
             stored = StoredDays(int(days[-1]), self.base.manifest.target_count / len(days))
+            check_stored_offsets(
+                base_times.timestamps, times.timestamps, self.base.manifest, frequency
+            )
         try:
-            check_trailing_dates(summary.daily_target_counts, timestamps, stored, self.config)
+            check_absent_offsets(times.timestamps, frequency, self.base is not None)
+            check_trailing_dates(
+                summary.daily_target_counts, times.target_timestamps, stored, self.config
+            )
         except TimestampError as error:
             message = describe_timestamp_error(error, self.source, summary, self.config)
             raise UnsupportedTableError(message or _describe_dataset_error(error)) from error
+
+    def _find_closing_times(self, summary: TableSummary) -> ClosingTimes:
+        pointer, name = self.old_pointer if self.base else None, self.config.frequency
+        stored = pointer.closing_times if pointer else None
+        if pointer and name and not stored and pointer.last_target_timestamp is not None:
+            # Release 0.4.0 stored only this time, which stands for the six days before it too.
+            timestamps = pointer.last_target_timestamp - pack_timestamps(DAY * np.arange(7))
+            stored = find_closing_times(timestamps, name)
+        return merge_closing_times([summary.closing_times, stored or ClosingTimes()])
 
     def plan_dataset(self, summary: TableSummary) -> tuple[TableSummary, WritePlan, TimeSummary]:
         """Return summary without repeated files, the plan, and the times of the new dataset."""
@@ -398,7 +422,9 @@ class Preparation:
             raise (
                 InputError(message) if message else DatasetError(_describe_dataset_error(error))
             ) from error
-        self._check_trailing_dates(summary, new_times.target_timestamps)
+        if not self.options.reads_as_release_4:
+            self._check_rows(summary, new_times, frequency)
+            self._closing_times = self._find_closing_times(summary)
         # An append that keeps the calendar is not refused for the rows of earlier nights.
         if config.frequency is None and not (
             self.base and self.base.manifest.frequency == frequency
@@ -407,7 +433,7 @@ class Preparation:
             if config.missing == "mask" and not expected:
                 check_absent_dates(times, frequency)
         first, last = find_incomplete_periods(
-            times, frequency, config, self._get_last_converted_time()
+            times, frequency, config, self._closing_times, self._get_last_converted_time()
         )
         options = self.options
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
@@ -510,6 +536,7 @@ class Preparation:
             else added_files.write_added_files(
                 self.location, self._night_file_lists, self._night_files
             ),
+            closing_times=self._closing_times if self._closing_times.last_timestamps else None,
         )
         file_count = len({split.key[0] for split in summary.splits})
         prepared = PreparedTable(

@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from msgspec import Struct
 
 from gradcode.calendars.calendar_inference import TimestampError
+from gradcode.calendars.closing_times import ClosingTimes, find_closing_times, merge_closing_times
 from gradcode.calendars.frequency import DAY, IntegerArray
 from gradcode.calendars.timestamps import (
     SAMPLE_SERIES_COUNT,
@@ -73,6 +74,7 @@ class TableSummary(Struct, frozen=True):
     column_names: list[str]
     file_digests: dict[int, str] = {}  # By file index, with data.duplicates = "sum".
     daily_target_counts: dict[int, int] = {}  # By day, if depends_on_last_date.
+    closing_times: ClosingTimes = ClosingTimes()  # With sums of a data.frequency.
 
     @property
     def row_count(self) -> int:
@@ -96,6 +98,7 @@ class _SplitResult(Struct):
     times: list[TimeSummary] = []
     chunks: list[SortedChunk] = []
     daily_target_counts: list[dict[int, int]] = []
+    closing_times: list[ClosingTimes] = []
 
     def is_valid_under(self, conventions: Conventions) -> bool:
         pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
@@ -219,6 +222,8 @@ class TableScanner:
         has_target = _match_target_timestamps(chunk)
         result.times.append(self._summarize_times(chunk, hashes, has_target))
         result.target_ranges.append(find_target_range(chunk.timestamps[has_target]))
+        if self._config.duplicates == "sum" and (name := self._config.frequency):
+            result.closing_times.append(find_closing_times(chunk.timestamps[has_target], name))
         if depends_on_last_date(self._config):
             result.daily_target_counts.append(_count_daily_targets(chunk))
         result.row_count += len(chunk.series_codes)
@@ -303,7 +308,8 @@ class TableScanner:
         ]
         names = results[0].names if results else []
         counts = _merge_counts(part for result in results for part in result.daily_target_counts)
-        return TableSummary(splits, starts, encode_time_summary(times), names, {}, counts)
+        closing = merge_closing_times(part for result in results for part in result.closing_times)
+        return TableSummary(splits, starts, encode_time_summary(times), names, {}, counts, closing)
 
 
 def check_table_parts(summaries: Sequence[TableSummary], file_names: Sequence[str]) -> None:
@@ -338,6 +344,7 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
         next((part.column_names for part in summaries if part.splits), []),
         dict(sorted(item for part in summaries for item in part.file_digests.items())),
         _merge_counts(part.daily_target_counts for part in summaries),
+        merge_closing_times(part.closing_times for part in summaries),
     )
 
 

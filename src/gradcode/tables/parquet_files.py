@@ -10,7 +10,11 @@ import pyarrow.parquet
 from msgspec import Struct
 
 from gradcode.schema.config import DataConfig
-from gradcode.tables.parquet_types import convert_periods, find_period_frequencies
+from gradcode.tables.parquet_types import (
+    convert_periods,
+    find_dictionary_zones,
+    find_period_frequencies,
+)
 from gradcode.tables.table_columns import (
     TIME_INDEX,
     SplitReader,
@@ -31,6 +35,7 @@ class _Layout(Struct, frozen=True):
     names: list[str]  # Of the configured columns; "" for an absent id column.
     label_names: list[str]  # Of the stored id and static columns that are read as dictionaries.
     period_frequencies: dict[str, str]
+    time_zones: dict[str, str]
     partitions: dict[str, str | None]  # The columns that the path supplies.
 
 
@@ -53,6 +58,10 @@ def _read_split(layout: _Layout, row_groups: range, first_row: int) -> Iterator[
         if frequency := layout.period_frequencies.get(name):
             return convert_periods(batch[name], frequency, f"{layout.path}: {name!r}")
         if name not in layout.partitions:
+            if name in layout.time_zones and pa.types.is_timestamp(batch[name].type):
+                return batch[name].cast(
+                    pa.timestamp(batch[name].type.unit, layout.time_zones[name])
+                )
             return batch[name]
         return pa.repeat(pa.scalar(layout.partitions[name], pa.string()), batch.num_rows)
 
@@ -106,7 +115,9 @@ def iterate_parquet_splits(
     frequencies = find_period_frequencies(schema)
     if config.time_format == "integer":  # A Period's ordinal counts the time steps.
         frequencies.pop(names[TIME_INDEX], None)
-    layout = _Layout(open_file, path, names, label_names, frequencies, partitions)
+    zones = find_dictionary_zones(metadata.metadata)
+    zones = {name: zone for name, zone in zones.items() if name == names[TIME_INDEX]}
+    layout = _Layout(open_file, path, names, label_names, frequencies, zones, partitions)
     # Each split parses the footer again, so a large footer gets larger splits.
     min_row_count = MIN_SPLIT_ROW_COUNT * (1 + metadata.serialized_size // LARGE_FOOTER_SIZE)
     start, first_row, row_count = 0, 1, 0

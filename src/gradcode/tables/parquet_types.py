@@ -1,5 +1,6 @@
 """Columns whose meaning is in a Parquet file's metadata, and not in their physical type."""
 
+import base64
 import json
 import re
 
@@ -31,6 +32,19 @@ def find_period_frequencies(schema: pa.Schema) -> dict[str, str]:
         elif getattr(field.type, "extension_name", "") == "pandas.period":  # pandas is imported.
             frequencies[field.name] = field.type.freq
     return frequencies
+
+
+def find_dictionary_zones(file_metadata: dict[bytes, bytes] | None) -> dict[str, str]:
+    """Return, by name, the time zone of each categorical column, which pyarrow reads as UTC."""
+    if not (data := (file_metadata or {}).get(b"ARROW:schema")):
+        return {}
+    schema = pa.ipc.read_schema(pa.py_buffer(base64.b64decode(data)))
+    return {
+        field.name: zone
+        for field in schema
+        if pa.types.is_dictionary(field.type)
+        and (zone := getattr(field.type.value_type, "tz", None))
+    }
 
 
 def _compute_period_starts(ordinals: IntegerArray, frequency: str) -> IntegerArray | None:
