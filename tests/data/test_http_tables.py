@@ -102,6 +102,18 @@ def test_gzip_encoding_gives_every_row_or_fails(tmp_path, server, name, data):
             read_table(tmp_path, f"{server.url}/{name}")
 
 
+@pytest.mark.parametrize("encoding", ["UTF-8", "aws-chunked"])
+def test_encoding_that_is_no_compression_is_ignored(tmp_path, server, encoding):
+    server.responses["/t.csv"] = format_gzip_response(TABLE.encode()).replace("gzip", encoding)
+    assert read_table(tmp_path, f"{server.url}/t.csv") == EXPECTED_SERIES
+
+
+def test_encoded_parquet_file_may_have_the_suffix_gzip(tmp_path, server):
+    write_table(path := tmp_path / "t.parquet", build_rows())
+    server.responses["/t.parquet.gzip"] = format_gzip_response(gzip.compress(path.read_bytes()))
+    assert read_table(tmp_path, f"{server.url}/t.parquet.gzip") == read_table(tmp_path, path)
+
+
 @pytest.mark.parametrize("status", [202, 204, 206, 302, 304])
 def test_listed_file_with_an_unexpected_status_is_not_skipped(tmp_path, server, status):
     body = "ds,y\n2024-01-01,2\n" * (status == 206)

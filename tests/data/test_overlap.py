@@ -12,6 +12,7 @@ from data.data_fixtures import (
     build_rows,
     get_date,
     prepare_rows,
+    prepare_table,
     read_series,
     run_command,
     write_table,
@@ -118,6 +119,22 @@ def test_rule_for_sums_is_refused_without_sums(tmp_path, option):
     assert find_dataset(str(tmp_path / "out")).digest == digest
     run_command("prepare", table, tmp_path / "out", "--append", REPLACE)
     assert read_series(find_dataset(str(tmp_path / "out")))["a"][str(LATE_ROW[1])] == 7
+
+
+def test_rule_that_the_previous_release_stored_without_sums_overwrites_nothing(tmp_path):
+    prepare_rows(tmp_path, HISTORY)
+    pointer = msgspec.json.decode((path := tmp_path / "out/dataset.json").read_bytes())
+    path.write_bytes(msgspec.json.encode(pointer | {"overlap": "add"}))
+    table = write_table(tmp_path / "day.csv", build_rows(days=[29, 30]))
+    run_command("prepare", table, path.parent, "--append")
+    with pytest.raises(InputError, match=r"stored value for 2024-01-29; the dataset remembers"):
+        run_command(
+            "prepare", write_table(tmp_path / "late.csv", [LATE_ROW]), path.parent, "--append"
+        )
+    expected = prepare_table(
+        write_table(tmp_path / "all.csv", build_rows(days=range(31))), tmp_path / "all"
+    )
+    assert find_dataset(str(path.parent)).digest == expected.digest
 
 
 @pytest.mark.parametrize("duplicates", ["sum", "error"])

@@ -1,5 +1,6 @@
 """Appends, cutoffs and other sources whose UTC offsets differ from those of the stored rows."""
 
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -203,3 +204,70 @@ def test_stored_rows_get_no_offset_if_a_later_table_has_several(tmp_path, zones)
     rows = create_rows(time for zone in zones for time in list_hours("2025-10-20", 8, zone))
     dataset = SummedDataset(tmp_path, [(name, time[:19], y) for name, time, y in rows])
     dataset.assert_refused("without --append", "window.csv", rows[120:], REPLACE)
+
+
+@pytest.mark.parametrize("zones", [[BERLIN, NEW_YORK], [NEW_YORK]])
+def test_later_rows_of_a_zone_without_weekend_rows_are_added(tmp_path, zones):
+    times = [time for zone in (BERLIN, NEW_YORK) for time in list_hours("2025-05-05", 40, zone)]
+    times = [time for time in times if time.weekday() < 5 and 8 <= time.hour < 18]
+    cut = datetime(2025, 6, 2, 12, tzinfo=UTC)
+    history = create_rows(time for time in times if time < cut)
+    later = create_rows(time for time in times if time >= cut and time.tzinfo in zones)
+    dataset = SummedDataset(tmp_path, history, frequency="week", overlap="replace")
+    dataset.append_file("later.csv", later)
+    dataset.assert_rows(history + later)
+
+
+def test_later_instants_with_a_new_offset_replace_no_sum(tmp_path):
+    history = [("a", time.isoformat(), 10) for time in list_hours("2025-05-05", 15, BERLIN)[:-12]]
+    later = [("a", time.isoformat(), 10) for time in list_hours("2025-05-19", 7, NEW_YORK)[12:]]
+    dataset = SummedDataset(tmp_path, history, frequency="week", overlap="replace")
+    dataset.assert_refused("as instants but not by the clock", "later.csv", later)
+    dataset.append_file("later.csv", later, "--set=data.overlap=add")
+    dataset.assert_rows(history + later)
+
+
+@pytest.mark.parametrize(
+    ("zone", "text"), [(UTC, "2025-06-13T00:00+02:00"), (NEW_YORK, "2025-06-13T00:00Z")]
+)
+def test_midnight_keeps_its_date_over_sums_of_a_day(tmp_path, zone, text):
+    rows = create_rows(list_hours("2025-06-01", 10, zone))
+    dataset = prepare_rows(tmp_path, rows, frequency="day", duplicates="sum")
+    timestamps = np.array([pack_time(datetime.fromisoformat(text))])
+    starts, _ = load_time_converter(dataset).compute_index_bounds(timestamps, are_dates=True)
+    assert dataset.manifest.frequency.format_indices(starts) == ["2025-06-13"]
+
+
+@pytest.mark.parametrize("step_count", [1, 24])
+def test_midnights_in_utc_stay_dates_after_a_later_change_of_the_clock(tmp_path, step_count):
+    times = (list_midnights if step_count == 1 else list_hours)("2025-03-01", 27, BERLIN)
+    converter = load_time_converter(prepare_times(tmp_path, times))
+    dates = list_midnights("2025-03-20", 20, BERLIN)
+    timestamps = np.array([pack_time(date.astimezone(UTC)) for date in dates])
+    assert converter.are_dates(timestamps)
+    starts, stops = converter.compute_index_bounds(timestamps, are_dates=True)
+    assert (stops - starts == step_count).all()
+    middles = converter.frequency.format_indices((starts + stops) // 2)
+    assert [text[:10] for text in middles] == [str(date.date()) for date in dates]
+
+
+def test_date_covers_an_evening_that_is_stored_in_utc(tmp_path):
+    times = [
+        (date + timedelta(hours=18)).astimezone(UTC)
+        for date in list_midnights("2025-03-01", 60, BERLIN)
+    ]
+    assert list_covered_rows(prepare_times(tmp_path, times), ["2025-03-02", "2025-04-01"]) == [
+        [1],
+        [31],
+    ]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="weekly sums store only the days of their rows"
+)
+def test_window_that_starts_inside_the_first_day_of_a_week_drops_no_row(tmp_path):
+    rows = create_rows(list_hours("2025-05-05", 28, UTC))
+    dataset = SummedDataset(tmp_path, rows, frequency="week")
+    with suppress(InputError):
+        dataset.append_file("window.csv", rows[14 * 24 + 12 :], REPLACE)
+    dataset.assert_rows(rows)

@@ -1,9 +1,17 @@
 """A few rows after the end of all others do not turn the days between into zeros."""
 
 import pytest
-from data.data_fixtures import build_rows, get_date, prepare_rows
+from data.data_fixtures import (
+    build_rows,
+    forecast_table,
+    get_date,
+    prepare_rows,
+    run_command,
+    write_csv,
+)
 from data.test_overlap import SummedDataset
 
+from gradcode.dataset.reader import find_dataset
 from gradcode.errors import InputError, UnsupportedTableError
 
 IDS = [f"lane-{index}" for index in range(12)]
@@ -47,3 +55,38 @@ def test_shutdown_needs_no_declaration(tmp_path):
     dataset.assert_rows(rows)
     rows += [*build_rows(IDS, range(91, 425)), (IDS[0], get_date(435), 1)]
     assert prepare_rows(tmp_path, rows, **DATA).manifest.series_count == len(IDS)
+
+
+@pytest.mark.parametrize("today", [[], build_rows(IDS, [60])])
+def test_several_bookings_after_weekly_sums_are_refused(tmp_path, today):
+    dataset = SummedDataset(tmp_path, HISTORY, frequency="week", missing="zero")
+    dataset.assert_refused("max_gap_days", "day.csv", today + build_rows(IDS[:1], [70, 76, 81]))
+
+
+def test_series_on_a_later_day_of_the_same_month_is_appended(tmp_path):
+    rows = [
+        row
+        for month in range(1, 11)
+        for row in [
+            *((name, f"2024-{month:02}-01", 5) for name in IDS),
+            ("late", f"2024-{month:02}-25", 5),
+        ]
+    ]
+    prepare_rows(tmp_path, rows[:-13], missing="zero")
+    run_command(
+        "prepare", write_csv(tmp_path / "month.csv", rows[-13:]), tmp_path / "out", "--append"
+    )
+    assert find_dataset(str(tmp_path / "out")).manifest.target_count == len(rows)
+
+
+def test_missing_rule_of_a_model_does_not_zero_the_days_before_a_later_row(tmp_path):
+    prepare_rows(tmp_path, HISTORY + build_rows(IDS[:1], [82]))
+    table, options = (
+        write_csv(tmp_path / "history.csv", HISTORY),
+        {"predicted_table": tmp_path / "out"},
+    )
+    with pytest.raises(InputError, match="2024-03-23, is 23 days after 2024-02-29"):
+        forecast_table(tmp_path, table, missing="zero", **options)
+    assert len(
+        forecast_table(tmp_path, table, "--set=data.max_gap_days=23", missing="zero", **options)
+    ) == len(IDS)

@@ -8,13 +8,14 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec import Struct
 
-from gradcode.calendars.frequency import DAY, HOUR, WEEK, IntegerArray
+from gradcode.calendars.frequency import DAY, HOUR, IntegerArray
 from gradcode.calendars.timestamps import (
     MAX_OFFSET_AGE,
     convert_to_instants,
     get_clock_times,
     get_offset_codes,
     get_resolution,
+    match_concurrent_ends,
 )
 
 
@@ -69,12 +70,8 @@ def list_early_ends(
     instants, resolution = convert_to_instants(ends), get_resolution(frequency_name)
     is_current = instants == instants.max()
     if get_cycle_length(frequency_name) == DAY:
-        # Another zone's rows alternate with the last one's, unlike those before a change of clock.
-        last_code = get_offset_codes(ends)[instants.argmax()]
-        rows = target_timestamps[get_offset_codes(target_timestamps) == last_code]
-        leads = instants[:, None] - convert_to_instants(rows[-WEEK // resolution * 2 :])
-        alternates = ((resolution < leads) & (leads < WEEK)).any(axis=1)
-        is_current |= alternates & (instants.max() - instants < MAX_OFFSET_AGE)
+        is_concurrent = match_concurrent_ends(ends, target_timestamps, resolution)
+        is_current |= is_concurrent & (instants.max() - instants < MAX_OFFSET_AGE)
     keys, seconds = _split_timestamps(ends, frequency_name)
     advances = np.array([closing.latest_seconds[key] for key in keys.tolist()]) - seconds
     # A daily row that is stored in UTC is an hour earlier in summer.

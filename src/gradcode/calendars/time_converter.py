@@ -22,6 +22,8 @@ from gradcode.calendars.timestamps import (
 # change as three.
 MIN_ZONE_PERIOD = 21 * DAY
 MAX_CHANGE_COUNT = 3
+# In UTC, for the zones east of London that have daylight saving.
+EASTERN_SUMMER_MIDNIGHTS = tuple(int(hour * HOUR) for hour in (11, 13, 13.5, 20, 21, 22))
 
 
 def _find_nearest(sorted_values: IntegerArray, values: IntegerArray) -> IntegerArray:
@@ -87,6 +89,17 @@ class TimeConverter:
             times, self.find_utc_offsets(times - self.find_utc_offsets(times - self._offsets[-1]))
         )
 
+    def _undo_clock_changes(self, timestamps: IntegerArray, time_of_day: int) -> IntegerArray:
+        """Move all timestamps to time_of_day, if only an unknown change of the clock is between.
+
+        They are on the history's clock, whose offset is unknown outside the history.
+        """
+        errors = (get_clock_times(timestamps) - time_of_day + DAY // 2) % DAY - DAY // 2
+        instants = convert_to_instants(timestamps)
+        is_outside = (instants < self._instants[0]) | (instants > self._instants[-1])
+        is_explained = (errors == 0) | (is_outside & (np.abs(errors) == HOUR))
+        return timestamps - pack_timestamps(errors) if is_explained.all() else timestamps
+
     def _convert_offsets(self, timestamps: IntegerArray) -> IntegerArray:
         """Return timestamps, which have offsets, on the clock that the history is written in."""
         follows_clock = bool(self.frequency.slots) or not self._is_intraday
@@ -95,7 +108,9 @@ class TimeConverter:
         converted = self._move_to_history_clock(timestamps)
         if not self._is_intraday and are_midnights(timestamps):
             is_same_time = np.isin(get_clock_times(converted) % DAY, self._times_of_day).all()
-            return converted if is_same_time and not self.has_several_zones else timestamps
+            has_one_time = len(self._times_of_day) <= 2  # Two if it is stored in UTC.
+            if not (is_same_time and has_one_time) or self.has_several_zones:
+                return timestamps
         if self.has_several_zones:
             is_known = np.isin(get_utc_offsets(timestamps, 0), self._offsets)
             raise TimestampError(
@@ -103,6 +118,8 @@ class TimeConverter:
                 "has a UTC offset that none of the history's time zones has; write it in the "
                 "local time of its series",
             )
+        if not self._is_intraday and len(self._times_of_day) == 1:
+            return self._undo_clock_changes(converted, int(self._times_of_day[0]))
         return converted
 
     def localize_timestamps(self, timestamps: IntegerArray) -> IntegerArray:
@@ -126,13 +143,18 @@ class TimeConverter:
         """Return whether all timestamps are midnights, as written or on the history's clock."""
         if self.frequency.unit == "integer":
             return False
-        return are_midnights(timestamps) or are_midnights(self.localize_timestamps(timestamps))
+        if are_midnights(timestamps) or not len(self._offsets):
+            return are_midnights(timestamps)
+        local = self.localize_timestamps(timestamps)
+        if match_utc_offsets(timestamps).all() and not (get_clock_times(local) % DAY).all():
+            local = self._undo_clock_changes(local, 0)
+        return are_midnights(local)
 
     def _check_history_dates(self, date: int) -> None:
         """Refuse a date if the history has evenings in UTC that follow another zone's clock."""
         is_utc = len(self._offsets) > 0 and not self._offsets.any()
         times = self._times_of_day
-        if is_utc and np.diff(times).tolist() == [HOUR] and times[0] >= 11 * HOUR:
+        if is_utc and np.diff(times).tolist() == [HOUR] and times[0] in EASTERN_SUMMER_MIDNIGHTS:
             raise TimestampError(
                 date,
                 "is a date, but the history has local times in UTC, which may be the midnights "

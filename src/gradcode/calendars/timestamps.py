@@ -11,7 +11,7 @@ from typing import TypeVar
 import numpy as np
 from msgspec import UNSET, Struct, msgpack
 
-from gradcode.calendars.frequency import DAY, HOUR, Frequency, IntegerArray
+from gradcode.calendars.frequency import DAY, HOUR, WEEK, Frequency, IntegerArray
 from gradcode.errors import DatasetError
 
 SAMPLE_SERIES_COUNT = 64
@@ -58,6 +58,21 @@ def convert_to_instants(timestamps: IntegerArray) -> IntegerArray:
 
 def list_utc_offsets(timestamps: IntegerArray) -> IntegerArray:
     return np.unique(get_utc_offsets(timestamps[match_utc_offsets(timestamps)], 0))
+
+
+def match_concurrent_ends(
+    ends: IntegerArray, timestamps: IntegerArray, resolution: int, sign: int = 1
+) -> np.ndarray:
+    """Return whether each of ends, the last timestamp of one offset, is of a concurrent zone.
+
+    Its rows alternate with those of the latest offset, unlike the rows before a change of the
+    clock. timestamps are rounded to resolution. With a sign of -1, ends are the first timestamps.
+    """
+    instants = sign * convert_to_instants(ends)
+    rows = timestamps[get_offset_codes(timestamps) == get_offset_codes(ends)[instants.argmax()]]
+    row_instants = np.sort(sign * convert_to_instants(rows))
+    starts, stops = row_instants.searchsorted([instants - WEEK, instants - resolution])
+    return np.asarray(starts < stops)
 
 
 def get_resolution(frequency_name: str | None) -> int:

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from gradcode.calendars.calendar_inference import TimestampError
-from gradcode.calendars.frequency import DAY, NAMED_FREQUENCIES, IntegerArray
+from gradcode.calendars.frequency import DAY, NAMED_FREQUENCIES, Frequency, IntegerArray
 from gradcode.calendars.time_range import parse_declared_bounds
 from gradcode.calendars.timestamps import get_clock_times, get_resolution
 from gradcode.schema.config import DataConfig
@@ -22,7 +22,7 @@ YEAR_DAY_COUNT, MAX_SEASON_SHIFT_DAYS = 365, 28
 
 class StoredDays(Struct, frozen=True):
     last_day: int  # Of a target.
-    daily_row_count: float  # A lower bound of the mean.
+    daily_row_count: float  # An estimate, which may be too low.
 
 
 def depends_on_last_date(config: DataConfig) -> bool:
@@ -56,11 +56,18 @@ def _find_usual_end(
     return int(end) if last_day - end > max(limit, gaps[is_same_season].max(initial=0)) else None
 
 
+def estimate_daily_row_count(row_counts: Mapping[int, int]) -> float:
+    """Return the median of the last year's row_counts, without the last day."""
+    counts = [count for _, count in sorted(row_counts.items())][:-1][-YEAR_DAY_COUNT:]
+    return float(np.median(counts or 0))
+
+
 def check_trailing_dates(
     row_counts: Mapping[int, int],
     timestamps: IntegerArray,
     stored: StoredDays | None,
     config: DataConfig,
+    frequency: Frequency,
 ) -> None:
     """Raise TimestampError for the last of timestamps, those of a table's targets.
 
@@ -69,13 +76,19 @@ def check_trailing_dates(
     if not row_counts or (stored and max(row_counts) <= stored.last_day):
         return
     days, counts = np.array(sorted(row_counts.items())).T
-    usual_count = float(np.median(counts[:-1][-YEAR_DAY_COUNT:])) if len(days) > 1 else 0.0
+    usual_count = estimate_daily_row_count(row_counts)
     if stored:  # Most dates of a night's table may be those of bookings.
-        usual_count = max(usual_count, stored.daily_row_count)
+        next_counts = counts[np.abs(days - stored.last_day) <= MAX_HOLIDAY_DAY_COUNT]
+        usual_count = max(usual_count, stored.daily_row_count, next_counts.max(initial=0))
     end = _find_declared_end(days, counts, usual_count, config)
     if end is None:
         end = _find_usual_end(days[counts * SPARSE_DAY_RATIO > usual_count], days[-1], stored)
-    if end is not None and (day_count := days[-1] - end) > (config.max_gap_days or 0):
+    if end is None:
+        return
+    # Without sums, series may lie on different days of one time step.
+    is_same_step = not np.ptp(frequency.compute_indices(np.array([end, days[-1]]) * DAY))
+    is_allowed = is_same_step and not (config.duplicates == "sum" and config.frequency)
+    if (day_count := days[-1] - end) > (config.max_gap_days or 0) and not is_allowed:
         raise TimestampError(
             timestamps[get_clock_times(timestamps).argmax()],
             f"is {day_count} days after {np.datetime64(end, 'D')}, where all but "

@@ -106,6 +106,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     # False if release 0.2.0 or earlier began the dataset: conventions lacks its data.time_format.
     records_time_format: bool = False
     night_file_lists: tuple[str, ...] = ()  # The records of ingest/unchanged_files.py.
+    daily_row_count: float = 0.0  # Of the first table, if calendars/trailing_dates.py counted it.
     closing_times: ClosingTimes | None = None  # With sums of a data.frequency, from release 0.4.1.
 
 

@@ -26,7 +26,7 @@ from gradcode.dataset.groups import (
 )
 from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
-from gradcode.ingest.overlap import CLEARING_ADVICE, OVERLAP_ADVICE, REPLACING_RULES, OverlapPlan
+from gradcode.ingest.overlap import CLEARING_ADVICE, REPLACING_RULES, OverlapPlan
 from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
@@ -184,9 +184,15 @@ class GroupWriter:
     def _apply_overlap_rule(self, targets: Planes, old_targets: Planes, start: int) -> None:
         """Refuse an undeclared overlap, and set the cleared sums to 0 in targets."""
         overlap, length = self._settings.overlap, targets.shape[1]
-        if overlap.rule == "error" and (is_shared := ~np.isnan(targets + old_targets)).any():
-            problem = f"appended rows, from {overlap.file_name}, and a stored sum for"
-            self._raise_cell_error(int(is_shared.argmax()), start, length, problem, OVERLAP_ADVICE)
+        if overlap.rule == "error":
+            is_shared, noun = ~np.isnan(targets + old_targets), "sum"
+            if not self._layout.has_sums:
+                is_shared, noun = is_shared & (targets != old_targets), "value"
+            if is_shared.any():
+                problem = f"appended rows, from {overlap.file_name}, and a stored {noun} for"
+                self._raise_cell_error(
+                    int(is_shared.argmax()), start, length, problem, overlap.advice
+                )
         if overlap.cleared_bounds:
             times = slice(*(max(bound - start, 0) for bound in overlap.cleared_bounds))
             is_cleared = np.zeros(targets.shape, bool)
@@ -235,7 +241,7 @@ class GroupWriter:
                 self._raise_shift_error(is_different.argmax(), start, length)
         self._check_partial_revisions(planes, old_planes, start)
         self._apply_overlap_rule(planes[0], old_planes[0], start)
-        if self._settings.overlap.rule not in REPLACING_RULES:
+        if layout.has_sums and self._settings.overlap.rule not in REPLACING_RULES:
             count = layout.plane_count - layout.has_shifts
             addends = old_planes[:count]
             # Future columns are averaged over rows with a target. Any other value is a revision.

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.frequency import WEEK, Frequency, IntegerArray
 from gradcode.calendars.timestamps import (
     MAX_OFFSET_AGE,
     compute_time_indices,
@@ -19,6 +19,7 @@ from gradcode.calendars.timestamps import (
     get_offset_codes,
     get_resolution,
     get_utc_offsets,
+    match_concurrent_ends,
     match_utc_offsets,
 )
 from gradcode.errors import InputError
@@ -34,7 +35,16 @@ CLEARING_ADVICE = (
     "rule for this append if the table has every row of every series from its first date to its "
     'last, or else "replace" or "add"'
 )
+OFFSET_ADVICE = (
+    "they lie beyond the stored rows as instants but not by the clock, and have another UTC "
+    'offset. Set data.overlap = "add" if they are new, or pass --replace if they correct the sums'
+)
+UNSUMMED_ADVICE = (
+    'the dataset remembers a data.overlap that needs data.duplicates = "sum"; set data.overlap = '
+    '"replace" to replace stored values'
+)
 REPLACING_RULES = ("replace", "replace_periods")
+MAX_ZONE_AGE = 5 * WEEK  # A time zone without rows for this long is no longer in use.
 
 
 class OverlapPlan(Struct, frozen=True):
@@ -43,6 +53,7 @@ class OverlapPlan(Struct, frozen=True):
     cleared_bounds: tuple[int, int] | None = None
     file_name: str = ""  # For messages: the first file that overlaps the dataset.
     is_remembered: bool = False  # The rule is the dataset's, and so may clear no sum other than 0.
+    advice: str = OVERLAP_ADVICE  # For a cell that the rule "error" refuses.
 
     def clip_bounds(self, start: int, stop: int) -> "OverlapPlan":
         """Return the plan for the time indices from start to stop."""
@@ -85,27 +96,51 @@ class TargetRange(Struct, frozen=True, array_like=True):
         indices = compute_time_indices(self.get_timestamps(), frequency)
         return int(indices.min()), int(indices.max()) + 1
 
-    def intersects_range(
-        self, other: "TargetRange", frequency: Frequency, resolution: int = 1
-    ) -> bool:
-        """Return False only if all targets follow those of other, or all precede them.
+    def _get_ends(self, sign: int) -> IntegerArray:
+        """Return the last timestamp of each offset, or with a sign of -1 the first."""
+        timestamps = self.get_timestamps()[::-sign]
+        return timestamps[np.unique(get_offset_codes(timestamps), return_index=True)[1]]
 
-        Instants decide if this range has an offset that other has at that end. Otherwise its times
-        may be stored ones that lost or changed their offset, so they must also lie beyond by clock.
+    def lies_beyond(self, other: "TargetRange", frequency: Frequency, sign: int) -> bool:
+        """Return whether all targets follow those of other, or with a sign of -1 precede them.
+
+        Two timestamps are compared as instants if both have an offset.
         """
         timestamps, others = self.get_timestamps()[:, None], other.get_timestamps()
-        clock_gaps = convert_to_times(timestamps, frequency) - convert_to_times(others, frequency)
-        instant_gaps = convert_to_instants(timestamps) - convert_to_instants(others)
-        has_offsets = match_utc_offsets(timestamps) & match_utc_offsets(others)
-        is_same_offset = has_offsets & (get_offset_codes(timestamps) == get_offset_codes(others))
-        rounded_instants = convert_to_instants(others) - get_clock_times(others) % resolution
-        for sign in (1, -1):
-            ages = (sign * rounded_instants).max() - sign * rounded_instants
-            is_current = (is_same_offset & (ages < MAX_OFFSET_AGE)).any()
-            is_beyond = (sign * clock_gaps > 0) | (has_offsets & is_current)
-            if (is_beyond & ((sign * instant_gaps > 0) | ~has_offsets)).all():
-                return False
-        return True
+        gaps = np.where(
+            match_utc_offsets(timestamps) & match_utc_offsets(others),
+            convert_to_instants(timestamps) - convert_to_instants(others),
+            convert_to_times(timestamps, frequency) - convert_to_times(others, frequency),
+        )
+        return bool((sign * gaps > 0).all())
+
+    def intersects_range(self, other: "TargetRange", frequency: Frequency) -> bool:
+        return not any(self.lies_beyond(other, frequency, sign) for sign in (1, -1))
+
+    def may_restate_rows(
+        self,
+        stored: "TargetRange",
+        stored_timestamps: IntegerArray,
+        frequency: Frequency,
+        resolution: int,
+    ) -> bool:
+        """Return whether targets that lie beyond stored may be stored ones with another offset.
+
+        They are if their clock times do not lie beyond, and stored has none of their offsets at
+        that end. stored_timestamps are rounded to resolution.
+        """
+        timestamps, sign = (
+            self.get_timestamps(),
+            1 if self.lies_beyond(stored, frequency, 1) else -1,
+        )
+        ends = stored._get_ends(sign)
+        gaps = convert_to_times(timestamps[:, None], frequency) - convert_to_times(ends, frequency)
+        instants = sign * (convert_to_instants(ends) - get_clock_times(ends) % resolution)
+        ages = instants.max() - instants
+        is_concurrent = match_concurrent_ends(ends, stored_timestamps, resolution, sign)
+        is_current = (ages < MAX_OFFSET_AGE) | (is_concurrent & (ages < MAX_ZONE_AGE))
+        codes = get_offset_codes(ends[is_current & match_utc_offsets(ends)])
+        return not ((sign * gaps > 0).all() or np.isin(get_offset_codes(timestamps), codes).any())
 
 
 def find_target_range(timestamps: IntegerArray) -> TargetRange | None:

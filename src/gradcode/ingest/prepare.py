@@ -39,7 +39,11 @@ from gradcode.calendars.timestamps import (
     merge_time_summaries,
     pack_timestamps,
 )
-from gradcode.calendars.trailing_dates import StoredDays, check_trailing_dates
+from gradcode.calendars.trailing_dates import (
+    StoredDays,
+    check_trailing_dates,
+    estimate_daily_row_count,
+)
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
@@ -61,6 +65,7 @@ from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, w
 from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.ingest.overlap import (
     REPLACING_RULES,
+    UNSUMMED_ADVICE,
     OverlapPlan,
     TargetRange,
     check_overlap_settings,
@@ -222,7 +227,8 @@ class Preparation:
             config = replace(config, static_columns=config.series_columns)
         self.config = config = replace(config, missing=config.missing or "mask")
         if options.expects_appends and not options.reads_as_release_4:
-            check_overlap_settings(config, options.identical_files is not None)
+            declared = replace(config, overlap=config.overlap if self._declares_overlap else None)
+            check_overlap_settings(declared, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
         self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
         self._night_files: list[AddedFile] | None = None  # None: the records do not change.
@@ -376,14 +382,17 @@ class Preparation:
         if self.base:
             base_times = self._read_base_times(self.base)
             days = np.unique(get_clock_times(base_times.target_timestamps) // DAY)
-            stored = StoredDays(int(days[-1]), self.base.manifest.target_count / len(days))
+            count = max(
+                self.old_pointer.daily_row_count, self.base.manifest.target_count / len(days)
+            )
+            stored = StoredDays(int(days[-1]), count)
             check_stored_offsets(
                 base_times.timestamps, times.timestamps, self.base.manifest, frequency
             )
         try:
             check_absent_offsets(times.timestamps, frequency, self.base is not None)
             check_trailing_dates(
-                summary.daily_target_counts, times.target_timestamps, stored, self.config
+                summary.daily_target_counts, times.target_timestamps, stored, self.config, frequency
             )
         except TimestampError as error:
             message = describe_timestamp_error(error, self.source, summary, self.config)
@@ -441,6 +450,8 @@ class Preparation:
         overlap = OverlapPlan()
         if config.duplicates == "sum":
             summary, overlap = self._plan_sums(summary, frequency)
+        elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
+            overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
         revised: tuple[int, ...] = ()
         has_means = config.duplicates == "sum" and config.frequency and config.future_columns
         if self.base and has_means and not options.replaces_values:
@@ -536,6 +547,9 @@ class Preparation:
             else added_files.write_added_files(
                 self.location, self._night_file_lists, self._night_files
             ),
+            daily_row_count=self.old_pointer.daily_row_count
+            if self.base
+            else estimate_daily_row_count(summary.daily_target_counts),
             closing_times=self._closing_times if self._closing_times.last_timestamps else None,
         )
         file_count = len({split.key[0] for split in summary.splits})

@@ -17,6 +17,7 @@ from gradcode.errors import InputError
 from gradcode.ingest import added_files
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.overlap import (
+    OFFSET_ADVICE,
     REPLACING_RULES,
     OverlapPlan,
     TargetRange,
@@ -118,11 +119,16 @@ class SummedTable(Struct, frozen=True):
         bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
         if self.replaces_values:
             return OverlapPlan("replace", bounds, self._describe_files(splits, table, frequency))
-        resolution = get_resolution(self.config.frequency)
-        if self.identical_files == "add" or not table.intersects_range(
-            stored.target_range, frequency, resolution
-        ):
+        if self.identical_files == "add":
             return OverlapPlan("add")
+        if not table.intersects_range(stored.target_range, frequency):
+            resolution = get_resolution(self.config.frequency)
+            if rule == "add" or not table.may_restate_rows(
+                stored.target_range, stored.timestamps, frequency, resolution
+            ):
+                return OverlapPlan("add")
+            name = self._describe_files(splits, table, frequency)
+            return OverlapPlan("error", file_name=name, advice=OFFSET_ADVICE)
         name = self._describe_files(splits, stored.target_range, frequency)
         name = name or self._describe_files(splits, table, frequency)
         if rule in REPLACING_RULES:

@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Any
 
+_COMPRESSIONS = ("gzip", "deflate", "br", "zstd", "compress")
 _HTTP_WRITE_STATUSES = (HTTPStatus.OK, HTTPStatus.CREATED, HTTPStatus.NO_CONTENT)
 
 
@@ -65,8 +66,10 @@ async def check_http_response(response: Any) -> None:
 
 
 def get_content_encoding(response: Any) -> str:
-    encoding: str = response.headers.get("Content-Encoding") or "identity"
-    return encoding.lower().removeprefix("x-")
+    """Return the compressions of the body. Other tokens, such as aws-chunked, are metadata."""
+    tokens = re.findall(r"[\w-]+", response.headers.get("Content-Encoding", "").lower())
+    names = (token.removeprefix("x-") for token in tokens)
+    return ", ".join(name for name in names if name in _COMPRESSIONS) or "identity"
 
 
 def _record_s3_range(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:

@@ -15,7 +15,7 @@ from gradcode.stores.blobs import convert_to_store_error, is_http_url, open_loca
 from gradcode.stores.remote_requests import NO_CACHE_HEADERS, open_http_response
 from gradcode.stores.responses import get_content_encoding
 
-GZIP_SIGNATURE = b"\x1f\x8b"
+COMPRESSED_SIGNATURES = (b"\x1f\x8b", b"PAR1")  # Of gzip and of Parquet.
 
 
 async def _write_delimited_body(
@@ -40,7 +40,7 @@ def _decode_body(url: str, path: Path) -> None:
         if not path.stat().st_size:
             raise EOFError("the body is empty")
         with gzip.open(path) as source, decoded_path.open("wb") as destination:
-            is_compressed_twice = source.peek(2).startswith(GZIP_SIGNATURE)
+            is_compressed_twice = source.peek(4).startswith(COMPRESSED_SIGNATURES)
             shutil.copyfileobj(source, destination)
     except (EOFError, gzip.BadGzipFile, zlib.error) as error:
         raise StoreUnavailable(f"{url} has an invalid Content-Encoding gzip: {error}") from error

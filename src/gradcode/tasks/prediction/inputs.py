@@ -11,6 +11,7 @@ from gradcode.dataset.covariate_join import JoinedDataset
 from gradcode.dataset.manifest import COMPLETENESS_KEYS
 from gradcode.dataset.reader import SCHEMA_KEYS, Dataset, find_dataset
 from gradcode.errors import InputError
+from gradcode.ingest.dataset_times import check_dataset_end
 from gradcode.ingest.prepare import PreparedTable, PrepareOptions, adapt_dataset, prepare_dataset
 from gradcode.ingest.sources import is_key_set, merge_dataset_config
 from gradcode.schema.config import DataConfig
@@ -155,6 +156,8 @@ def open_prediction_inputs(
             config = replace(config, static_columns=dataset.manifest.config.static_columns)
         merge_dataset_config(dataset, config, explicit_keys)
         if not is_key_set(config, "missing", explicit_keys):
+            if trained.missing == "zero" != dataset.manifest.config.missing:
+                check_dataset_end(dataset, config.max_gap_days or trained.max_gap_days or None)
             dataset = dataset.apply_missing_rule(trained)
         stored = dataset.manifest.config
         names = [stored.id_column, "ds" if stored.time_column == "ds=" else stored.time_column]
