@@ -37,6 +37,11 @@ def enroll_operator(cluster, name):
     return Client(directory)
 
 
+def copy_credentials(source, target):
+    """A running coordinator renames a temporary file whenever it stores its position."""
+    shutil.copytree(source, target, ignore=shutil.ignore_patterns(".*.tmp"))
+
+
 @contextmanager
 def serve_enrollment(directory, port):
     options = [f"--cluster={directory}", "--listen-host=127.0.0.1", f"--port={port}"]
@@ -225,7 +230,7 @@ def test_address_has_no_more_votes_than_max_colluders(
 def test_restored_cluster_directory_takes_replacements_from_the_cluster(tmp_path, call_main):
     with LocalCluster(tmp_path / "run", 0) as cluster:
         name = min(set(COORDINATOR_NAMES) - {cluster.client.get_status().leader})
-        shutil.copytree(cluster.run.credentials, backup := tmp_path / "backup")
+        copy_credentials(cluster.run.credentials, backup := tmp_path / "backup")
         # The coordinators keep their loaded keys, and report the ca.pem of a replacement.
         certificate = (backup / name / "certificate.pem").read_bytes()
         issuer = Issuer(cluster.run.credentials / "authority", "")
@@ -240,7 +245,7 @@ def test_restored_cluster_directory_takes_replacements_from_the_cluster(tmp_path
 def test_restored_authority_revokes_the_name_of_the_last_enrollment(tmp_path, call_main):
     with LocalCluster(tmp_path / "run", 0) as cluster:
         directory, backup = cluster.run.credentials, tmp_path / "backup"
-        shutil.copytree(directory, backup)
+        copy_credentials(directory, backup)
         initialize = AuthorityClient.__init__  # The merges must not fail in an election.
         with patch.object(
             AuthorityClient,
