@@ -1,6 +1,7 @@
 """Forecasts of tables with time zones, incomplete periods and new times of the week."""
 
 from datetime import datetime, timedelta
+from functools import partial
 
 import pytest
 from data.data_fixtures import (
@@ -19,6 +20,7 @@ from data.test_appends import resume_inputs
 
 from gradcode.calendars import calendar_inference
 from gradcode.errors import InputError
+from gradcode.ingest import prepare
 
 BUSINESS_DAYS = [day for day in range(138) if day % 7 < 5]
 
@@ -171,6 +173,29 @@ def test_last_week_of_rows_at_regular_times_counts(tmp_path):
     rows = [("a", f"{get_date(day)} {hour:02}:30", 1) for day, hour in times if day % 7 < 6]
     dataset = prepare_rows(tmp_path, rows, frequency="week", duplicates="sum")
     assert read_series(dataset)["a"]["2024-01-22"] == 56
+
+
+def test_job_of_the_previous_release_resumes_on_its_last_period(tmp_path, monkeypatch):
+    """Its table ends early on a Sunday and has a later row, and its uploads have been deleted."""
+    rows = [
+        (n, f"{get_date(d)} {h:02}:00", 1)
+        for n in "ab"
+        for d in range(280)
+        for h in (1, 5, 9, 13, 17, 20)
+    ]
+    table = write_csv(tmp_path / "table.csv", [*rows, ("a", f"{get_date(286)} 02:00", 1)])
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            prepare, "PrepareOptions", partial(prepare.PrepareOptions, reads_as_release_4=True)
+        )
+        spec = create_spec(
+            tmp_path / "run", table, revision=5, frequency="week", duplicates="sum", horizon=2
+        )
+    dataset = open_task(spec).dataset
+    assert not dataset.manifest.incomplete_indices
+    for digest in dataset.list_blobs()[1:]:
+        (tmp_path / "run/blobs" / digest).unlink()
+    assert resume_inputs(spec, table, tmp_path / "work").manifest == spec.inputs.manifest
 
 
 def test_declared_date_does_not_cover_a_later_period(tmp_path):

@@ -64,19 +64,25 @@ def _compute_target_checksum(dataset: Dataset) -> tuple[int, int]:
     return dataset.manifest.target_count, sum(dataset.map_panels(sum_bits))
 
 
-def _read_table(config: DataConfig, copy: Dataset | None, digest: str, directory: Path) -> Dataset:
+def _read_table(
+    stored: JobSpec, config: DataConfig, copy: Dataset | None, digest: str, directory: Path
+) -> Dataset:
     """Write the table's dataset to directory, in the layout that has the given digest if any."""
-    from gradcode.ingest.prepare import prepare_dataset
+    from gradcode.ingest.prepare import PrepareOptions, prepare_dataset
 
+    options = PrepareOptions(reads_as_release_4=not stored.rules.has_current_table_reader)
     if copy is not None:  # Then the covariate tables need not exist any more.
         columns, unset = copy.manifest.config.future_columns, msgspec.UNSET
         config = replace(config, future_columns=columns, covariate_paths=unset, open_column=unset)
         config = replace(config, past_columns=copy.manifest.config.past_columns)
     # The output of `prepare` has other blocks than the dataset that a job makes of a table.
     if config.path and (copy is None or copy.manifest.group_starts is not None):
-        prepared = prepare_dataset(config.path, str(directory), config)
+        prepared = prepare_dataset(config.path, str(directory), config, options)
         if prepared.dataset.digest == digest:
             return prepared.dataset
+    if config.path and options.reads_as_release_4:
+        options = replace(options, expects_appends=False)
+        return prepare_dataset(config.path, str(directory), config, options).dataset
     return resolve_dataset(config, directory)[0]
 
 
@@ -87,7 +93,7 @@ def _restore_from_earlier_table(
     dataset, cause = None, "it reads the table differently, or the table has changed"
     if copy.manifest.format_version > 1:  # No table gives format 1.
         try:
-            dataset = _read_table(config, copy, copy.digest, work_directory)
+            dataset = _read_table(stored, config, copy, copy.digest, work_directory)
         except UnsupportedTableError as error:
             cause = str(error)
     if dataset is not None and dataset.digest == copy.digest:
@@ -117,7 +123,7 @@ def _restore_from_table(
     copy = None if stored.inputs.dataset_location else Dataset(digest, read_blob)
     if copy and not (stored.rules.has_current_table_reader and copy.manifest.format_version > 1):
         _restore_from_earlier_table(stored, config, copy, work_directory)
-    elif _read_table(config, copy, digest, work_directory).digest != digest:
+    elif _read_table(stored, config, copy, digest, work_directory).digest != digest:
         raise _create_change_error(stored, f"data.path = {config.path!r} has other rows")
 
 
