@@ -168,6 +168,7 @@ def test_records_of_any_logger_are_redacted(caplog, template):
 @pytest.mark.parametrize("fault", ["key", "dataset", "job"])
 def test_night_keeps_a_valid_table_that_it_cannot_append(tmp_path, bucket, store, fault):
     table = Path(write_table(tmp_path / "state/incoming/day.csv", build_rows(days=[60])))
+    content = table.read_bytes()
     (tmp_path / "job.toml").write_text("unknown_key = 1" if fault == "job" else "")
     store.outage_status, store.outage_code = 403, "SignatureDoesNotMatch"
     dataset = {"key": "s3://bucket/dataset", "dataset": tmp_path / "absent"}.get(
@@ -181,7 +182,9 @@ def test_night_keeps_a_valid_table_that_it_cannot_append(tmp_path, bucket, store
     assert {"key": "append 1,", "dataset": "append 2,", "job": "unknown key"}[
         fault
     ] in result.stderr
-    assert table.exists()
+    # A claimed table waits in a directory of its own, where no delivery can overwrite it.
+    (waiting_table,) = (tmp_path / "state").rglob(table.name)
+    assert waiting_table.is_relative_to(table.parent) and waiting_table.read_bytes() == content
 
 
 @pytest.mark.parametrize(("read_seconds", "expected_read_count"), [(0.1, 3), (8, 1)])
