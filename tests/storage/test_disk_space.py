@@ -91,6 +91,26 @@ async def test_majority_without_space_ends_the_term_and_takes_control_entries(
 
 
 @long
+async def test_follower_that_cannot_catch_up_counts_as_full(cluster, capacities):
+    """It has room for a payload, but not for the snapshot that replaces those that it lacks."""
+    leadership = await cluster.bootstrap(1)
+    await cluster.stop(2)
+    await cluster.append(leadership, 12)
+    for index in (0, 1):
+        await cluster[index].write_snapshot(STREAM, 12, [bytes(MIN_FREE_BYTES)])
+        await cluster[index].prune_blobs(STREAM, 13)
+    capacities["data-2"] = 6 * PAYLOAD_SIZE
+    await cluster.start(2)
+    await cluster.wait_until_ready()
+    capacities["data-1"] = 0
+    with pytest.raises(LeadershipLost, match="is full"):
+        await asyncio.wait_for(cluster.append(leadership), 60)
+    leadership = await cluster[0].campaign()
+    with pytest.raises(DiskFull, match="coordinator-1 and coordinator-2"):
+        await leadership.check_space(PAYLOAD_SIZE)
+
+
+@long
 async def test_leader_resigns_if_only_its_peers_have_space(cluster, capacities):
     leadership = await cluster.bootstrap(1)
     await wait_until(

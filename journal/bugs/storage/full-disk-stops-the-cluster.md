@@ -17,7 +17,8 @@
   - A first version needed 160 MiB for a new etcd member. On ext4, root's `dd` also took the reserved blocks, the reserve
     went to repay those, and three rebooted coordinators waited with 129 MiB each. A member now starts with 93 MiB,
     without its second log file.
-  - A replica acknowledges a staged blob only if the entries that it lacks fit too.
+  - A replica acknowledges a staged blob only if the entries that it lacks fit too. An independent test found that
+    the leader still counted on such a replica, so `stop` hung. One that cannot catch up now reports no available space.
 - **Test:** `tests/storage/test_disk_space.py`; `tests/cli/test_full_disks.py` fills one, two and three file systems.
 - **Cost:** 96 MiB of each disk, within the 500 MB that `submit` already required, and a few `statvfs` calls for each
   blob. A program that keeps writing takes the reserve too. If two disks fill between the staging and the recording

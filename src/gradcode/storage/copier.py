@@ -46,6 +46,7 @@ class Copier:
     def __init__(self, store: LocalStore, peers: list[Peer], rules: RetentionRules) -> None:
         self.accepts_data_loss = False
         self.diverged_incarnations: set[str] = set()
+        self.blocked_streams: set[str] = set()  # Their missing entries do not fit on the disk.
         self.needs_repair = False  # A file may be missing that StreamRepairer would copy.
         self.uploads: dict[str, BlobStream] = {}  # By the digest of a blob that is being received.
         self.leader_name: str | None = None
@@ -418,8 +419,13 @@ class Copier:
                 entries = await self._download_entries(stream, indices) if indices else []
                 if indices.stop == head.index:
                     entries.append(head)
-                await self._copy_entry_blobs(fence, entries, head, uses_reserve)
+                try:
+                    await self._copy_entry_blobs(fence, entries, head, uses_reserve)
+                except DiskFull:
+                    self.blocked_streams.add(stream)
+                    raise
                 await self._store.append_entries(fence, entries, self.accepts_data_loss)
+                self.blocked_streams.discard(stream)
                 await self._store.delete_expired_blobs(stream, entries[-1].index)
         if self._store.database.heads.get(stream) != head:
             await self._store.execute(lambda database: database.check_entry(head))

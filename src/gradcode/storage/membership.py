@@ -122,6 +122,8 @@ class Membership:
     def get_status(self) -> Status:
         database = self._store.database
         state, available_bytes = database.state, self._store.space.get_available_bytes()
+        if self._copier.blocked_streams:  # It could not record the entry of a further blob.
+            available_bytes = min(available_bytes, 0)
         is_full = available_bytes <= 0 or self._store.space.has_refused_recently()
         return Status(
             name=self._name,
@@ -300,6 +302,7 @@ class Membership:
         await self._store.update_state(generation="", incarnation=secrets.token_hex(16))
         self._pins.reset()
         self._store.saved_indices.clear()
+        self._copier.blocked_streams.clear()
         self._stuck_s = self._restart_count = 0
 
     async def _suspend_member(self, cause: str) -> None:
