@@ -2,7 +2,7 @@
 
 import logging
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from datetime import UTC, date, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -71,7 +71,9 @@ def write_random_table(generator, directory, times, values):
     """Write two files, of which the second revises the first, and apply them to values."""
     key_name, is_hourly = generator.choice(list(KEYS)), times[1] - times[0] == HOUR
     covers_days = is_hourly and generator.random() < 0.3
-    candidates = generator.sample(times[:: 24 if covers_days else 1], 12)
+    # A midnight without further rows on its day would be a date.
+    candidates = [time for time in times if not is_hourly or covers_days == (time.hour == 0)]
+    candidates = generator.sample(candidates, 12)
     for file_name in ("1.csv", "2.parquet"):
         # Two adjacent rows show the resolution.
         pair = times[24:49:24] if covers_days else times[9:11]
@@ -192,6 +194,47 @@ def test_one_closed_day_is_a_seventh_of_its_week(tmp_path, history_days):
 def test_closures_of_an_unknown_length_are_refused(tmp_path, times, message):
     with pytest.raises(InputError, match=f"covariates.csv.*{message}"):
         join_weeks(tmp_path, [(time, 0) for time in times], **CLOSURES)
+
+
+@pytest.mark.parametrize(
+    "history_days", [[day for day in range(140) if day % 7 < 5 or day == 12], range(0, 140, 7)]
+)
+def test_week_whose_working_days_are_all_closed_is_closed(tmp_path, history_days):
+    rows = [(get_date(day), 0) for day in (7, 8, 9, 10, 11, 15)]
+    dataset = join_weeks(tmp_path, rows, history_days, **CLOSURES)
+    np.testing.assert_allclose(read_column(dataset, 0, 3), [[1, 0, 4 / 5]])
+
+
+def test_day_whose_opening_hours_are_all_closed_is_closed(tmp_path):
+    times = [datetime(2024, 1, 1) + d * DAY + h * HOUR for d in range(30) for h in range(8, 18)]
+    rows, data = (
+        [(t, 0) for t in times[10:25]],
+        CLOSURES | {"frequency": "day", "duplicates": "sum"},
+    )
+    dataset = join_table(tmp_path, rows, ("ds", "x"), [("a", time, 1) for time in times], **data)
+    assert read_column(dataset, 0, 3).tolist() == [[1, 0, 0.5]]
+
+
+def test_date_covers_its_day_in_a_table_that_also_lists_hours(tmp_path):
+    rows = [("2024-01-02", 0), ("2024-01-03 13:00", 0), ("2024-01-03 14:00", 0)]
+    dataset = join_table(tmp_path, rows, ("ds", "x"), build_rows("a"), **CLOSURES)
+    np.testing.assert_allclose(read_column(dataset, 0, 3), [[1, 0, 22 / 24]])
+
+
+@pytest.mark.parametrize("default", [0, "previous"])
+def test_month_ends_label_their_months(tmp_path, default):
+    months = [date(2022 + index // 12, 1 + index % 12, 1) for index in range(25)]
+    rows = [(month - DAY, index) for index, month in enumerate(months[1:], 1)]
+    history = [("a", month, 1) for month in months[:-1]]
+    dataset = join_table(tmp_path, rows, ("ds", "x"), history, future_defaults={"x": default})
+    assert read_column(dataset, 0, 3).tolist() == [[1, 2, 3]]
+
+
+def test_evenly_spaced_instants_may_cross_a_change_of_the_clock(tmp_path):
+    days = [datetime(2024, 3, 1, tzinfo=ZoneInfo("Europe/Berlin")) + d * DAY for d in range(60)]
+    instants = [datetime(2024, 2, 28, tzinfo=UTC) + 6 * index * HOUR for index in range(280)]
+    rows, history = [(t.isoformat(), 3) for t in instants], [("a", d.isoformat(), 1) for d in days]
+    assert (read_column(join_table(tmp_path, rows, ("ds", "x"), history), 0, 60) == 3).all()
 
 
 @pytest.mark.parametrize(("trained_day", "day", "expected"), [(9, 7, 1 / 7), (7, 9, 1)])
@@ -351,16 +394,47 @@ def test_nightly_appends_keep_an_unchanged_plan_and_revise_whole_weeks(tmp_path)
     assert read_column(find_dataset(str(location)), 10, 12).tolist() == [[0, 1]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset stores no spellings")
-def test_static_code_of_an_append_does_not_join_an_equal_number(tmp_path):
-    first, second = (
-        write_csv(
-            tmp_path / f"{name}.csv", [(*r, depot) for r in build_rows(name)], (*HEADER, "depot")
-        )
-        for name, depot in (("a", "4.1"), ("b", "4.10"))
-    )
-    prepare_table(first, location := tmp_path / "dataset", static_columns=("depot",))
+@pytest.mark.parametrize("is_append", [False, True])
+@pytest.mark.parametrize("second_id", ["a", "b"])
+def test_second_spelling_of_a_number_is_accepted_only_from_the_same_series(
+    tmp_path, second_id, is_append
+):
+    def write_rows(name, series_id, days, depot):
+        rows = [(*row, depot) for row in build_rows(series_id, days)]
+        return write_table(tmp_path / "table" / name, rows, (*HEADER, "depot"))
+
+    first, location = write_rows("1.csv", "a", range(30), "4.10"), tmp_path / "dataset"
+    second = write_rows("2.csv", second_id, range(30, 60), "4.1")
+    prepare_table(first, location, static_columns=("depot",))
+    options = [second, location, "--append"]
+    if not is_append:
+        options = [tmp_path / "table", tmp_path / "other", "--set=data.static_columns=['depot']"]
+    with nullcontext() if second_id == "a" else pytest.raises(InputError, match="has both"):
+        run_command("prepare", *options)
+
+
+def append_days_of_a_varying_week(directory, restates_plan):
+    def write_rows(name, days, last_target_day):
+        rows = [
+            ("a", get_date(d), 5 if d <= last_target_day else "", int(d % 7 == 2)) for d in days
+        ]
+        return write_csv(directory / name, rows, (*HEADER, "x"))
+
+    data = {"frequency": "week", "duplicates": "sum", "future_columns": ("x",)}
+    prepare_table(write_rows("0.csv", range(84), 69), location := directory / "dataset", **data)
     with suppress(InputError):
-        run_command("prepare", second, location, "--append")
-    values = find_dataset(str(location)).read_panel(0).header.static_values
-    assert values != [["4.1"], ["4.1"]]
+        for day in range(70, 77):
+            table = write_rows(f"{day}.csv", range(day, 84 if restates_plan else day + 1), day)
+            run_command("prepare", table, location, "--append")
+    dataset = find_dataset(str(location))
+    assert dataset.manifest.end - dataset.manifest.start == 11
+    np.testing.assert_allclose(read_column(dataset, 10, 11), [[1 / 7]])
+
+
+def test_targets_replace_the_plan_of_a_week_day_by_day(tmp_path):
+    append_days_of_a_varying_week(tmp_path, restates_plan=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset stores one mean a period")
+def test_unchanged_plan_that_varies_within_the_week_can_be_appended_again(tmp_path):
+    append_days_of_a_varying_week(tmp_path, restates_plan=True)

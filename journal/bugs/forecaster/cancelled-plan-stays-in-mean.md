@@ -9,3 +9,5 @@
 - **Test:** `tests/data/test_covariate_joins.py`: `test_revision_of_a_part_of_a_summed_week_is_refused`.
 - **Cost:** Such a plan must move to a covariate table. Means that earlier appends have mixed stay until their periods
   are replaced.
+- **Open:** The mean cannot show that a plan is unchanged, so a plan that varies within the current period is refused too:
+  `test_unchanged_plan_that_varies_within_the_week_can_be_appended_again` is expected to fail.

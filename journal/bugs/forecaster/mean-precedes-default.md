@@ -11,3 +11,6 @@
 - **Test:** `tests/data/test_covariate_joins.py`: `test_join_fills_at_the_resolution_of_the_tables_and_then_averages`
   compares 81 seeded joins with an independent model.
 - **Cost:** Reading such a column takes time in proportion to its substeps. Closures of an unknown length are refused.
+- **Regressions of the first fix,** from an independent test of it: a week closed from Monday to Friday was 2/7 open, a
+  date in a table with some hours closed only its first hour, month ends labelled one day, and six-hourly rows were refused
+  across a change of the clock. Each has a test in the same file.

@@ -4,9 +4,18 @@ Substep s of period p has the index p * substep_count + s. Periods include those
 Frequency.slots leaves out. The substeps of a short month are its last ones.
 """
 
+from collections.abc import Collection
+
 import numpy as np
 
-from gradcode.calendars.frequency import DAY, Frequency, IntegerArray, convert_to_seconds
+from gradcode.calendars.frequency import (
+    DAY,
+    HOUR,
+    WEEK,
+    Frequency,
+    IntegerArray,
+    convert_to_seconds,
+)
 
 
 def get_max_period_length(frequency: Frequency) -> int:
@@ -37,3 +46,14 @@ def match_existing_substeps(
     starts, stops = (compute_period_starts(frequency, periods + shift) for shift in (0, 1))
     counts = -(-(stops - starts) * substep_count // get_max_period_length(frequency))
     return np.asarray(np.arange(substep_count) >= substep_count - counts[:, None])
+
+
+def match_idle_substeps(
+    frequency: Frequency, periods: IntegerArray, substep_count: int, idle_hours: Collection[int]
+) -> np.ndarray:
+    """Return a mask of [period, substep]. idle_hours count from the start of a Thursday."""
+    length = get_max_period_length(frequency) // substep_count
+    stops = compute_period_starts(frequency, periods + 1)[:, None]
+    firsts = (stops + length * np.arange(-substep_count, 0)) % WEEK // HOUR
+    hours = (firsts[:, :, None] + np.arange(-(-length // HOUR))) % (WEEK // HOUR)
+    return np.asarray(np.isin(hours, list(idle_hours)).all(axis=2))

@@ -18,6 +18,7 @@ from gradcode.calendars.substeps import (
     convert_to_indices,
     convert_to_periods,
     match_existing_substeps,
+    match_idle_substeps,
 )
 from gradcode.dataset.blocks import Rows
 from gradcode.dataset.covariates import normalize_label
@@ -52,6 +53,8 @@ class TableColumn(Struct, frozen=True, omit_defaults=True):
     labels: tuple[str, ...] = ()
     # Of each period, if the cells are substeps (calendars/substeps.py). 0: they are time indices.
     substep_count: int = 0
+    # The hours of the week without business, such as a weekend. Only listed substeps count there.
+    idle_hours: tuple[int, ...] = ()
 
     def compute_origin(self, manifest: Manifest) -> int:
         """Return the index of the first cell after the dataset's targets."""
@@ -261,12 +264,16 @@ class JoinedDataset(Dataset):
         count = math.lcm(*(source.substep_count or 1 for source in column.sources))
         periods = convert_to_periods(frequency, start + np.arange(values.shape[1]))
         columns, exists = periods - periods[0], match_existing_substeps(frequency, periods, count)
+        idle_hours = {hour for source in column.sources for hour in source.idle_hours}
+        is_idle = match_idle_substeps(frequency, periods, count, idle_hours)
+        is_idle &= ~(is_idle | ~exists).all(axis=1, keepdims=True)
         period_count = int(columns[-1]) + 1
         row_count = max(MAX_SUBSTEP_CELL_COUNT // (period_count * count), 1)
         for part in (slice(row, row + row_count) for row in range(0, len(rows), row_count)):
             substeps = np.full((len(rows[part]), period_count, count), np.nan, np.float32)
-            substeps[:, columns] = values[part, :, None]
             earlier = self._overlay_substeps(column, substeps, panel, rows[part], start)
+            is_absent = np.isnan(listed := substeps[:, columns])
+            substeps[:, columns] = np.where(is_absent, values[part, :, None], listed)
             if column.default == "previous":
                 series = substeps.reshape(len(substeps), -1)
                 if channel := self._stored_channels.get(column.name):
@@ -276,7 +283,7 @@ class JoinedDataset(Dataset):
             elif column.default is not None:
                 np.putmask(substeps, np.isnan(substeps), column.default)
             substeps = substeps[:, columns]
-            is_known = exists & ~np.isnan(substeps)
+            is_known = exists & ~np.isnan(substeps) & ~(is_idle & is_absent)
             # Unlike sum, cumsum has one order on every CPU.
             sums = np.where(is_known, substeps, 0).cumsum(axis=2, dtype=np.float64)[:, :, -1]
             counts = is_known.sum(axis=2)

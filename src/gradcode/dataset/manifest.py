@@ -108,6 +108,8 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     night_file_lists: tuple[str, ...] = ()  # The records of ingest/unchanged_files.py.
     daily_row_count: float = 0.0  # Of the first table, if calendars/trailing_dates.py counted it.
     closing_times: ClosingTimes | None = None  # With sums of a data.frequency, from release 0.4.1.
+    # By static column, if any has some: its decimals as written (tables/label_spellings.py).
+    static_spellings: tuple[tuple[str, ...], ...] = ()
 
 
 class PanelHeader(Struct, frozen=True):

@@ -215,7 +215,7 @@ def _match_labels(
     if table.key_type == "series":
         known_labels = dataset.list_series_ids()
     elif table.key_type == "static":
-        check_label_spellings(f"{table.name}: {key_name!r}", labels)
+        check_label_spellings(f"{table.name}: {key_name!r}", {label: [] for label in labels})
         index = dataset.manifest.config.static_columns.index(key_name)
         labels = list(map(normalize_label, labels))
         known_labels = sorted(_list_static_labels(dataset, index).intersection(labels))
@@ -273,13 +273,15 @@ def _write_columns(
         selection = selection[is_last]
         keys, time_codes = all_keys[rows.label_codes[selection]], rows.time_codes[selection]
         cells = times.locate_rows(keys, time_codes, values[selection], rules[name])
-        column = replace(empty_column, substep_count=cells.substep_count)
-        origin = column.compute_origin(manifest)
-        codes = encode_cells(keys[:, None], cells.indices[time_codes], origin)
-        is_stored = cells.exists[time_codes] & (keys[:, None] >= 0)
-        values = np.broadcast_to(values[selection, None], codes.shape)[is_stored]
+        column = replace(
+            empty_column, substep_count=cells.substep_count, idle_hours=cells.idle_hours
+        )
+        is_stored = keys[cells.rows] >= 0
+        stored_rows, origin = cells.rows[is_stored], column.compute_origin(manifest)
+        codes = encode_cells(keys[stored_rows], cells.indices[is_stored], origin)
+        values = values[selection[stored_rows]]
         keeps_last = rules[name].default == "previous"
-        return replace(column, parts=_write_parts(codes[is_stored], values, keeps_last, location))
+        return replace(column, parts=_write_parts(codes, values, keeps_last, location))
 
     return list(map(write_column, table.columns, rows.values))
 

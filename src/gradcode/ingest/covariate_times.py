@@ -1,20 +1,23 @@
 """Finds the resolution of a covariate table, and the cells that its rows cover. No I/O."""
 
+from functools import cached_property
 from typing import Literal, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
 from gradcode.calendars.calendar_inference import TimestampError
-from gradcode.calendars.frequency import DAY, IntegerArray
+from gradcode.calendars.frequency import DAY, HOUR, WEEK, IntegerArray
 from gradcode.calendars.substeps import (
     compute_period_starts,
-    convert_to_periods,
     get_max_period_length,
 )
 from gradcode.calendars.time_converter import TimeConverter
+from gradcode.calendars.timestamps import convert_to_instants
 
 MAX_SUBSTEP_COUNT = 96  # In a day, or in a shorter time step.
+WEEKEND = (2, 3)  # In days since a Thursday.
+MIN_ACTIVE_FRACTION = 0.25  # Of the history's dates for the busiest weekday or hour of the day.
 
 
 class ColumnRules(Struct, frozen=True):
@@ -37,9 +40,20 @@ class ColumnRules(Struct, frozen=True):
 
 
 class CellIndices(NamedTuple):
-    substep_count: int  # As in TableColumn.
-    indices: IntegerArray  # [timestamp, cell]
-    exists: np.ndarray  # [timestamp, cell]
+    rows: IntegerArray  # [cell]: the row that gives its value.
+    indices: IntegerArray  # [cell]
+    substep_count: int = 0  # As in TableColumn, like idle_hours.
+    idle_hours: tuple[int, ...] = ()
+
+
+def _expand_ranges(starts: IntegerArray, counts: IntegerArray) -> CellIndices:
+    rows = np.arange(len(starts)).repeat(counts)
+    return CellIndices(rows, np.arange(len(rows)) + (starts + counts - counts.cumsum())[rows])
+
+
+def _find_rare_phases(phases: IntegerArray, phase_count: int) -> np.ndarray:
+    counts = np.bincount(phases % phase_count, minlength=phase_count)
+    return np.asarray(counts < MIN_ACTIVE_FRACTION * counts.max())
 
 
 class TableTimes:
@@ -82,19 +96,43 @@ class TableTimes:
         periods, offsets = self._locate_times(times)
         return (times - compute_period_starts(self._frequency, periods)) // DAY, offsets // DAY
 
+    @cached_property
+    def _history_times(self) -> IntegerArray:
+        converter = self._converter
+        return np.unique(converter.convert_to_step_times(converter.history_timestamps, False))
+
+    @cached_property
+    def _has_finer_history(self) -> bool:
+        """Whether a period has rows of the history on several days."""
+        days = np.unique(self._history_times // DAY)
+        periods = np.unique(self._frequency.compute_periods(self._history_times))
+        return self._is_declared and len(days) > len(periods)
+
+    def _list_idle_hours(self, codes: IntegerArray, resolution: int) -> tuple[int, ...]:
+        """Return TableColumn.idle_hours, from the times at which the history has rows."""
+        hours, days = np.arange(WEEK // HOUR), np.unique(self._step_times[codes] // DAY)
+        is_idle = np.zeros(len(hours), bool)
+        if self._is_long and self._has_finer_history:
+            is_idle = _find_rare_phases(np.unique(self._history_times // DAY), 7)[hours // 24]
+        elif self._is_long and not np.isin(days % 7, WEEKEND).any():
+            has_working_week = (days[4:] - days[:-4] == 4).any()  # The history shows no weekdays.
+            is_idle = np.isin(hours // 24, WEEKEND) & has_working_week
+        elif self._has_days and self._is_declared and not self._is_long and resolution < DAY:
+            times = self._converter.convert_timestamps(self._converter.history_timestamps)
+            is_rare = _find_rare_phases(np.unique(times // HOUR), 24)
+            is_idle = is_rare[hours % 24] & (np.count_nonzero(~is_rare) > 2)  # Not one time a day.
+        return tuple(hours[is_idle].tolist())
+
     def _has_period_labels(self, codes: IntegerArray, are_closures: bool) -> bool:
         """Return whether each date stands for its whole period, and not for one day."""
-        converter = self._converter
-        history_times = converter.convert_to_step_times(converter.history_timestamps, False)
-        phases, history_phases = map(
-            self._compute_day_phases, (self._step_times[codes], history_times)
-        )
-        periods = self._frequency.compute_periods(history_times)
-        has_finer_history = self._is_declared and bool(
-            np.unique([periods, history_phases[0]], axis=1).shape[1] > len(np.unique(periods))
-        )
+        phases = self._compute_day_phases(self._step_times[codes])
+        has_finer_history = self._has_finer_history
         if phases[0].any():
-            pairs = zip(phases, history_phases, strict=True)
+            # Such as the last day of each month. A list of closures may be that of Sundays.
+            is_regular = (np.diff(np.unique(self._periods[codes])) == 1).any() and not are_closures
+            if is_regular and any(np.ptp(part) == 0 for part in phases):
+                return True
+            pairs = zip(phases, self._compute_day_phases(self._history_times), strict=True)
             return not has_finer_history and any(np.isin(*pair).all() for pair in pairs)
         if are_closures and has_finer_history:
             raise TimestampError(
@@ -106,14 +144,22 @@ class TableTimes:
         return True
 
     def _choose_short_resolution(
-        self, codes: IntegerArray, gaps: IntegerArray, rules: ColumnRules
+        self, codes: IntegerArray, is_pair: np.ndarray, rules: ColumnRules
     ) -> int:
-        """Return the length of a substep below a day or a time step. gaps lie within those."""
+        """Return the length of a substep below a day or a time step.
+
+        is_pair marks the consecutive rows of one key that lie within one of those.
+        """
         offsets = self._offsets[codes] % self._unit
         resolution = int(np.gcd.reduce(offsets, initial=self._unit))
         if rules.has_numeric_default:
-            resolution = int(gaps.min(initial=self._unit + 1))
-            if self._unit % resolution or np.ptp(offsets % resolution):
+            # Across a change of the clock, either the times or their instants are evenly spaced.
+            for times in (offsets, convert_to_instants(self._timestamps[codes])):
+                gaps = np.diff(times)[is_pair]
+                resolution = int(gaps[gaps > 0].min(initial=self._unit + 1))
+                if not (self._unit % resolution or np.ptp(times % resolution)):
+                    break
+            else:
                 raise TimestampError(
                     self._timestamps[codes[offsets.argmax()]],
                     "is not on a common interval, so it is unknown where its row ends "
@@ -130,11 +176,11 @@ class TableTimes:
         offsets = self._offsets[codes]
         is_in_period = (np.diff(keys) == 0) & (np.diff(self._periods[codes]) == 0)
         is_in_unit = is_in_period & (np.diff(offsets // self._unit) == 0)
-        gaps = np.diff(offsets)[is_in_unit & (np.diff(offsets) > 0)]
+        is_pair = is_in_unit & (np.diff(offsets) > 0)
         lists_closures = rules.is_open_column and rules.has_numeric_default and not values.any()
         has_closed_hours = self._is_declared and np.ptp(offsets % self._unit) > 0
-        if len(gaps) or (lists_closures and has_closed_hours):
-            return self._choose_short_resolution(codes, gaps, rules)
+        if is_pair.any() or (lists_closures and has_closed_hours):
+            return self._choose_short_resolution(codes, is_pair, rules)
         if not self._is_long or (is_in_period & ~is_in_unit).any() or rules.had_substeps:
             return self._unit
         return (
@@ -145,18 +191,27 @@ class TableTimes:
         self, keys: IntegerArray, codes: IntegerArray, values: np.ndarray, rules: ColumnRules
     ) -> CellIndices:
         """The rows are sorted by key and time, and codes has the index of their timestamps."""
-        counts = self._stops - self._starts
-        steps = np.arange(max(counts.max(), 1))
-        cells = CellIndices(0, self._starts[:, None] + steps, steps < counts[:, None])
+        counts = (self._stops - self._starts)[codes]
         if not (len(codes) and rules.allows_substeps):
-            return cells
+            return _expand_ranges(self._starts[codes], counts)
         resolution = self._choose_resolution(keys, codes, values, rules)
+        periods, offsets = self._periods[codes], self._offsets[codes]
         if (substep_count := self._max_length // resolution) > 1:
-            indices = (self._periods * substep_count + self._offsets // resolution)[:, None]
-            return CellIndices(substep_count, indices, np.ones(indices.shape, bool))
-        if rules.default != "previous" or counts[codes].all():
-            return cells
+            starts = periods * substep_count + offsets // resolution
+            # Among times, a date covers its day: a midnight without a further row on that day.
+            is_last = (np.diff(keys, append=keys[-1] + 1) != 0) | (
+                np.diff(self._step_times[codes] // DAY, append=0) != 0
+            )
+            is_date = self._has_days & (offsets % DAY == 0) & is_last
+            is_date &= rules.default != "previous"
+            cells = _expand_ranges(starts, np.where(is_date, self._unit // resolution, 1))
+            idle_hours = self._list_idle_hours(codes, resolution)
+            return cells._replace(substep_count=substep_count, idle_hours=idle_hours)
+        frequency, covers_days = self._frequency, self._are_dates and self._max_length < DAY
+        if rules.default != "previous" or not frequency.slots or (counts.all() and not covers_days):
+            return _expand_ranges(self._starts[codes], counts)
         # A change outside Frequency.slots applies from the next time step.
-        periods = convert_to_periods(self._frequency, cells.indices)
-        periods[counts == 0, 0] = self._periods[counts == 0]
-        return CellIndices(1, periods, cells.exists | (steps == 0))
+        if covers_days:
+            periods = frequency.compute_periods(self._step_times[codes] + frequency.step - 1)
+        counts = np.full(len(codes), DAY // frequency.step if covers_days else 1)
+        return _expand_ranges(periods, counts)._replace(substep_count=1)

@@ -71,7 +71,7 @@ class WritePlan(Struct, frozen=True):
     overlap: OverlapPlan = OverlapPlan()
     group_starts: GroupStarts | None = None  # As in Manifest.
     is_exclusive: bool = True  # False: another command may need the blobs that this one wrote.
-    revised_indices: tuple[int, ...] = ()  # From find_partial_revisions.
+    revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
 
 

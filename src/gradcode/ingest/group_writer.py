@@ -60,7 +60,7 @@ class WriteSettings(Struct, frozen=True):
     replaces_static_values: bool
     read_blob: BlobReader
     span_starts: dict[int, int]  # See compute_block_bounds.
-    revised_indices: tuple[int, ...] = ()  # From find_partial_revisions.
+    revised_indices: dict[int, int] = {}  # From find_partial_revisions.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -210,7 +210,9 @@ class GroupWriter:
         new, old = (
             self._layout.compute_channels(p[:, :, offsets])[1:] for p in (planes, old_planes)
         )
-        if len(cells := np.argwhere(np.abs(new - old) > 0)):
+        counts = old_planes[self._layout.channel_count :][: len(old), :, offsets]
+        limits = [self._settings.revised_indices[start + offset] for offset in offsets]
+        if offsets and len(cells := np.argwhere((np.abs(new - old) > 0) & (counts > limits))):
             column, row, position = cell = tuple(cells[0])
             name = self._settings.config.future_columns[column]
             problem = f"{name!r} = {old[cell]:g} in the dataset and {new[cell]:g} in the table for"

@@ -12,15 +12,18 @@ from gradcode.calendars.timestamps import TimeSummary, convert_to_times
 
 PARTIAL_REVISION_ADVICE = (
     "the dataset has only the mean of that period, of which rows without a target revise a part. "
-    "Put the planned values in a table of data.covariate_paths, or append all rows of the period "
-    "with --replace"
+    "Append all rows of the period with --replace, or prepare the dataset again with the planned "
+    "values in a table of data.covariate_paths"
 )
 
 
 def find_partial_revisions(
     stored: TimeSummary, new: TimeSummary, frequency: Frequency, replaces_sums: bool
-) -> tuple[int, ...]:
-    """Return the time indices at which a new mean is right only if it equals the stored one."""
+) -> dict[int, int]:
+    """Return the time indices at which a new mean is right only if it equals the stored one.
+
+    Each has the count of values up to which a stored mean has no planned ones, and is exempt.
+    """
 
     def list_indices(times: IntegerArray) -> IntegerArray:
         return np.unique(frequency.compute_indices(times))
@@ -35,8 +38,11 @@ def find_partial_revisions(
     inner = planned[planned != frequency.compute_times(frequency.compute_indices(planned))]
     indices = np.setdiff1d(list_indices(inner), list_indices(new_targets))
     indices = np.intersect1d(indices, list_indices(np.setdiff1d(stored_times, new_times)))
+    limits = dict.fromkeys(indices.tolist(), 0)
     if not replaces_sums:  # Rows with a target are added to a mean that has the earlier plan.
         stored_plan = stored_times[stored_times > stored_targets.max()]
         mixed = np.intersect1d(list_indices(stored_targets), list_indices(stored_plan))
-        indices = np.union1d(indices, np.intersect1d(mixed, list_indices(new_targets)))
-    return tuple(indices.tolist())
+        target_indices = frequency.compute_indices(np.unique(stored_targets))
+        for index in np.intersect1d(mixed, list_indices(new_targets)).tolist():
+            limits[index] = int(np.count_nonzero(target_indices == index))
+    return limits

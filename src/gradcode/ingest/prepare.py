@@ -8,6 +8,7 @@ import logging
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -94,6 +95,7 @@ from gradcode.stores.blobs import (
 )
 from gradcode.tables.chunks import list_conventions
 from gradcode.tables.conventions import EarlierColumn, update_earlier_column
+from gradcode.tables.label_spellings import MAX_SPELLING_COUNT, check_label_spellings
 from gradcode.tables.table_columns import UNAMBIGUOUS_TIME_COLUMNS
 from gradcode.tables.table_files import TableFile, is_served_table, list_table_files
 
@@ -254,6 +256,7 @@ class Preparation:
         self.source = TableSource(self.files, config)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
+        self._static_spellings: tuple[tuple[str, ...], ...] = ()
         self._target_range: TargetRange | None = None
         self._closing_times = ClosingTimes()
 
@@ -357,6 +360,16 @@ class Preparation:
         if not summary.column_names[0] and name not in base.list_series_ids():
             raise InputError(f"{file} has no id column, but the tables of the dataset have one")
 
+    def _merge_static_spellings(self, summary: TableSummary) -> tuple[tuple[str, ...], ...]:
+        """Return Pointer.static_spellings, or raise InputError for two spellings of a number."""
+        names, columns = self.config.static_columns, []
+        stored = (self.base and self.old_pointer.static_spellings) or [()] * len(names)
+        list_ids = cache(lambda: set(self.base.list_series_ids() if self.base else ()))
+        for name, new, old in zip(names, summary.static_spellings, stored, strict=True):
+            check_label_spellings(f"the static column {name!r}", new, set(old), list_ids)
+            columns.append(tuple(sorted({*old, *new})[:MAX_SPELLING_COUNT]))
+        return tuple(columns) if any(columns) else ()
+
     def _find_group_starts(self, summary: TableSummary, frequency: Frequency) -> GroupStarts:
         """Return Manifest.group_starts for the rows of the table and of the dataset before it."""
 
@@ -412,6 +425,7 @@ class Preparation:
         config, expected = self.config, self.options.frequency
         if not summary.splits:
             raise InputError(f"{self._table} has no data rows")
+        self._static_spellings = self._merge_static_spellings(summary)
         times = new_times = summary.decode_times()
         try:
             if self.base:
@@ -452,7 +466,7 @@ class Preparation:
             summary, overlap = self._plan_sums(summary, frequency)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
-        revised: tuple[int, ...] = ()
+        revised: dict[int, int] = {}
         has_means = config.duplicates == "sum" and config.frequency and config.future_columns
         if self.base and has_means and not options.replaces_values:
             base_times, is_replacing = (
@@ -542,6 +556,7 @@ class Preparation:
             if is_remote_location(self.location)
             else (),
             records_time_format=self.base is None or self.old_pointer.records_time_format,
+            static_spellings=self._static_spellings,
             night_file_lists=self._night_file_lists
             if self._night_files is None
             else added_files.write_added_files(

@@ -43,7 +43,7 @@ from gradcode.tables.conventions import (
     choose_conventions,
     is_file_ambiguous,
 )
-from gradcode.tables.label_spellings import check_label_spellings
+from gradcode.tables.label_spellings import Spellings, merge_spellings
 
 MAX_REMEMBERED_TIME_COUNT = 1 << 18
 FILES_PER_PART = 4  # With fewer files than this, the machines share the splits of each file.
@@ -75,6 +75,7 @@ class TableSummary(Struct, frozen=True):
     file_digests: dict[int, str] = {}  # By file index, with data.duplicates = "sum".
     daily_target_counts: dict[int, int] = {}  # By day, if depends_on_last_date.
     closing_times: ClosingTimes = ClosingTimes()  # With sums of a data.frequency.
+    static_spellings: list[Spellings] = []  # By column.
 
     @property
     def row_count(self) -> int:
@@ -130,11 +131,11 @@ def _choose_file_conventions(
     return choices
 
 
-def _check_static_spellings(results: Sequence[_SplitResult], config: DataConfig) -> None:
-    for column, name in enumerate(config.static_columns, -len(config.static_columns)):
-        evidence = (item for items in _group_evidence(results, column).values() for item in items)
-        texts = {text for item in evidence for text in item.spellings}
-        check_label_spellings(f"the static column {name!r}", texts)
+def _list_static_spellings(results: Sequence[_SplitResult], column_count: int) -> list[Spellings]:
+    batches = [items for result in results for items in result.evidence if items]
+    return [
+        merge_spellings(items[i].spellings for items in batches) for i in range(-column_count, 0)
+    ]
 
 
 def _match_target_timestamps(chunk: Chunk) -> np.ndarray:
@@ -274,7 +275,6 @@ class TableScanner:
             lambda key: not is_in_part(key),
             lambda key, parse: _read_evidence(key, parse, conventions),
         )
-        _check_static_spellings(results, self._config)
         choices = _choose_file_conventions(results + other_results, conventions, earlier)
         # A second reading settles ambiguous values, or names one that contradicts its file.
         keys = {r.key for r in results if not r.is_valid_under(choices[r.key[0]])}
@@ -309,7 +309,17 @@ class TableScanner:
         names = results[0].names if results else []
         counts = _merge_counts(part for result in results for part in result.daily_target_counts)
         closing = merge_closing_times(part for result in results for part in result.closing_times)
-        return TableSummary(splits, starts, encode_time_summary(times), names, {}, counts, closing)
+        spellings = _list_static_spellings(results, len(self._config.static_columns))
+        return TableSummary(
+            splits,
+            starts,
+            encode_time_summary(times),
+            names,
+            {},
+            counts,
+            closing,
+            spellings,
+        )
 
 
 def check_table_parts(summaries: Sequence[TableSummary], file_names: Sequence[str]) -> None:
@@ -345,6 +355,9 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
         dict(sorted(item for part in summaries for item in part.file_digests.items())),
         _merge_counts(part.daily_target_counts for part in summaries),
         merge_closing_times(part.closing_times for part in summaries),
+        list(
+            map(merge_spellings, zip(*(part.static_spellings for part in summaries), strict=True))
+        ),
     )
 
 

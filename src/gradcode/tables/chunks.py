@@ -16,7 +16,7 @@ from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.errors import InputError
 from gradcode.schema.config import DataConfig
 from gradcode.tables.conventions import Evidence, list_days
-from gradcode.tables.label_spellings import select_decimal_spellings
+from gradcode.tables.label_spellings import find_decimal_spellings
 from gradcode.tables.parsing import (
     DECIMAL_MARKS,
     ValueAtIndexError,
@@ -185,15 +185,15 @@ class _BatchParser:
         self._kept_rows = np.flatnonzero(~is_blank)
         self._columns = [column.take(self._kept_rows) for column in self._columns]
 
-    def _parse_static_column(self, index: int, series_codes: Codes, id_count: int) -> Any:
+    def _parse_static_column(self, index: int, series_codes: Codes, ids: pa.Array) -> Any:
         values, codes = _encode_column(self._columns[index])
         labels = self._parse_column(index, values, codes, parse_labels)
         if is_text_type(values.type):
-            spellings = select_decimal_spellings(convert_to_text(values))
+            spellings = find_decimal_spellings(convert_to_text(values), codes, ids, series_codes)
             self._evidence[-1] = replace(self._evidence[-1], spellings=spellings)
         labels, label_codes = np.unique(np.append("", labels), return_inverse=True)
         codes = label_codes[1:].astype(np.min_scalar_type(len(labels))).take(codes)
-        known_codes, rows = np.zeros(id_count, codes.dtype), np.flatnonzero(codes)
+        known_codes, rows = np.zeros(len(ids), codes.dtype), np.flatnonzero(codes)
         known_codes[series_codes[rows]] = codes[rows]
         is_conflict = (codes != 0) & (codes != known_codes.take(series_codes))
         if is_conflict.any() and not self._evidence[-1].ambiguity:
@@ -230,7 +230,7 @@ class _BatchParser:
             for index in range(TARGET_INDEX, first_static_index)
         ]
         static_values = [
-            self._parse_static_column(index, series_codes, len(ids))
+            self._parse_static_column(index, series_codes, ids)
             for index in range(first_static_index, len(names))
         ]
         chunk = Chunk(ids, timestamps, series_codes, time_codes, values, static_values)

@@ -24,7 +24,7 @@ class Evidence(Struct, frozen=True):
     days: dict[str, list[int]] = {}  # For ambiguous dates: the days under each candidate.
     is_presumed_only_in_appends: bool = False  # Where a wrong date would lie far from the others.
     has_integers: bool = False  # As text. Beside 995, the value 1.002 of another batch may be 1002.
-    spellings: frozenset[str] = frozenset()  # Of a static column; see check_label_spellings.
+    spellings: dict[str, list[str]] = {}  # Of a static column; see check_label_spellings.
 
 
 class EarlierColumn(Struct, frozen=True):
