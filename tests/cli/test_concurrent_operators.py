@@ -89,6 +89,23 @@ def test_repeated_submission_does_not_undo_a_stop(client, prepare_job, monkeypat
     assert client.get_ledger().job.state == "stopped"
 
 
+def test_resume_of_a_night_does_not_undo_a_stop(
+    client, prepare_job, job_file, call_main, monkeypatch
+):
+    def prepare_and_stop(*arguments):
+        job = prepare_remote_job(*arguments)
+        client.stop()
+        return job
+
+    client.submit(prepare_job(ENDLESS))
+    arguments = ["submit", job_file, f"--cluster={client.directory}", "--resume", "--keep-stop"]
+    call_main(*arguments, f"--steps={ENDLESS + 1}")
+    monkeypatch.setattr("gradcode.cli.submit.prepare_remote_job", prepare_and_stop)
+    assert "has stopped it" in call_main(*arguments, f"--steps={ENDLESS}", expected_status=2).err
+    job = client.get_ledger().get_job()
+    assert (job.state, job.target_version) == ("stopped", ENDLESS + 1)
+
+
 def test_calls_with_one_submission_id_return_one_job(client, job_file):
     config = load_job_config(job_file, ["training.steps=1"])
     job_ids = set()

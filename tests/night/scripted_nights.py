@@ -56,6 +56,7 @@ class ScriptedNights:
         self.metrics, self.refuses_resume, self.export_time = {}, False, None
         self.verifications, self.verification_status = [], 0
         self.final_state, self.predict_arguments, self._decision = "finished", [], "ship"
+        self.on_resume = lambda: None
         self.dataset_options, self.runs_prepare = ["--dataset=d"], False
         monkeypatch.setattr(commands, "run_command", self._run_command)
         monkeypatch.setattr("signal.signal", lambda *_: None)
@@ -95,6 +96,9 @@ class ScriptedNights:
             return 2
         elif args.resume:
             job = self.cluster.get_ledger(args.job_id).job
+            self.on_resume()
+            if args.keep_stop and job.state == "stopped":
+                return 2
             job.spec.config, job.state = load_settings(args).config, "running"
             job.submitted_at += 1
         else:

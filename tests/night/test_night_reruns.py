@@ -67,6 +67,13 @@ def test_job_that_the_night_has_stopped_is_replaced(nights):
     assert [job.state for job in nights.cluster.jobs] == ["stopped", "finished", "finished"]
 
 
+def test_resume_does_not_undo_a_stop_that_arrives_before_it(nights):
+    own = nights.start_job("running")
+    nights.on_resume = lambda: nights.cluster.stop(own.job_id)
+    assert nights.run_night(1, "--set=training.steps=300", "--attempts=2") == 1
+    assert (own.state, nights.actions) == ("stopped", ["submit", "resume"])
+
+
 def test_stage_does_not_outlive_a_killed_night(tmp_path):
     os.mkfifo(job_file := tmp_path / "job.toml")  # The stage blocks while it reads this.
     call = f"run_command('prepare', 'table', 'dataset', '--job={job_file}')"

@@ -76,6 +76,8 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     # For `night`, which exports a job without a resume only if it has the night's inputs.
     parser.add_argument("--verify-only", action="store_true", help=argparse.SUPPRESS)
+    # For `night`, whose resume must not undo a `stop` that arrives before it.
+    parser.add_argument("--keep-stop", action="store_true", help=argparse.SUPPRESS)
     _add_warm_start_option(parser)
     parser.add_argument("--name", metavar="TEXT", default="", help="a name for `jobs` to list")
     parser.add_argument("--wait", action="store_true", help="show progress until the job ends")

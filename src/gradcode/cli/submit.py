@@ -9,6 +9,8 @@ from math import inf
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from gradcode.cli.failure_report import FailureReporter
 from gradcode.cli.options import (
     ExitStatus,
@@ -57,7 +59,9 @@ def submit_job(args: argparse.Namespace) -> int:
         print_setting_warnings(job.spec, job.expected_worker_count)
         if args.resume:
             stack.enter_context(reporter)
-        job = client.submit(job, name=args.name, queue=args.queue)
+        job = client.submit(
+            replace(job, keeps_stop=args.keep_stop), name=args.name, queue=args.queue
+        )
         print_result(f"Submitted job {job.spec.job_id}")
         if not args.wait:
             return ExitStatus.DONE

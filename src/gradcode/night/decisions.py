@@ -66,7 +66,7 @@ def plan_training(
     """Return what to do about the night's job, and then what to do if the cluster refuses that.
 
     has_own_limits tells whether a resume would change nothing, and is_busy whether any job runs or
-    waits. A needless resume could undo a stop that arrives while it prepares its inputs.
+    waits.
     """
     if job is None or (job.state == "deadline" and not job.saved_version):
         return ["submit"]

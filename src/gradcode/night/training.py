@@ -258,8 +258,13 @@ class ClusterTraining(Training):
         arguments = [f"--job={job.job_id}", *self._prepare_output(RESULTS_DIRECTORY)]
         if action == "wait":
             return commands.run_command("wait", "--cluster", self._options.cluster, *arguments)
-        arguments += ["--resume", f"--name={self._record.job_name}", "--wait"]
-        return self._run_submit(*arguments, on_poll=partial(self._record_resume, job))
+        arguments += ["--resume", "--keep-stop", f"--name={self._record.job_name}", "--wait"]
+        status = self._run_submit(*arguments, on_poll=partial(self._record_resume, job))
+        if status == ExitStatus.BAD_INPUT and (
+            self._client.get_ledger(job.job_id).get_job().state == "stopped"
+        ):
+            raise JobStopped
+        return status
 
     def _record_resume(self, earlier: JobListing) -> None:
         if self._record.release != VERSION:

@@ -106,6 +106,7 @@ class JobRecord(Struct, frozen=True):
     # The next job did not wait for the store. An idle leader validates this one later.
     is_verdict_deferred: bool = False
     failed_leaders: tuple[str, ...] = ()  # Of a queued job: the leader of each load that failed.
+    keeps_stop: bool = False  # Only in a request to resume: it is refused for a stopped job.
 
     @property
     def version_limit(self) -> int:

@@ -73,6 +73,11 @@ DATA_LOSS_MESSAGE = (
 )
 
 
+def _check_not_stopped(request: JobRecord, stored: JobRecord | None) -> None:
+    if request.keeps_stop and stored and stored.state == "stopped":
+        raise InputError(f"job {stored.spec.job_id} is not resumed: an operator has stopped it")
+
+
 def _drop_old_readmissions(readmissions: tuple[Readmission, ...]) -> tuple[Readmission, ...]:
     """Those of liars stay, because a warm start would bring their exclusions back."""
     incompatible = [item for item in readmissions if item.exclusion.state == "incompatible"]
@@ -157,6 +162,7 @@ class Leader:
             if spec.job_id in state.deleted_job_ids:
                 raise InputError(f"job {spec.job_id} has been deleted")
             stored = previous if is_resumed else earlier
+            _check_not_stopped(record, stored)
             if stored and self._may_have_lost_versions(stored):
                 raise InputError(f"job {spec.job_id} cannot be resumed: {DATA_LOSS_MESSAGE}")
             if not stored and self._replica.get_local_head(spec.job_id):
@@ -182,6 +188,8 @@ class Leader:
             if record.state == "queued" and not is_needed():
                 raise GradcodeError(f"job {spec.job_id} has left the queue")
             self._check_not_revoked(operator)
+            if is_resumed:  # A stop does not wait for _job_lock. No await precedes the update.
+                _check_not_stopped(record, self.control.latest.job)
             data_loss_id = self._replica.data_loss_id or 0
             record = replace(record, data_loss_id=data_loss_id, submitted_at=time.time())
             lifted = {readmission.exclusion for readmission in self.control.latest.readmissions}
@@ -195,7 +203,7 @@ class Leader:
                 if item.state == "incompatible"
             )
             await self._update_control(
-                job=replace(record, state="running", message=""),
+                job=replace(record, state="running", message="", keeps_stop=False),
                 groups=self.control.latest.groups if is_resumed else {},
                 exclusions={**inherited, **self.control.latest.get_liar_exclusions()},
                 readmissions=_drop_old_readmissions(readmissions),
