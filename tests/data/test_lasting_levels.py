@@ -81,14 +81,33 @@ def test_outage_of_one_season_is_no_part_of_the_profile(age, length):
 
 @pytest.mark.parametrize("week", [[1] * 7, *WEEKS.values()])
 @pytest.mark.parametrize("month_length", [28, 30, 31])
-@pytest.mark.parametrize(("factor", "length"), [(4, 7), (8, 7), (4, 10), (0.1, 7)])
-def test_level_that_ended_a_month_ago_is_not_the_last_one(week, month_length, factor, length):
+@pytest.mark.parametrize(("factor", "length"), [(4, 7), (8, 7), (4, 10)])
+def test_peak_that_ended_a_month_ago_is_not_the_last_one(week, month_length, factor, length):
     is_event = (np.arange(55, -1, -1) % month_length) < length
     ordinary = 100 * np.tile(week, 8)
     selected = select_level(ordinary * np.where(is_event, factor, 1), "day")
     assert not np.isnan(
         selected[:, -length - 7 : -length][:, ordinary[-length - 7 : -length] > 0]
     ).any()
+
+
+@pytest.mark.parametrize(
+    "factor",
+    [
+        0,
+        pytest.param(
+            4,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="the context shows only one earlier month",
+            ),
+        ),
+    ],
+)
+def test_lasting_change_a_month_after_a_single_event_is_followed(factor):
+    means = np.where(np.arange(55, -1, -1) % 30 < 7, 100 * factor, 100)
+    np.testing.assert_allclose(np.nanmean(select_level(means, "day")), 100 * factor, rtol=0.1)
 
 
 @pytest.mark.parametrize("response", [1, 9])

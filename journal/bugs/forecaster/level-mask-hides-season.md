@@ -10,3 +10,6 @@
 - **Test:** `tests/data/test_lasting_levels.py`.
 - **Cost:** Exports have `format_version` 6. Models of 0.4.0 keep their mask until a job, which may be a warm start,
   replaces them.
+- **A regression,** from an independent test of the fix: a discontinued lane with one outage a month earlier got 97 for 0.
+  The monthly rule now applies only to peaks. A lasting rise a month after a single peak has the same context as a monthly
+  peak, and is open: `test_lasting_change_a_month_after_a_single_event_is_followed[4]` is expected to fail.

@@ -93,11 +93,9 @@ def _find_outage_ends(history: FloatArray, period: int) -> IntegerArray:
     return ends * (is_outage & ~(history < 0).any(axis=1, keepdims=True))
 
 
-def _match_monthly_events(
-    history: FloatArray, starts: IntegerArray, week_length: int
-) -> np.ndarray:
-    """Return [sample, 1]: whether the same days of the previous month had the last level too, and
-    the days on both sides of them did not."""
+def _match_monthly_peaks(history: FloatArray, starts: IntegerArray, week_length: int) -> np.ndarray:
+    """Return [sample, 1]: whether the last level is a peak that the same days of the previous month
+    had too, and the days on both sides of them did not."""
     ages, counts = np.arange(history.shape[1], 0, -1), history.shape[1] - starts
     phases = ages % week_length
     profile = np.hstack([_average_values(history, phases == p) for p in range(week_length)])[
@@ -117,7 +115,7 @@ def _match_monthly_events(
             compute_level(ages > lag + counts),
         )
         is_event = _is_nearer(run, later, between) & _is_nearer(before, between, later)
-        result |= is_event & _differ_by_ratio(later, between, MIN_EVENT_RATIO) & (2 * counts < lag)
+        result |= is_event & (later > MIN_EVENT_RATIO * between) & (2 * counts < lag)
     return result
 
 
@@ -181,7 +179,7 @@ def select_lasting_level(
     is_earlier = np.arange(length) < starts
     earlier = mask_earlier_levels(np.where(is_earlier, values, np.nan), frequency, season_length)
     if frequency.unit == "second" and frequency.step == DAY:
-        is_temporary |= _match_monthly_events(values, starts, frequency.week_length)
+        is_temporary |= _match_monthly_peaks(values, starts, frequency.week_length)
     if factors is not None:
         last_levels = np.where(is_earlier, earlier, values)
         is_temporary |= _match_covariate_events(last_levels, starts, factors[rows])
