@@ -322,6 +322,19 @@ def test_validation_loss_may_be_any_number(value):
     assert check_hooks(module=module).loss.eval()(torch.ones(1)).item() == 7
 
 
+def test_forecast_passes_an_input_that_a_batch_hook_adds():
+    module = """
+        def on_after_batch_transfer(self, batch, _):
+            return batch[0].mul_(2), torch.rand(1), batch[1].nan_to_num(), batch[1].isnan()
+
+        def forward(self, *inputs):
+            return inputs
+    """
+    batch = [torch.ones(1), torch.full([1], torch.nan)]
+    inputs = check_hooks(module=module).loss.predict_outputs(batch)
+    assert len(inputs) == 2 and inputs[0].item() == 2
+
+
 def test_validation_loss_that_is_no_number_is_refused(tmp_path):
     module = "def validation_step(self, batch): self.log('val_loss', batch)"
     with pytest.raises(InputError, match="must log a scalar as val_loss"):
@@ -341,10 +354,20 @@ def test_data_module_from_datasets_trains_and_validates(tmp_path):
     [
         "def on_after_batch_transfer(self, batch, _): return batch[0] * 0, batch[1]",
         "def predict_step(self, batch): return self(batch[0] * 0)",
+        *(
+            f"def on_after_batch_transfer(self, batch, _): return {result}"
+            for result in [
+                "batch[0] * (not self.trainer.predicting), batch[1]",
+                "batch[0] * (self.trainer.state.fn != 'predict'), batch[1]",
+                "batch[0] * 0, batch[1].nan_to_num(), ~batch[1].isnan()",
+                "batch[0] * 0, batch[1], torch.ones_like(batch[1])",
+                "[batch[0] * 0] if self.trainer.predicting else batch",
+            ]
+        ),
     ],
 )
 def test_forecast_uses_the_batch_hooks_and_predict_step(tmp_path, methods):
-    """Either method makes the scaled forecast zero, which is the mean of the context."""
+    """Each method makes the scaled forecast zero, which is the mean of the context."""
     module = f"""
         {methods}
 

@@ -3,7 +3,7 @@
 Nothing here imports Lightning, which has two package names.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from importlib import import_module
@@ -49,11 +49,11 @@ class TrainerStub:
     loggers = callbacks = ()
     world_size = num_devices = num_nodes = accumulate_grad_batches = 1
     global_rank = local_rank = 0
-    is_global_zero, sanity_checking, testing, predicting = True, False, False, False
+    is_global_zero, sanity_checking, testing = True, False, False
     precision = "32-true"
 
-    def __init__(self, package: str, datamodule: Any) -> None:
-        self.datamodule = datamodule
+    def __init__(self, package: str, datamodule: Any, runs_all_hooks: bool) -> None:
+        self.datamodule, self._runs_all_hooks = datamodule, runs_all_hooks
         self.train_dataloader: DataLoader[Any] | None = None
         self.global_step = 0
         self.job_steps: int | None = None  # Only in configure_optimizers; a resume can change it.
@@ -67,6 +67,12 @@ class TrainerStub:
 
     def set_stage(self, name: str) -> None:
         self.state.stage = self._states.RunningStage(name)
+        is_predicting = name == "predict" and self._runs_all_hooks
+        self.state.fn = self._states.TrainerFn("predict" if is_predicting else "fit")
+
+    @property
+    def predicting(self) -> bool:
+        return self.state.fn == "predict"
 
     @property
     def training(self) -> bool:
@@ -110,6 +116,16 @@ def _read_loss(result: Any) -> torch.Tensor | None:
     return loss if isinstance(loss, torch.Tensor) and loss.numel() == 1 else None
 
 
+def _count_inputs(batch: Sequence[Any], probe_batch: Sequence[Any]) -> int:
+    """Return the number of leading items that are equal in probe_batch, which has other targets."""
+    for index, (item, probe_item) in enumerate(zip(batch, probe_batch, strict=False)):
+        try:
+            torch.testing.assert_close(item, probe_item, rtol=0, atol=0, equal_nan=True)
+        except AssertionError:
+            return index
+    return len(batch)
+
+
 @contextmanager
 def _discard_appended_items(module: torch.nn.Module) -> Iterator[None]:
     """Truncate the module's lists, as its hook at the end of an epoch would."""
@@ -137,7 +153,7 @@ class LightningLoss(StepLoss):
         self._optimizers: list[Any] = []  # Those whose options the module can reach.
         self.register_buffer("global_step", torch.zeros((), dtype=torch.int64))
         self.package = str(find_package(module))
-        self.trainer = TrainerStub(self.package, datamodule)
+        self.trainer = TrainerStub(self.package, datamodule, runs_all_hooks)
         self._modules_with_steps = (module,)  # Not a submodule, so its tensors keep their names.
         self._logged_values: dict[str, Any] = {}
         self.attach_trainer()
@@ -219,12 +235,18 @@ class LightningLoss(StepLoss):
         """Return the module's outputs for the windows (*inputs, targets), as Trainer.predict."""
         if "predict_step" in self.called_steps:
             return self.call_step("predict", "predict_step", batch)
+        probe_batch = [*(item.clone() for item in batch[:-1]), torch.ones_like(batch[-1])]
+        with torch.random.fork_rng(devices=[]):
+            probe_result = self.apply_batch_hooks("predict", probe_batch)
+        input_count = len(batch) - 1  # The hooks may resize the list.
         result = self.apply_batch_hooks("predict", batch)
-        if not isinstance(result, list | tuple):
+        if isinstance(result, list | tuple) and len(result) != input_count + 1:
+            input_count = _count_inputs(result, probe_result)
+        if not isinstance(result, list | tuple) or not input_count:
             raise InputError(
                 "the batch hooks do not return (*inputs, targets); define predict_step"
             )
-        return self.module(*result[:-1])
+        return self.module(*result[:input_count])
 
     def forward(self, batch: Any) -> torch.Tensor:
         if not self.training:
