@@ -26,7 +26,7 @@ from gradcode.torch import read_state_dict
 
 pytestmark = pytest.mark.skipif(not find_spec("lightning"), reason="needs lightning")
 SOURCE = """
-import time
+import argparse, configparser, itertools, pathlib, time
 import lightning, numpy as np, torch, torchmetrics
 from lightning.pytorch import callbacks
 from lightning.pytorch.utilities import grad_norm
@@ -39,6 +39,21 @@ SAMPLES, SETTINGS = [torch.ones(1)] * 64, {{}}
 def clamp_weights(module):
     for parameter in module.parameters():
         parameter.data.clamp_(min=0)
+
+def list_trainable(module):
+    return [item for item in module.parameters() if item.requires_grad]
+
+def collect_weights(module):
+    weights = []
+    weights.append(module.layer.weight)
+    return weights
+
+def create_figure(values):
+    import matplotlib.pyplot as plt
+    return plt.hist(values)
+
+def record_output(outputs):
+    outputs.append(1)
 
 def read_weight(module):
     return module.weight
@@ -53,6 +68,9 @@ class Base(lightning.LightningModule):
         self.bias, self.layer = torch.nn.Parameter(torch.zeros(())), torch.nn.Linear(14, 14)
         self.weight, self.outputs, self.history = 1.0, [], {{"loss": []}}
         self.metric = torchmetrics.MeanMetric()
+        self.output_directory, self.report = pathlib.Path("plots"), configparser.Interpolation()
+        self.pruner, self.losses = argparse.Namespace(tensors=[self.bias]), []
+        self.loss_weights = self.layer.loss_weights = {{"level": 1}}
         self.register_buffer("average", torch.zeros(()))
 
     def get_weight(self):
@@ -60,6 +78,7 @@ class Base(lightning.LightningModule):
 
     def training_step(self, batch):
         self.outputs.append(1)
+        record_output(self.losses)
         return -(self.get_weight() * self.bias * batch).mean()
 
     def configure_optimizers(self):
@@ -156,6 +175,14 @@ def test_each_hook_is_run_refused_or_named(caplog):
         ("on_train_batch_end", "for a, b in zip(self.buffers(), self.parameters()): a += b"),
         ("on_train_batch_end", "self.lr_schedulers().step()"),
         ("on_train_batch_end", "self.trainer.should_stop = True"),
+        ("on_train_batch_end", "for item in itertools.chain(self.parameters()): item.clamp_(0)"),
+        ("on_train_batch_end", "for item in list_trainable(self): item.requires_grad = False"),
+        ("on_train_batch_end", "items = list(self.parameters()); items[0] += 1"),
+        ("on_train_batch_end", "first, *_ = list(self.parameters()); first += 1"),
+        ("on_train_batch_end", "self.loss_weights['level'] = 2"),
+        ("on_train_batch_end", "for item in collect_weights(self): item.data.zero_()"),
+        ("on_train_batch_end", "self.pruner.step()"),
+        ("on_validation_model_train", "self.layer.eval()"),
         ("on_train_batch_start", "return -1"),
         ("on_train_batch_start", "arguments[0][0] = 2"),
         ("on_train_epoch_start", "if self.current_epoch == 900: self.layer.requires_grad_()"),
@@ -200,6 +227,13 @@ def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
         "import matplotlib.pyplot as plt\nfigure, axes = plt.subplots(); axes.hist(self.outputs)",
         "super().on_train_epoch_end(); torch.save(self.state_dict(), 'weights.pt')",
         "self.print(self.get_weight(), self.lr_schedulers().get_last_lr())",
+        "self.output_directory.mkdir(exist_ok=True); self.report.before_get(self.outputs)",
+        "row = dict(self.trainer.callback_metrics); row['epoch'] = self.current_epoch",
+        "figure, axes = self.metric.plot(); axes.set_title('loss'); figure.savefig('loss.png')",
+        "epoch = self.current_epoch; epoch += 1; count = len(self.outputs); count += 1",
+        "self.trainer.strategy.barrier()",
+        "self.losses.clear(); self.losses = []",
+        "figure = create_figure(self.outputs); figure.suptitle('loss')",
     ],
 )
 def test_uncalled_hook_that_only_reports_gets_a_warning(caplog, body):
@@ -209,6 +243,11 @@ def test_uncalled_hook_that_only_reports_gets_a_warning(caplog, body):
         f"def configure_callbacks(self):\n    return [{callbacks}, callbacks.EarlyStopping('a')]"
     )
     assert "Module.on_train_epoch_end is not called" in caplog.text
+
+
+def test_evaluation_mode_in_a_validation_hook_gets_a_warning(caplog):
+    check_hooks(module="def on_validation_epoch_start(self): self.layer.eval()")
+    assert "Module.on_validation_epoch_start is not called" in caplog.text
 
 
 def test_functions_of_an_installed_module_are_followed(tmp_path):
@@ -257,6 +296,9 @@ def test_plateau_on_a_value_of_an_uncalled_hook_is_refused():
     """
     with pytest.raises(InputError, match="log that value only in validation_step"):
         check_hooks(module=module)
+    with pytest.raises(InputError, match="log that value only in validation_step"):
+        check_hooks(module=module.replace('log("val_loss",', 'log_dict({"val_loss": 1},'))
+    check_hooks(module=module.replace('"val_loss", self', '"best", self.scores["val_loss"], self'))
 
 
 @pytest.mark.parametrize("optimizer", ["self.optimizers()", "self.optimizer"])

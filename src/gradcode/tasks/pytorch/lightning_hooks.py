@@ -4,6 +4,7 @@ import ast
 import logging
 from collections.abc import Iterator
 from importlib import import_module
+from types import NoneType
 from typing import Any
 
 from gradcode.errors import InputError
@@ -11,6 +12,7 @@ from gradcode.tasks.pytorch.forecasting_libraries import LOSS_TYPES
 from gradcode.tasks.pytorch.interface import Training, WindowDataset
 from gradcode.tasks.pytorch.lightning import LIGHTNING_PACKAGES, LightningLoss, is_overridden
 from gradcode.tasks.pytorch.side_effects import (
+    IMMUTABLE_TYPES,
     SideEffectFinder,
     find_definition,
     list_read_attributes,
@@ -29,6 +31,11 @@ PASS_METHODS = (
 INACTIVE_PREFIXES = (
     *("on_test", "test_", "predict_dataloader", "teardown", "on_exception"),
     *("on_load_checkpoint", "on_save_checkpoint", "load_state_dict", "state_dict"),
+)
+# The Trainer calls these in evaluation mode, and restores the modes after the last one.
+EVALUATION_PREFIXES = (
+    *("on_validation_start", "on_validation_epoch", "on_validation_batch", "on_validation_end"),
+    "on_predict",
 )
 # The job file replaces these classes of Lightning's callbacks package.
 REPORTING_CALLBACKS = (
@@ -60,7 +67,8 @@ def _list_uncalled_hooks(loss: LightningLoss) -> Iterator[tuple[Any, str]]:
 
 
 def _check_hook(owner: Any, name: str, read_attributes: set[str]) -> None:
-    finder = SideEffectFinder(read_attributes, (*LIGHTNING_PACKAGES, *LIBRARY_PACKAGES))
+    packages = (*LIGHTNING_PACKAGES, *LIBRARY_PACKAGES)
+    finder = SideEffectFinder(read_attributes, packages, name.startswith(EVALUATION_PREFIXES))
     if statement := finder.find_statement(getattr(owner, name)):
         subject = f"{type(owner).__name__}.{name}"
         raise InputError(f"{subject} may change the training with `{statement}`, but {ADVICE}")
@@ -81,7 +89,22 @@ def _check_callbacks(loss: LightningLoss) -> None:
 def _logs_name(hook: Any, name: str | None) -> bool:
     nodes = ast.walk(find_definition(hook) or ast.Pass())
     calls = [x for x in nodes if isinstance(x, ast.Call) and ast.unparse(x.func)[:8] == "self.log"]
-    return name is not None and any(repr(name) in ast.unparse(call) for call in calls)
+    name_nodes: list[ast.expr] = []
+    for call in calls:
+        keywords = [x.value for x in call.keywords if x.arg in ("name", "dictionary")]
+        for node in [*call.args[:1], *keywords]:
+            name_nodes += filter(None, node.keys) if isinstance(node, ast.Dict) else [node]
+    return name is not None and any(repr(name) in ast.unparse(node) for node in name_nodes)
+
+
+def _list_submodule_aliases(module: Any) -> set[str]:
+    """Return the attributes of module whose object is also an attribute of a submodule."""
+    ids = {id(x) for item in module.modules() if item is not module for x in vars(item).values()}
+    return {
+        name
+        for name, value in vars(module).items()
+        if id(value) in ids and not isinstance(value, (*IMMUTABLE_TYPES, NoneType, tuple))
+    }
 
 
 def check_lightning_hooks(training: Training) -> None:
@@ -91,6 +114,7 @@ def check_lightning_hooks(training: Training) -> None:
     # What only validation_step reads affects no weight, unless a scheduler monitors it.
     readers = [name for name in PASS_METHODS if name != "validation_step" or loss.monitored_name]
     read_attributes = list_read_attributes([loss.module, loss.trainer.datamodule], readers)
+    read_attributes |= _list_submodule_aliases(loss.module)
     has_forecasts = isinstance(training.dataset, WindowDataset)
     inactive_prefixes: tuple[str, ...] = (*INACTIVE_PREFIXES, "validation_step")
     inactive_prefixes += () if has_forecasts else ("on_predict",)

@@ -6,16 +6,19 @@ The hook is not called: it may write files, or act only in a late epoch.
 import ast
 import builtins
 import inspect
+import itertools
 import linecache
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from functools import cache
-from itertools import pairwise
+from numbers import Number
+from pathlib import PurePath
 from types import FunctionType
 from typing import Any
 
 import numpy as np
 import torch
+from torch.utils.data import DataLoader, Dataset, Sampler
 
 from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
 
@@ -23,7 +26,8 @@ _READING_NAMES = """
     all_gather buffers children compute copy count forward generate get get_last_lr index items keys
     lr_schedulers modules named_buffers named_children named_modules named_parameters optimizers
     parameters plot print reset save_checkpoint save_pretrained state_dict to_onnx to_torchscript
-    values close flush write writerow debug info warning error
+    values close flush write writerow debug info warning error barrier broadcast inverse_transform
+    predict savefig set_description set_postfix transform
 """
 # The methods that a hook may call on an object of the training, unless they are the user's code.
 READING_METHODS = {
@@ -44,6 +48,14 @@ MODULE_READERS = (
 LOGGER_ATTRIBUTES = ("logger", "loggers")
 MODULE_TYPES = (torch.nn.Module, torch.optim.Optimizer)
 TRAINING_TYPES = (torch.Tensor, *MODULE_TYPES)
+DATA_TYPES = (DataLoader, Dataset, Sampler, torch.Generator)
+IMMUTABLE_TYPES = (Number, PurePath, bytes, str)
+# The results of these functions and methods share no memory with their arguments or receiver.
+SCALAR_BUILTINS = ("bool", "float", "int", "len", "range", "round", "str")
+COPYING_METHODS = ("clone", "compute", "copy", "item", "mean", "norm", "plot", "sum")
+# These return a new container or iterator with the items of their arguments.
+CONTAINER_FUNCTIONS = ("dict", "list", "set", "sorted", "tqdm")
+ITERATOR_FUNCTIONS = (*dir(itertools), "from_iterable", "tqdm")
 CONTAINER_NODES = (ast.Dict, ast.DictComp, ast.List, ast.ListComp, ast.Set, ast.SetComp)
 
 Definition = ast.FunctionDef | ast.Lambda
@@ -73,6 +85,29 @@ def find_definition(value: Any) -> Definition | None:
 
 def _strip_subscripts(node: ast.expr) -> ast.expr:
     return _strip_subscripts(node.value) if isinstance(node, ast.Subscript) else node
+
+
+def _get_called_name(node: ast.AST) -> str:
+    callee = node.func if isinstance(node, ast.Call) else None
+    return getattr(callee, "attr", getattr(callee, "id", ""))
+
+
+def _list_arguments(node: ast.Call) -> list[ast.expr]:
+    return [*node.args, *(item.value for item in node.keywords)]
+
+
+def _may_reference_training(value: Any, depth: int = 4) -> bool:
+    """Return whether value may reference a tensor, a module, an optimizer or the training data."""
+    if isinstance(value, (type, FunctionType, np.ndarray, *IMMUTABLE_TYPES)) or value is None:
+        return bool(getattr(value, "__closure__", None))
+    if depth == 0 or callable(value) or isinstance(value, (*TRAINING_TYPES, *DATA_TYPES)):
+        return True
+    if not isinstance(value, dict | list | set | tuple):
+        if not hasattr(value, "__dict__"):
+            return True
+        value = vars(value)
+    items = value.values() if isinstance(value, dict) else value
+    return any(_may_reference_training(item, depth - 1) for item in items)
 
 
 def _is_reporting_method(name: str) -> bool:
@@ -134,7 +169,7 @@ def _list_restored_mode_changes(definition: Definition) -> set[ast.AST]:
             for item in (block if isinstance(block, list) else ())
             if isinstance(item, ast.Expr) and ast.unparse(item).endswith((".eval()", ".train()"))
         ]
-        for (first_text, first_call), (second_text, second_call) in pairwise(texts):
+        for (first_text, first_call), (second_text, second_call) in itertools.pairwise(texts):
             if second_text == first_text.removesuffix("eval()") + "train()":
                 calls |= {first_call, second_call}
     return calls
@@ -143,8 +178,15 @@ def _list_restored_mode_changes(definition: Definition) -> set[ast.AST]:
 class SideEffectFinder:
     """Finds a statement that may change what training, validation or a forecast reads."""
 
-    def __init__(self, read_attributes: Collection[str], skipped_packages: Collection[str]) -> None:
-        self.read_attributes = read_attributes
+    def __init__(
+        self,
+        read_attributes: Collection[str],
+        skipped_packages: Collection[str],
+        is_evaluating: bool,
+    ) -> None:
+        """is_evaluating: the Trainer calls eval() before the hook, and restores the modes later."""
+        self.read_attributes, self.is_evaluating = read_attributes, is_evaluating
+        self._shared_results: dict[tuple[FunctionType, int], bool] = {}
         self._skipped_packages = skipped_packages  # Their hooks only report.
         self._visited: set[tuple[FunctionType, int]] = set()
 
@@ -161,6 +203,18 @@ class SideEffectFinder:
             return None
         self._visited.add((function, id(owner)))
         return _Scope(self, function, definition, owner).find_statement()
+
+    def has_shared_result(self, value: Any) -> bool:
+        """Return whether a function with shared arguments may return or yield a shared value."""
+        function, definition = _unwrap_function(value), find_definition(value)
+        if function is None or definition is None:
+            return True
+        owner = getattr(value, "__self__", None)
+        if (key := (function, id(owner))) not in self._shared_results:
+            self._shared_results[key] = True  # The result of a recursive call.
+            scope = _Scope(self, function, definition, owner)
+            self._shared_results[key] = scope.has_shared_result()
+        return self._shared_results[key]
 
 
 class _Scope:
@@ -203,8 +257,10 @@ class _Scope:
                     for item in ast.walk(target)
                     if isinstance(item, ast.Name) and isinstance(item.ctx, ast.Store)
                 }
-                if isinstance(value, CONTAINER_NODES) and not hasattr(node, "iter"):
-                    self._container_names |= names
+                is_container = isinstance(value, CONTAINER_NODES)
+                is_container |= _get_called_name(value) in CONTAINER_FUNCTIONS
+                if is_container and not hasattr(node, "iter"):
+                    self._container_names |= {x.id for x in targets if isinstance(x, ast.Name)}
                 if self._is_shared(value):
                     self._shared_names |= names
         return len(self._shared_names) > count
@@ -228,20 +284,48 @@ class _Scope:
                 is_global = isinstance(value, TRAINING_TYPES) or hasattr(type(value), "get_last_lr")
                 return name in self._shared_names or is_global
             case ast.Attribute(receiver, name):
-                return name not in LOGGER_ATTRIBUTES and self._is_shared(receiver)
+                is_immutable = isinstance(self._resolve_value(node), IMMUTABLE_TYPES)
+                return not (name in LOGGER_ATTRIBUTES or is_immutable) and self._is_shared(receiver)
             case ast.Subscript(receiver):
                 return self._is_shared(receiver)
             case ast.Call(ast.Name("super")):
                 return True
-            case ast.Call(ast.Name(name)) if not hasattr(builtins, name):
+            case ast.Call(callee) if _is_user_function(self._resolve_value(callee), self._function):
+                is_passed = any(map(self._is_shared, [callee, *_list_arguments(node)]))
+                return is_passed and self._finder.has_shared_result(self._resolve_value(callee))
+            case ast.Call(callee) if _get_called_name(node) in ITERATOR_FUNCTIONS:
+                return any(map(self._is_shared, [callee, *_list_arguments(node)]))
+            case ast.Call(ast.Name(name)) if name in SCALAR_BUILTINS or not hasattr(builtins, name):
                 return False
             case ast.Call(ast.Attribute(_, name) as method):
                 is_forward = isinstance(self._resolve_value(method), torch.nn.Module)
-                is_new = name in ("clone", "compute", "copy", "item", "mean", "norm", "sum")
-                return not is_forward and not is_new and self._is_shared(method)
+                return not is_forward and name not in COPYING_METHODS and self._is_shared(method)
             case ast.BinOp() | ast.Compare() | ast.JoinedStr():
                 return False
         return any(map(self._is_shared, ast.iter_child_nodes(node)))
+
+    def has_shared_result(self) -> bool:
+        if isinstance(self._definition, ast.Lambda):
+            return self._is_shared(self._definition.body)
+        result_types = ast.Return, ast.Yield, ast.YieldFrom
+        results: list[ast.AST] = [x for x in self._nodes if isinstance(x, result_types)]
+        for node in self._nodes:
+            match node:
+                case ast.Call(ast.Attribute(ast.Name(name), method), items) if (
+                    method in CONTAINER_METHODS and name in self._container_names
+                ):
+                    results += items  # The function may return the container.
+        return any(map(self._is_shared, results))
+
+    def _is_independent_object(self, node: ast.expr) -> bool:
+        """Return whether node is an attribute that neither affects nor references the training."""
+        value = self._resolve_value(node)
+        is_object = isinstance(node, ast.Attribute) and hasattr(value, "__dict__")
+        return is_object and self._may_modify(node) and not _may_reference_training(value)
+
+    def _is_empty_list(self, node: ast.expr) -> bool:
+        """Clearing such a list has no effect: a step that appends to a list cannot read it."""
+        return type(value := self._resolve_value(node)) is list and not value
 
     def _may_modify(self, node: ast.expr) -> bool:
         """Return whether the container, or the attribute of the owner, at node only reports."""
@@ -266,15 +350,17 @@ class _Scope:
 
     def _find_in_call(self, node: ast.Call) -> str | None:
         callee, finder = self._resolve_value(node.func), self._finder
-        name = getattr(node.func, "attr", getattr(node.func, "id", ""))
+        name, receiver = _get_called_name(node), getattr(node.func, "value", None)
         module_name = str(getattr(callee, "__module__", ""))
         if _is_user_function(callee, self._function):
             return finder.find_statement(callee)
         if isinstance(callee, torch.nn.Module) or (name[:3] == "on_" and finder.is_skipped(callee)):
             return None
-        if isinstance(node.func, ast.Attribute) and self._is_shared(receiver := node.func.value):
+        if receiver and self._is_shared(receiver) and not self._is_independent_object(receiver):
             is_metric = hasattr(type(self._resolve_value(receiver)), "compute")
             is_allowed = name in READING_METHODS or (_is_reporting_method(name) and name[-1] != "_")
+            is_allowed |= name == "eval" and finder.is_evaluating
+            is_allowed |= name == "clear" and self._is_empty_list(receiver)
             if name in CONTAINER_METHODS or name.endswith("_"):
                 is_allowed |= is_metric or self._may_modify(receiver)
         elif isinstance(getattr(callee, "__self__", None), dict | set):  # A global's method.
@@ -285,7 +371,7 @@ class _Scope:
             is_in_place |= module_name.startswith(MUTATING_MODULES) and not name.endswith(
                 ("parameters_to_vector", "get_total_norm")
             )
-            arguments = [*node.args, *(item.value for item in node.keywords)]
+            arguments = _list_arguments(node)
             if module_name != "builtins" and name not in MODULE_READERS:
                 values = map(self._resolve_value, arguments)
                 is_in_place |= any(isinstance(value, MODULE_TYPES) for value in values)
@@ -300,6 +386,8 @@ class _Scope:
                 return getattr(self._definition, "name", "") == "on_train_batch_start"  # A skip.
             case ast.AugAssign(ast.Name() as target):
                 return not self._may_modify(target)
+            case ast.AugAssign(ast.Subscript(ast.Name() as container)):  # In place on the item.
+                return self._is_shared(container)
             case ast.Attribute(ctx=ast.Store() | ast.Del()):
                 return not self._may_modify(node)
             case ast.Subscript(receiver, ctx=ast.Store() | ast.Del()):
@@ -308,8 +396,14 @@ class _Scope:
 
     def find_statement(self) -> str | None:
         restored_calls = _list_restored_mode_changes(self._definition)
+        cleared_lists = [
+            target
+            for node in self._nodes
+            if isinstance(node, ast.Assign) and ast.unparse(node.value) == "[]"
+            for target in filter(self._is_empty_list, node.targets)
+        ]
         for node in self._nodes:
-            if self._is_side_effect(node):
+            if node not in cleared_lists and self._is_side_effect(node):
                 return ast.unparse(node) + (" = ..." if isinstance(node, ast.expr) else "")
             if not isinstance(node, ast.Call) or node in restored_calls:
                 continue
