@@ -7,6 +7,7 @@ from cluster.cluster_fixtures import SMALL_CODE
 
 from gradcode.nodes.coordinator.sessions import UNREACHABLE_SECONDS
 from gradcode.nodes.links import HEARTBEAT_SECONDS
+from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.storage.handover import HANDOVER_DELAY_S, MIN_COOLDOWN_S
 from gradcode.storage.health import WINDOW_S
 from gradcode.testing import leader_faults
@@ -63,12 +64,11 @@ def test_job_continues_without_a_silent_site_before_its_connections_close(
     leader = job.wait_for_version(5).leader
     name = next(n for n in job.cluster.names("coordinator") if (n == leader) == includes_leader)
     with leader_faults.freeze_site(job.cluster, name):
-        frozen_at = time.monotonic()
-        status = job.wait_for_more_versions(10)
-        assert not any(node.state == "gone" for node in status.nodes)
+        last_version = job.wait_for_version(0).saved_version + 10
         # A fast machine saves ten versions before the leader may call a worker unreachable.
-        time.sleep(max(frozen_at + UNREACHABLE_SECONDS + HEARTBEAT_SECONDS - time.monotonic(), 0))
-        status = job.wait_for_more_versions(10)
+        time.sleep(UNREACHABLE_SECONDS + HEARTBEAT_SECONDS)
+        first_unplanned = job.wait_for_version(0).saved_version + MAX_UNSAVED_STEPS + 1
+        status = job.wait_for_version(max(last_version, first_unplanned))
         assert not any(node.state == "gone" for node in status.nodes)
-        assert job.client.get_latest_version().metrics.worker_count <= 12
+        assert job.client.list_versions()[-1].metrics.worker_count <= 12
     job.finish()
