@@ -24,12 +24,14 @@ from protocol.protocol_fixtures import (
 from simulation.cluster import Simulation
 from simulation.promises import list_violations
 
+from gradcode.nodes.relay.node import Relay
 from gradcode.protocol.messages import (
     LEADER,
     Attestation,
     Blob,
     BlobRequest,
     BudgetSpent,
+    JobOffer,
     JoiningUsage,
     Part,
     Progress,
@@ -277,3 +279,17 @@ def test_a_wide_first_message_over_its_budget_penalizes_no_sender(monkeypatch):
     if list_violations(simulation) or not select_frames(frames, BudgetSpent):
         pytest.fail("the schedule must keep all promises and exceed part_byte_budget")
     assert not offenses
+
+
+def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay():
+    relay, spec, byte_budget = Relay(Mock()), HOSTED.create_spec(), 100_000
+    relay.environment = environment = Mock()
+    relay._handle_coordinator_frame(LEADER, JobOffer(1, spec), b"")
+    order = SumOrder(b"step", 1, (b"step",), byte_budget, 0, (), (), ())
+    relay._handle_coordinator_frame(LEADER, order, b"")
+    for term in range(2, 8):
+        for _ in range(100):
+            relay._send_blob("worker-0", Blob("0" * 32), bytes(1000), is_joining=False)
+        relay._handle_coordinator_frame(LEADER, JobOffer(term, spec), b"")
+    frames = [call.args[1:] for call in environment.send.call_args_list]
+    assert sum(get_wire_size(message, len(payload)) for message, payload in frames) <= byte_budget

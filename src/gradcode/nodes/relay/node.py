@@ -215,7 +215,10 @@ class Relay(Network):
                     self._core.forwarded_slices.handle_coordinator_blob(message, payload)
                 self._blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():
+                previous = self._core
                 self._core = self.create_core(message.spec) if message.spec else None
+                if previous and self._core:
+                    self._core.inherit_budget(previous)
                 if message.spec is None:
                     self._roots.connect_relays(())
             case Denylist():

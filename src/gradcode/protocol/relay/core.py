@@ -87,6 +87,12 @@ class RelayCore:
         self._sent_terms: dict[bytes, dict[int, tuple[Term, Buffer]]] = {}
         self._early: EarlyFrames[Part | Term] = EarlyFrames(EARLY_QUOTA_BYTES)
 
+    def inherit_budget(self, previous: "RelayCore") -> None:
+        """Only the first order of a step renews the budget, not another offer of the same job."""
+        if previous.spec.job_id == self.spec.job_id:
+            self._sent_bytes, self._reply_bytes = previous._sent_bytes, previous._reply_bytes
+            self._byte_budget = previous._byte_budget
+
     def handle_order(self, order: RelayOrder) -> None:
         if isinstance(order, Roster):
             keys = self.public_keys | order.public_keys  # Executor tasks may use the old one.
