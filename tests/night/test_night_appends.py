@@ -55,6 +55,77 @@ def test_new_file_of_a_directory_does_not_revert_a_correction(nights, tmp_path):
     assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION, new_rows)
 
 
+def test_changed_table_is_followed_by_the_unchanged_later_one(nights, tmp_path):
+    options = [
+        f"--data={tmp_path / 'history.csv'}",
+        f"--data={write_csv(tmp_path / 'c.csv', CORRECTION)}",
+    ]
+    for day, statuses in enumerate([[0, 0], [0, 1], [0, 0]], 1):  # Night 2 fails between them.
+        write_csv(tmp_path / "history.csv", rows := build_rows(days=range(60 + (day > 1))))
+        nights.on_append = Mock(side_effect=statuses)
+        assert nights.run_night(day, *options) == statuses[1]
+    assert read_targets(nights.state / "dataset") == index_rows(rows, CORRECTION)
+
+
+def test_table_is_read_again_only_if_a_new_format_changes_its_rows(nights, tmp_path):
+    rows = [(name, time, "1,105") for name, time, _ in build_rows()]
+    option = f"--data={write_csv(tmp_path / 'history.csv', rows)}"
+    assert nights.run_night(1, option, "--set=data.decimal_mark=,") == 0
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    assert nights.run_night(2, option, "--set=data.decimal_mark=.") == 0
+    assert (
+        nights.run_night(3, option, "--set=data.decimal_mark=.", "--set=data.time_format=%Y-%m-%d")
+        == 0
+    )
+    assert sorted(set(read_targets(nights.state / "dataset").values())) == [777, 1105]
+
+
+def test_unchanged_table_takes_a_new_last_complete(nights, tmp_path):
+    nights.job_file.write_text('[data]\nfrequency = "week"\nduplicates = "sum"')
+    rows, counts = build_rows(days=range(61)), []
+    option = f"--data={write_csv(tmp_path / 'history.csv', rows)}"
+    for options in ([], ["--set=data.last_complete=week"]):
+        assert nights.run_night(1, option, *options) == 0
+        counts.append(len(targets := read_targets(nights.state / "dataset")))
+    assert counts == [16, 18] and sum(targets.values()) == sum(row[2] for row in rows)
+
+
+@pytest.mark.parametrize("text", ["", "unique_id,ds,y\n"])
+def test_new_file_without_rows_is_no_fault(nights, tmp_path, text):
+    (directory := tmp_path / "tables").mkdir()
+    write_csv(directory / "history.csv", build_rows())
+    assert nights.run_night(1, f"--data={directory}") == 0
+    (directory / "day.csv").write_text(text)
+    assert nights.run_night(2, f"--data={directory}") == 0
+
+
+def test_corrected_delivery_replaces_a_bad_first_table(nights):
+    for day, rows in enumerate([build_rows() + CORRECTION, build_rows()], 1):
+        write_csv(nights.incoming / "history.csv", rows)
+        nights.run_night(day)
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows())
+    assert (nights.state / "rejected/2030-01-02/history.csv").exists()
+
+
+def test_table_that_lacks_the_datasets_time_format_is_rejected(nights):
+    nights.job_file.write_text('data.time_format = "%d/%m/%Y"')
+    for name, rows in {"a": build_rows(), "c": CORRECTION}.items():
+        write_csv(nights.incoming / f"{name}.csv", [(i, f"{t:%d/%m/%Y}", y) for i, t, y in rows])
+    write_csv(nights.incoming / "b.csv", build_rows(days=[60]))
+    assert nights.run_night(1) == 2
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 recorded no file of --data")
+def test_first_night_after_an_upgrade_does_not_revert_a_correction(nights, tmp_path):
+    """Release 0.4.0 ran these two commands in a night."""
+    history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
+    prepare_table(history, dataset)
+    main(["prepare", write_csv(tmp_path / "correction.csv", CORRECTION), str(dataset), "--append"])
+    nights.run_night(2, f"--set=data.path={history}")
+    assert read_targets(dataset) == index_rows(build_rows(), CORRECTION)
+
+
 def test_path_that_returns_to_earlier_bytes_is_appended(nights, tmp_path):
     prepare_table(write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset")
     for day, target in enumerate([1, 2, 1], 1):

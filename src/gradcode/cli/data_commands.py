@@ -124,8 +124,8 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     # For `night`: exit with ExitStatus.BAD_TABLE after a TableError.
     parser.add_argument("--report-table-errors", action="store_true", help=argparse.SUPPRESS)
-    # For `night`: see ingest/unchanged_files.py. The value is a temporary directory, or empty.
-    parser.add_argument("--skip-unchanged", help=argparse.SUPPRESS)
+    # For `night`: the table_keys of ingest/unchanged_files.py.
+    parser.add_argument("--table-key", action="append", default=[], help=argparse.SUPPRESS)
     stages = parser.add_argument_group(
         "several machines", "run --scan on each of N machines, then --write, then --commit on one"
     ).add_mutually_exclusive_group()
@@ -249,8 +249,7 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
         has_single_writer=arguments.single_writer,
         is_parallel_stage=bool(arguments.scan or arguments.write),
         explicit_keys=settings.explicit_keys,
-        skips_unchanged_files=arguments.skip_unchanged is not None,
-        temporary_path_prefix=arguments.skip_unchanged or "",
+        night_table_keys=tuple(arguments.table_key),
     )
     inputs = arguments.table, arguments.dataset, settings.config.data
     if not (arguments.scan or arguments.write or arguments.commit):

@@ -12,9 +12,11 @@ from msgspec import Struct, msgpack
 from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.errors import UnsupportedTableError
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
-from gradcode.ingest.table_scan import SplitSummary, TableSummary
+from gradcode.ingest.table_scan import Part, SplitSummary, TableScanner, TableSummary
+from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader, write_blob
 from gradcode.tables.chunks import Chunk, hash_ids, mix_bits
+from gradcode.tables.conventions import EarlierColumn
 from gradcode.tables.table_files import TableFile
 
 logger = logging.getLogger("gradcode.data")
@@ -57,6 +59,27 @@ def _sum_row_hashes(chunk: Chunk) -> int:
     return int(mix_bits(hashes).sum())
 
 
+def _hash_splits(
+    source: RowSource, summary: TableSummary, file_indices: Sequence[int]
+) -> list[tuple[int, int]]:
+    """Return the file index and the _sum_row_hashes of each split."""
+    conventions = {split.key: split.conventions for split in summary.splits}
+
+    def hash_split(key: SplitKey, parse: SplitParser) -> tuple[int, int]:
+        chunks = filter(None, (batch.chunk for batch in parse(conventions[key])))
+        return key[0], sum(map(_sum_row_hashes, chunks))
+
+    return map_splits(source, file_indices, conventions.__contains__, hash_split)
+
+
+def compute_row_checksum(
+    source: RowSource, config: DataConfig, earlier: Sequence[EarlierColumn]
+) -> int:
+    summary = TableScanner(source, config, 0).scan_table(earlier, Part())
+    hashes = _hash_splits(source, summary, range(len(source.file_names)))
+    return sum(value for _, value in hashes) % 2**64
+
+
 def upgrade_records(
     records: Sequence[AddedFile],
     files: dict[int, AddedFile],
@@ -67,14 +90,8 @@ def upgrade_records(
     row_counts = {record.row_checksum[0] for record in records if record.row_checksum}
     file_splits = _group_splits(summary.splits)
     counts = {index: sum(split.row_count for split in file_splits[index]) for index in files}
-    conventions = {split.key: split.conventions for split in summary.splits}
-
-    def hash_split(key: SplitKey, parse: SplitParser) -> tuple[int, int]:
-        chunks = filter(None, (batch.chunk for batch in parse(conventions[key])))
-        return key[0], sum(map(_sum_row_hashes, chunks))
-
     indices, totals = [index for index in files if counts[index] in row_counts], Counter[int]()
-    for index, total in map_splits(source, indices, conventions.__contains__, hash_split):
+    for index, total in _hash_splits(source, summary, indices):
         totals[index] += total
     matches = defaultdict[object, list[AddedFile]](list)
     for index, total in totals.items():

@@ -84,7 +84,13 @@ from gradcode.ingest.table_scan import (
     TableSummary,
     describe_timestamp_error,
 )
-from gradcode.ingest.unchanged_files import select_changed_files
+from gradcode.ingest.unchanged_files import (
+    FileRecord,
+    TableUnchanged,
+    read_file_records,
+    select_changed_files,
+    write_file_records,
+)
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import (
     is_http_url,
@@ -118,8 +124,7 @@ class PrepareOptions(Struct, frozen=True):
     explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
-    skips_unchanged_files: bool = False  # See ingest/unchanged_files.py.
-    temporary_path_prefix: str = ""  # The path_prefix of select_changed_files.
+    night_table_keys: tuple[str, ...] = ()  # The table_keys of select_changed_files, if it applies.
     # For a job of release 0.4.0 or earlier: without the later rules for times and last periods.
     reads_as_release_4: bool = False
 
@@ -232,17 +237,9 @@ class Preparation:
             declared = replace(config, overlap=config.overlap if self._declares_overlap else None)
             check_overlap_settings(declared, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
-        self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
-        self._night_files: list[AddedFile] | None = None  # None: the records do not change.
-        if options.skips_unchanged_files:
-            self._night_files = added_files.read_added_files(location, self._night_file_lists)
         # A server may answer for a valid file with an error page, or with status 404.
         with attribute_errors_to_table(options.appends and not is_served_table(table)):
             self.files = list_table_files(table, config, Path(directory), location)
-            if self._night_files is not None:
-                self.files, self._night_files = select_changed_files(
-                    self.files, config, self._night_files, options.temporary_path_prefix
-                )
         if self.base and not is_key_set(config, "encoding", options.explicit_keys):
             encoding = self.old_pointer.encoding
             self.files = [replace(file, other_encoding=encoding) for file in self.files]
@@ -253,12 +250,44 @@ class Preparation:
         self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
         if config.has_other_covariates:
             self.config = config = replace(config, future_columns=self._select_history_columns())
+        self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
+        self._night_files: list[FileRecord] | None = None  # None: the records do not change.
+        self._has_skipped_files = False
+        if options.night_table_keys:
+            self._skip_unchanged_files()
         self.source = TableSource(self.files, config)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
         self._static_spellings: tuple[tuple[str, ...], ...] = ()
         self._target_range: TargetRange | None = None
         self._closing_times = ClosingTimes()
+
+    def _skip_unchanged_files(self) -> None:
+        config, records = self.config, read_file_records(self.location, self._night_file_lists)
+        earlier, keys = self._list_earlier_columns(), self.options.night_table_keys
+        with attribute_errors_to_table(self.options.appends):
+            files, self._night_files = select_changed_files(
+                self.files, config, earlier, records, keys
+            )
+        # An append to sums skips known files itself, and needs the whole table's range.
+        if config.duplicates == "sum" and (
+            files
+            or any(
+                (getattr(config, k) or None) != getattr(self.old_pointer, k) for k in POINTER_KEYS
+            )
+        ):
+            return
+        if not files:
+            raise TableUnchanged
+        self._has_skipped_files, self.files = len(files) < len(self.files), files
+
+    def _is_stored_format(self, key: str) -> bool:
+        """Return whether the dataset's earlier tables were read with the job's value of key."""
+        value = getattr(self.config, key)
+        return bool(self.base) and value in (
+            *self.old_pointer.conventions,
+            self.old_pointer.encoding,
+        )
 
     def _select_history_columns(self) -> tuple[str, ...]:
         try:
@@ -277,6 +306,7 @@ class Preparation:
             yield
         except InputError as error:
             keys = [key for key in keys if is_key_set(self.config, key, ())]
+            keys = [key for key in keys if not self._is_stored_format(key)]
             config = replace(self.config, **{key: getattr(DataConfig(), key) for key in keys})
             if self.base and keys:
                 config = _inherit_integer_format(config, self.base.manifest.frequency)
@@ -424,6 +454,8 @@ class Preparation:
         """Return summary without repeated files, the plan, and the times of the new dataset."""
         config, expected = self.config, self.options.frequency
         if not summary.splits:
+            if self._has_skipped_files:
+                raise TableUnchanged
             raise InputError(f"{self._table} has no data rows")
         self._static_spellings = self._merge_static_spellings(summary)
         times = new_times = summary.decode_times()
@@ -559,9 +591,7 @@ class Preparation:
             static_spellings=self._static_spellings,
             night_file_lists=self._night_file_lists
             if self._night_files is None
-            else added_files.write_added_files(
-                self.location, self._night_file_lists, self._night_files
-            ),
+            else write_file_records(self.location, self._night_files),
             daily_row_count=self.old_pointer.daily_row_count
             if self.base
             else estimate_daily_row_count(summary.daily_target_counts),

@@ -95,12 +95,36 @@ class TableAppender:
         stage = f"append of {redact_text(str(table))}"
         return commands.retry_on_failure(self._options, stage, run_attempt)
 
+    def _get_table_key(self, location: str) -> str:
+        """Return a name of location that has no secrets, and is the same in every run."""
+        path = redact_text(location) if "://" in location else os.path.abspath(location)
+        return ascii(path.removeprefix(self._options.temporary_directory))
+
+    def _replace_first_table(self, sources: NightSources, table: Path) -> bool:
+        """Return whether a later delivery of table's name has created the dataset in its place.
+
+        Without a dataset, nothing else shows that table, and not a setting, is at fault.
+        """
+        with suppress(GradcodeError):
+            if sources.may_create_dataset and find_dataset(sources.dataset) is None:
+                copies = [item for item in self._list_claimed_tables() if item.name == table.name]
+                for index, copy in enumerate(copies[1:], 1):
+                    self._resolve_outer_links(copy)
+                    status = self._append_table(sources, copy)
+                    if status == ExitStatus.DONE:
+                        for refused in copies[:index]:
+                            self._archive_table(refused, "rejected")
+                        self._archive_table(copy, "appended")
+                    if status != ExitStatus.BAD_INPUT:
+                        return status == ExitStatus.DONE
+        return False
+
     def append_tables(self, sources: NightSources) -> int:
         """After a fault that is not a table's, the remaining ones wait, which keeps their order."""
         statuses, self._failed_tables = set[int](), list(sources.tables)
-        skip_option = f"--skip-unchanged={self._options.temporary_directory}"
-        for location in sources.tables:
-            statuses.add(status := self._append_table(sources, location, skip_option))
+        key_options = [f"--table-key={self._get_table_key(table)}" for table in sources.tables]
+        for index, location in enumerate(sources.tables):
+            statuses.add(status := self._append_table(sources, location, *key_options[index:]))
             if status == ExitStatus.DONE:
                 self._failed_tables.remove(location)
             elif status != ExitStatus.BAD_TABLE:
@@ -108,7 +132,10 @@ class TableAppender:
         for table in filter(os.path.lexists, self._list_claimed_tables()):
             self._resolve_outer_links(table)
             statuses.add(status := self._append_table(sources, table))
+            if status == ExitStatus.BAD_INPUT and self._replace_first_table(sources, table):
+                continue
             if status not in (ExitStatus.DONE, ExitStatus.BAD_TABLE):
+                logger.warning("night: %s waits for the next run, as do the later tables", table)
                 return status
             self._archive_table(table, "rejected" if status else "appended")
         for batch in self._list_batches():
