@@ -117,6 +117,14 @@ def test_abandoned_history_does_not_supersede_a_later_one():
 
 
 @long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no coordinator has a position")
+async def test_restore_with_new_credentials_saves_nothing_before_an_operator_calls(cluster):
+    await save_entries_after_backup(cluster)
+    await reboot_replicas(cluster, restored_name="old")
+    assert (await (await cluster[0].campaign()).append(STREAM, b"")).index == 6
+
+
+@long
 async def test_lag_a_reboot_and_one_old_disk_need_no_operator(cluster):
     await save_entries_after_backup(cluster)
     await cluster.stop(2)

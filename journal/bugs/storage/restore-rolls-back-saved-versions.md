@@ -22,4 +22,5 @@
 - **Test:** `tests/storage/test_positions.py`, `tests/cli/test_restored_cluster.py`.
 - **Cost:** up to four atomic writes a second in each coordinator's credentials directory, one header on each
   request, and a wait for `--accept-data-loss` after a file-level restore too. If only an operator has the position,
-  the restored cluster runs, and can save a version again, until that operator's first request.
+  the restored cluster runs, and can save a version again, until that operator's first request. That stays open:
+  such coordinators see the same bytes as after a reboot, which must need no operator.
