@@ -174,6 +174,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Checks
 
+- [The promise check as one command](design/promise-check.md)
 - [The schedule of CI](design/ci-schedule.md)
 - [The deterministic simulation, and the bugs that it found](design/simulation.md)
 - [Adversaries that search for a forgery and for the slowest schedule](design/adversary.md)
@@ -187,6 +188,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Measurements
 
+- [Speed work that did not land](design/unlanded-speed-work.md)
 - [Baseline](design/baseline.md)
 - [Measurements on one machine](design/one-machine-results.md)
 - [Tuning the peers](design/peer-tuning.md)
@@ -199,13 +201,12 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Open
 
-The [known issues](../docs/known-issues.md) describe these for users. An inherent limit is instead on the page of
-the manual that it concerns.
+The [README](../README.md#known-issues) describes these for users, and [another page](../docs/known-issues.md) those that
+only cost time. An inherent limit is on the page of the manual that it concerns.
 
 - [A coordinator that rejoined after a power loss ended the leader's term (open in part)](bugs/storage/rejoin-ends-the-term.md)
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
-- [clients4-8: one slow validation batch makes the leader resign (open)](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bugs/protocol/h5-lies-without-exclusion.md)
@@ -223,13 +224,26 @@ the manual that it concerns.
 - [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [review2-1: a shard's first copies can share a host (open in part)](bugs/protocol/review2-1-team-shares-a-host.md)
 - [S3: a firewall between the workers blocked the first version (open in part)](bugs/protocol/s3-firewall-between-workers.md)
-- [S13: the status page does not name a late relay (open)](bugs/monitoring/s13-late-relay-is-not-named.md)
 - [S16: a save came 22 s after an election (open)](bugs/storage/s16-late-save-after-power-loss.md)
 - [torch3-1: uninitialized memory in a dataset could block a resume (open in part)](bugs/pytorch/torch3-1-uninitialized-memory-blocks-resume.md)
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
 - [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
+- [Open: a window that starts inside a week's first day drops that day's earlier rows](bugs/data/rows-18-window-inside-first-day-of-week.md)
+- [The ids of over 30,000 deleted jobs block `submit` for good (open)](bugs/jobs/deleted-job-ids-block-submissions.md)
+- [4.19: `plan` and the memory check omit activations (open)](bugs/jobs/plan-omits-activations.md)
+- [3.13: without a majority, the page gives the version of its last view (open)](bugs/monitoring/page-without-majority-shows-old-version.md)
+- [3.15, 3.16: pages misstate a job's history, and a backtest's page lacks labels (open)](bugs/monitoring/pages-misstate-history.md)
+- [Open: the first night after an upgrade reverts corrections once](bugs/operations/night-upgrade-reverts-corrections.md)
+- [4.9, 4.10: reports and relays exceed their bit budgets (open)](bugs/protocol/attempts-renew-bit-budgets.md)
+- [Workers that rejoin a new leader late get their groups drawn again (open)](bugs/protocol/late-rejoin-merges-groups.md)
+- [4.11: the relay that reported a liar in an overflowing attempt lost its duty (open in part)](bugs/protocol/liar-in-overflow-disqualifies-relay.md)
+- [A zero gradient is refined eight times (open)](bugs/protocol/zero-gradient-is-refined-eight-times.md)
+- [Open: a hook can change a weight through another library's function](bugs/pytorch/lightning-hook-changes-weights-in-another-library.md)
+- [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
+- [A masked or weighted term that the trial's samples lack is averaged over shards (open in part)](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
+- [A rewritten Parquet file with an equal footer passes a resume (open in part)](bugs/pytorch/rewritten-parquet-file-passes-resume.md)
 
 ### Fixed or refuted
 
@@ -307,6 +321,23 @@ the manual that it concerns.
 - [recheck-ops-5: an export in other part files was summed again](bugs/data/recheck-ops-5-repartitioned-export-is-summed-again.md)
 - [recheck-ops-12: repartitioned shipments with times of day were summed again](bugs/data/recheck-ops-12-repartitioned-shipments-are-summed-again.md)
 - [recheck-ops-13: the last month that 0.1.0 summed was added again](bugs/data/recheck-ops-13-format-1-month-is-summed-again.md)
+- [1.1 to 1.3: appends to sums compared instants, but cells follow the clock](bugs/data/rows-1-overlap-compares-instants.md)
+- [3.2: `prepare` did not say whether its table caused an error](bugs/data/rows-10-errors-are-not-attributed.md)
+- [8.2: one row made the last day of a period complete](bugs/data/rows-11-partial-last-day.md)
+- [1.12: rows without a UTC offset were stored an hour off](bugs/data/rows-12-times-without-offsets-among-instants.md)
+- [A categorical column of times lost its time zone](bugs/data/rows-13-categorical-times-lose-their-zone.md)
+- [Later rows of a zone without weekend rows replaced a weekly sum](bugs/data/rows-14-later-rows-replace-stored-sum.md)
+- [The check of trailing dates missed two cases and refused a valid month](bugs/data/rows-15-trailing-dates-errors.md)
+- [Midnights of a covariate table moved to the previous date](bugs/data/rows-16-midnights-move-to-another-date.md)
+- [New checks refused valid inputs of release 0.4.0](bugs/data/rows-17-valid-inputs-are-refused.md)
+- [3.10: a backtest's cutoff lost its UTC offset](bugs/data/rows-2-cutoff-drops-utc-offset.md)
+- [1.4: `data.overlap` was accepted and ignored without sums](bugs/data/rows-3-overlap-is-ignored-without-sums.md)
+- [1.9: one row dated ten days ahead made every forecast 0](bugs/data/rows-4-future-row-zeroes-forecasts.md)
+- [1.11: a remembered `replace_periods` zeroed 19 of 20 series](bugs/data/rows-5-remembered-rule-clears-other-series.md)
+- [1.6: `--commit` published the rows of another table](bugs/data/rows-6-commit-publishes-another-table.md)
+- [1.7, 1.8, 1.10: any status below 400 confirmed a request](bugs/data/rows-7-responses-are-not-validated.md)
+- [1.5: behind a cache, an append erased the one before it](bugs/data/rows-8-etag-of-another-response.md)
+- [1.13: `--commit` over HTTP published its state and exited 1](bugs/data/rows-9-staged-commit-over-http.md)
 
 #### Forecaster
 
@@ -349,6 +380,32 @@ the manual that it concerns.
 - [last-1: two extreme days around a closed weekend are taken for a new level](bugs/forecaster/last-1-two-outliers-are-a-new-level.md)
 - [Q7: weight decay erased a covariate on small tables](bugs/forecaster/q7-covariate-erased.md)
 - [recheck-ops-7: an incomplete week counted as whole after an upgrade from 0.1.0](bugs/forecaster/recheck-ops-7-incomplete-week-is-kept-after-upgrade.md)
+- [A calendar with two-digit years had its day and year swapped](bugs/forecaster/calendar-swaps-day-and-year.md)
+- [A cancelled promotion stayed in its week's mean](bugs/forecaster/cancelled-plan-stays-in-mean.md)
+- [A covariate table's UTC offset was ignored](bugs/forecaster/covariate-table-ignores-utc-offset.md)
+- [The depots 4.1 and 4.10 were added together](bugs/forecaster/decimal-codes-are-merged.md)
+- [`predict` refused an empty column that has a default](bugs/forecaster/empty-column-is-refused.md)
+- [A promotion that triples all lanes was fitted as offsets](bugs/forecaster/factor-is-fitted-as-offsets.md)
+- [The fallback replaced right forecasts of a weekend and of a monthly peak](bugs/forecaster/fallback-ignores-calendar-phase.md)
+- [A lane that began on 31 May got one day's volume for June](bugs/forecaster/first-period-of-launch-is-partial.md)
+- [Ids saved as 1001.0 matched no series](bugs/forecaster/float-ids-match-no-series.md)
+- [`--group-by` changed the key of a covariate table](bugs/forecaster/group-by-changes-join.md)
+- [A half-hourly Monday was forecast as zero](bugs/forecaster/half-hourly-context-is-two-days.md)
+- [An hourly forecast ignored a change of level in the last week](bugs/forecaster/hourly-context-detects-no-level-change.md)
+- [A large series kept the offsets of small ones](bugs/forecaster/large-series-keeps-shared-offset.md)
+- [The level mask removed the season, and took temporary levels for changes](bugs/forecaster/level-mask-hides-season.md)
+- [The mean of a discontinued lane kept its old volume](bugs/forecaster/mean-ignores-level-under-offsets.md)
+- [Covariates were averaged before their default applied](bugs/forecaster/mean-precedes-default.md)
+- [The mean took too much or too little from the context](bugs/forecaster/mean-takes-wrong-share-of-context.md)
+- [One depot's closures applied to all depots](bugs/forecaster/partition-applies-to-all-series.md)
+- [A past column zeroed busy lanes](bugs/forecaster/past-column-gets-same-day-effect.md)
+- [A lane that ships on holidays got the shared factor](bugs/forecaster/rare-event-is-never-significant.md)
+- [A backtest's seasonal naive forecast demand on closed days](bugs/forecaster/seasonal-naive-ignores-closures.md)
+- [A sparse series got a factor of 1,000 for the day after a holiday](bugs/forecaster/sparse-series-gets-factor-of-1000.md)
+- [A table of only sparse series got a wrong covariate factor](bugs/forecaster/sparse-table-gets-wrong-factor.md)
+- [Hourly totals in CSV had one row for each time zone](bugs/forecaster/totals-split-by-utc-offset.md)
+- [A column that was constant on the first night never got an effect](bugs/forecaster/warm-start-never-fits-new-effect.md)
+- [A lane that ships on Thursdays ignored holidays](bugs/forecaster/weekly-schedule-refutes-holiday.md)
 
 #### Jobs
 
@@ -435,9 +492,21 @@ the manual that it concerns.
 - [Z2: a direct submit during a store outage fails the previous job's validation](bugs/jobs/z2-direct-submit-fails-previous-verdict.md)
 - [Z3: an error of one leader's machine fails a queued job](bugs/jobs/z3-leader-error-fails-queued-job.md)
 - [Z5: a resume's disk check asks for up to two snapshots too much](bugs/jobs/z5-resume-counts-snapshots-twice.md)
+- [`jobs --delete` of a cancelled job freed nothing](bugs/jobs/cancelled-job-keeps-its-inputs.md)
+- [A compacted job of an earlier release could not resume on a table that is now refused](bugs/jobs/compacted-job-of-earlier-release-cannot-resume.md)
+- [An outage before a resume failed the gate after it](bugs/jobs/earlier-outage-fails-the-gate.md)
+- [An export that overlapped a deletion got a false verdict](bugs/jobs/export-of-deleted-job-fails-the-gate.md)
+- [`export` to an empty mount point exited 1](bugs/jobs/export-to-mount-point-fails.md)
+- [A failed job's model passed the gate, and failed it after two later jobs](bugs/jobs/failed-job-loses-its-verdict.md)
+- [A `revoke` during a queued job's load made the leader resign](bugs/jobs/revoke-during-a-load-ends-the-term.md)
+- [A read returned a job's old state with its new version](bugs/jobs/state-and-version-are-torn.md)
+- [A stop during a load or a validation logs a traceback](bugs/jobs/stop-logs-a-traceback.md)
+- [`submit` returned `running` for a queued job, and refused a repeated `submission_id`](bugs/jobs/submit-returns-unstored-record.md)
+- [An error with a Latin-1 file name ended every worker and every leader's term](bugs/jobs/surrogate-in-error-stops-cluster.md)
 
 #### Monitoring
 
+- [S13: the status page did not name a late relay](bugs/monitoring/s13-late-relay-is-not-named.md)
 - [M1: slow saves were shown as the optimizer](bugs/monitoring/m1-slow-saves-shown-as-optimizer.md)
 - [M2: a slow dataset was shown as fingerprints and audits](bugs/monitoring/m2-slow-dataset-shown-as-audit.md)
 - [M3: a slow site looked healthy](bugs/monitoring/m3-slow-site-looks-healthy.md)
@@ -482,6 +551,27 @@ the manual that it concerns.
 - [security4-1: a repeated night published a job that had other inputs](bugs/operations/security4-1-night-publishes-job-of-other-inputs.md)
 - [security4-2: after the upgrade, a night of 0.2.0 published the model of an earlier night](bugs/operations/security4-2-upgraded-night-publishes-earlier-job.md)
 - [U2: a running job cost the night](bugs/operations/u2-night-lost-to-running-job.md)
+- [A backtest started before a cutoff that follows omitted zeros](bugs/operations/backtest-starts-before-cutoff.md)
+- [A second table of one name was archived under a hidden name](bugs/operations/night-archives-hidden-table.md)
+- [A bad table that stayed claimed blocked all later ones](bugs/operations/night-bad-table-blocks-later-ones.md)
+- [The next delivery replaced a table that waited after an outage](bugs/operations/night-delivery-replaces-waiting-table.md)
+- [No night trained or forecast after a new covariate or horizon](bugs/operations/night-fails-after-changed-setting.md)
+- [A held night published a forecast from rows in a wrong unit](bugs/operations/night-forecasts-from-wrong-unit.md)
+- [`--data` created another dataset beside that of the job file](bugs/operations/night-ignores-dataset-of-job-file.md)
+- [A URL's query hid later settings and `--retrain` from the night's digest](bugs/operations/night-ignores-retrain-with-url.md)
+- [Links of an earlier `--format` or `--group-by` kept an old forecast](bugs/operations/night-keeps-stale-links.md)
+- [The night blamed an operator for its own `stop`](bugs/operations/night-refuses-job-that-it-stopped.md)
+- [A valid table was rejected for a fault of the job or the store](bugs/operations/night-rejects-valid-table.md)
+- [A night's report omitted a failed forecast and a rejected table](bugs/operations/night-report-omits-failed-stages.md)
+- [A rerun exited 3 for a night that had published in time](bugs/operations/night-rerun-after-deadline-exits-3.md)
+- [A rerun without `--deadline` published after the deadline](bugs/operations/night-rerun-drops-deadline.md)
+- [Every night reverted the corrections of the night before](bugs/operations/night-reverts-corrections.md)
+- [After a change of its code, a worse PyTorch model replaced `current`](bugs/operations/night-scores-previous-model-with-new-code.md)
+- [An outage at the start ended the night without a retry](bugs/operations/night-skips-retries-in-outage.md)
+- [The skipping of unchanged tables skipped too much](bugs/operations/night-skips-too-many-tables.md)
+- [A stage outlived a killed night](bugs/operations/night-stage-outlives-sigkill.md)
+- [`run_night` checked no option, and `--token` no quoting](bugs/operations/run-night-accepts-invalid-options.md)
+- [Adding `data.overlap` discarded or blocked a running night](bugs/operations/upgrade-step-discards-running-night.md)
 
 #### Protocol
 
@@ -527,9 +617,17 @@ the manual that it concerns.
 - [W4: each attempt at a version had a new bit budget](bugs/protocol/w4-attempts-renew-budget.md)
 - [W5: two slow workers of twelve delayed every step](bugs/protocol/w5-slow-signers.md)
 - [W6: the join test failed a valid job](bugs/protocol/w6-join-test-overflow.md)
+- [4.8: a busy leader never judged a dispute](bugs/protocol/busy-leader-never-judges-dispute.md)
+- [Empty replies exceed a relay's budget](bugs/protocol/empty-replies-exceed-relay-budget.md)
+- [4.7: a late attestation restored an exclusion that `readmit` had lifted](bugs/protocol/late-attestation-restores-lifted-exclusion.md)
+- [4.8: a parity accusation that arrived after its attempt was dropped](bugs/protocol/late-parity-accusation-is-dropped.md)
+- [A new leader's offer removed a relay's budget](bugs/protocol/new-leader-renews-relay-budget.md)
+- [4.6: a relay kept the messages of every job](bugs/protocol/relay-keeps-messages-of-every-job.md)
+- [7.2: probation for a wrong checksum kept a colluder from its exclusion](bugs/protocol/wrong-checksum-delays-exclusion.md)
 
 #### PyTorch
 
+- [clients4-8: one slow validation batch makes the leader resign](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
 - [clients2-1: predict used the untrained parameters of the loss module](bugs/pytorch/clients2-1-predict-ignores-trained-loss-module.md)
 - [clients2-4: predict did not run a PyTorch export as training does](bugs/pytorch/clients2-4-predict-fails-for-model-that-returns-loss.md)
 - [clients2-9: a job trained on a cache file that an earlier job had left on the nodes](bugs/pytorch/clients2-9-job-reads-file-of-earlier-job.md)
@@ -607,6 +705,34 @@ the manual that it concerns.
 - [Y15: batch normalization on windows depended on how the ids sort](bugs/pytorch/y15-batch-normalization-sees-one-range.md)
 - [Y16: one absent target failed a job with a percentage loss](bugs/pytorch/y16-mask-loss-nan-gradient.md)
 - [Y17: a renamed factory file could not resume, and train missed a relative path](bugs/pytorch/y17-renamed-file-and-relative-path.md)
+- [A backtest without a cluster ignored `ReduceLROnPlateau`](bugs/pytorch/backtest-ignores-reduce-on-plateau.md)
+- [A damaged installation was imported](bugs/pytorch/damaged-installation-is-imported.md)
+- [`from_pretrained` loaded an export with other weights](bugs/pytorch/from-pretrained-loads-other-weights.md)
+- [The index's password entered the lock](bugs/pytorch/index-password-in-lock.md)
+- [Package installations were never deleted](bugs/pytorch/installations-are-never-deleted.md)
+- [The forecasts of some library models differed from the library's](bugs/pytorch/library-forecasts-differ.md)
+- [The side effects of `configure_optimizers` were lost](bugs/pytorch/lightning-configure-optimizers-effects-are-lost.md)
+- [A forecast passed the targets to `forward`](bugs/pytorch/lightning-forecast-passes-targets.md)
+- [The forecasts of a Lightning module skipped its hooks](bugs/pytorch/lightning-forecast-skips-hooks.md)
+- [`LightningDataModule.from_datasets` was refused](bugs/pytorch/lightning-from-datasets-is-refused.md)
+- [A hook that changed parameters from `itertools.chain` was not refused](bugs/pytorch/lightning-hook-over-chained-parameters.md)
+- [Lightning hooks that change the training were ignored](bugs/pytorch/lightning-hooks-are-ignored.md)
+- [`trainer.predicting` was False in a forecast](bugs/pytorch/lightning-predicting-is-false.md)
+- [A rate that a Lightning module assigned was ignored](bugs/pytorch/lightning-rate-assignment-is-ignored.md)
+- [Lightning hooks that only report were refused](bugs/pytorch/lightning-reporting-hooks-are-refused.md)
+- [Locked packages replaced gradcode's own imports](bugs/pytorch/locked-packages-replace-own-imports.md)
+- [A new file in the directory of a ParquetDataset blocks every export](bugs/pytorch/new-parquet-file-blocks-export.md)
+- [A `val_loss` of type `np.float32` became the training loss](bugs/pytorch/numpy-validation-loss-is-replaced.md)
+- [A ParquetDataset on S3 keeps expired credentials and an old ETag](bugs/pytorch/parquet-read-keeps-stale-store-state.md)
+- [A penalty on the parameters shrinks in a step with few targets](bugs/pytorch/penalty-shrinks-with-low-count.md)
+- [A factory could not load a model with rotary embeddings](bugs/pytorch/pretrained-llama-cannot-be-loaded.md)
+- [The extras of a requirement were neither checked nor locked](bugs/pytorch/requirement-extras-are-not-checked.md)
+- [`model.requirements` failed under the systemd units, and with a project's constraints](bugs/pytorch/requirements-fail-under-systemd-or-constraints.md)
+- [A resume past the stored rates freezes the schedule](bugs/pytorch/resume-freezes-the-schedule.md)
+- [The splits of a stream have other samples than the stream](bugs/pytorch/stream-splits-change-the-samples.md)
+- [uv's `output-file` emptied the lock](bugs/pytorch/uv-output-file-empties-lock.md)
+- [A float step counter above 65,536 is no longer a counter](bugs/pytorch/warm-start-loses-float-counter.md)
+- [A warm start trained the earlier job's quantiles under the new labels](bugs/pytorch/warm-start-mislabels-quantiles.md)
 
 #### Security
 
@@ -653,6 +779,13 @@ the manual that it concerns.
 - [security2-7: stragglers put a site's only relay on probation](bugs/security/security2-7-stragglers-put-only-relay-on-probation.md)
 - [security4-3: a restored authority gave a used-up token of 0.2.0 its `--count` again](bugs/security/security4-3-restore-resets-count-of-old-token.md)
 - [X1: a secret in a file that the factory opened was shipped to every worker](bugs/security/x1-opened-files-leak-secrets.md)
+- [`status`, `jobs` and `submit` did not merge the authority's records](bugs/security/commands-do-not-merge-revocations.md)
+- [`enroll A B` that refused B left the old key of A valid](bugs/security/failed-enroll-leaves-old-key-valid.md)
+- [An operator's old key stayed valid after a new enrollment](bugs/security/operator-keeps-old-key.md)
+- [A slow restore of the authority withdrew its tokens for good](bugs/security/restore-withdraws-live-tokens.md)
+- [A restored authority forgot the role, the site and the token of a name](bugs/security/restored-authority-forgets-enrollments.md)
+- [A restore with `rsync -a` looked like a reboot](bugs/security/rsync-restore-lifts-revocation.md)
+- [5.1: a URL that is a key in `model.arguments` was not masked](bugs/security/url-as-argument-key-is-not-masked.md)
 
 #### Storage
 
@@ -690,6 +823,17 @@ the manual that it concerns.
 - [V20: a rebooted coordinator restored a deleted job's inputs](bugs/storage/v20-deleted-inputs-return.md)
 - [With both followers paused, the page showed a leader](bugs/storage/page-shows-a-leader-without-a-majority.md)
 - [X8: a step of the wall clock failed the history check](bugs/storage/x8-wall-clock-reorders-history.md)
+- [With clock skew, retention deleted the inputs of an accepted job](bugs/storage/clock-skew-deletes-uploaded-inputs.md)
+- [4.4: each export of an earlier version left a training state in a coordinator](bugs/storage/each-export-leaks-a-training-state.md)
+- [`export` waited an hour for a coordinator whose disk hung](bugs/storage/export-waits-for-a-hung-disk.md)
+- [A follower that could not load the job filled its disk](bugs/storage/follower-without-the-job-never-prunes.md)
+- [A full disk blocked the commands that free it](bugs/storage/full-disk-stops-the-cluster.md)
+- [A long-lived client ignored the position that another process had stored](bugs/storage/long-lived-client-ignores-stored-position.md)
+- [A coordinator with etcd 3.4 never joined peers with 3.5](bugs/storage/older-etcd-never-joins.md)
+- [`replay` of a running job reported an intact history as corrupt](bugs/storage/replay-of-running-job-reports-violation.md)
+- [A restore of all three volumes rolled saved versions back](bugs/storage/restore-rolls-back-saved-versions.md)
+- [The space check counted payloads that nothing would free](bugs/storage/space-check-counts-kept-payloads.md)
+- [Each validation stored the whole queue in the log](bugs/storage/validation-stores-the-queue.md)
 
 #### Tests
 
@@ -711,3 +855,6 @@ the manual that it concerns.
 - [X4: a negative control failed and was changed without an independent check](bugs/tests/x4-negative-control.md)
 - [X5: five adversary seeds never ended](bugs/tests/x5-endless-adversary-seeds.md)
 - [X7: the test of merged routing's traffic failed on a loaded machine](bugs/tests/x7-merged-traffic-test.md)
+- [A test's backup of live credentials raced with the position file](bugs/tests/backup-races-with-position-file.md)
+- [7.3: a test enrolled before `enroll-server` listened](bugs/tests/enrollment-precedes-its-server.md)
+- [7.1: the test of a silent site failed on a fast machine](bugs/tests/silent-site-test-counts-versions.md)

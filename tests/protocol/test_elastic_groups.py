@@ -138,3 +138,15 @@ def test_large_job_starts_without_its_last_workers_and_keeps_their_groups(monkey
     assert [len(group) for group in groups] == [14, 16, 16]
     assert [len({member.identity.site for member in group}) for group in groups] == [1, 1, 1]
     finish_simulation(simulation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half empty groups merge at once")
+def test_groups_survive_a_failover_after_which_most_workers_reconnect_late():
+    simulation = Simulation(replace(SMALL_FLEET, group_size=16, step_count=12))
+    simulation.run_until_saved(3)
+    groups, late_names = simulation.storage.control.groups, simulation.schedule.worker_names[8:]
+    simulation.inject_fault(Fault("disconnect", 0, "plan", tuple(late_names), seconds=5))
+    fail_over(simulation)
+    simulation.run_for_seconds(3)
+    assert len(set(groups.values())) == 2
+    assert simulation.storage.control.groups == groups
