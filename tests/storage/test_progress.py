@@ -77,7 +77,7 @@ def test_member_without_a_quorum_is_kept_if_a_link_is_faulty(
         for name in "abc"
     )
     peers = [SimpleNamespace(status=status) for status in statuses]
-    membership = Membership(Mock(), Mock(is_damaged=False), peers, *[None] * 6)
+    membership = Membership(Mock(), Mock(is_damaged=False), peers, *[AsyncMock()] * 7)
     membership.get_status, membership._discard_member = lambda: own, AsyncMock()
     membership._raft_monitor.stall = RaftStall(stall_s)
 
