@@ -25,3 +25,22 @@ def test_gross_errors_are_rare_and_no_settled_series_has_one(monkeypatch, seeds)
         errors = [item for item in series if item.is_gross_error(variant)]
         assert len(errors) <= 0.01 * len(series)
         assert [item.series_id for item in errors if item.is_settled] == []
+
+
+@pytest.mark.long
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a few settled series are still wrong"
+)
+@pytest.mark.parametrize(
+    ("table_type", "seed"),
+    [("PatternTable", 28), ("KnownMeanTable", 920)],
+    ids=["hourly", "monthly"],
+)
+def test_small_table_has_no_settled_gross_error(monkeypatch, table_type, seed):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+    known_mean = import_module("known_mean")
+    result = known_mean.measure_table(seed, table_type=getattr(known_mean, table_type))
+    if result.verdict != "passed":
+        pytest.fail("the model must pass the gate")
+    errors = [item for item in result.series if item.is_gross_error(("forecast", True))]
+    assert [item.series_id for item in errors if item.is_settled] == []
