@@ -188,6 +188,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Measurements
 
+- [What the fixes of 0.4.1 cost a step](design/cost-of-0.4.1.md)
 - [Speed work that did not land](design/unlanded-speed-work.md)
 - [Baseline](design/baseline.md)
 - [Measurements on one machine](design/one-machine-results.md)
@@ -244,6 +245,13 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
 - [A masked or weighted term that the trial's samples lack is averaged over shards (open in part)](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
 - [A rewritten Parquet file with an equal footer passes a resume (open in part)](bugs/pytorch/rewritten-parquet-file-passes-resume.md)
+- [A few settled series are off by over 5 times (open)](bugs/forecaster/settled-series-are-grossly-wrong.md)
+- [A new file of a `--data` directory replaces a row of an unchanged file (open)](bugs/operations/night-new-file-replaces-row-of-skipped-file.md)
+- [An older waiting table overwrites a corrected first table (open)](bugs/operations/night-older-table-overwrites-corrected-first-table.md)
+- [The weekly file of a small depot is rejected if it comes first (open)](bugs/operations/night-rejects-week-of-small-depot.md)
+- [Skipped files no longer show the decimal mark of a new file (open)](bugs/operations/night-skipped-files-hide-decimal-mark.md)
+- [With sums, a changed history reverts the corrections of a later `--data` (open)](bugs/operations/night-sums-skip-standing-corrections.md)
+- [A valid first table is rejected for the next table of its name (open)](bugs/operations/night-takes-next-day-for-correction.md)
 
 ### Fixed or refuted
 
