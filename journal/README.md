@@ -866,3 +866,4 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A test's backup of live credentials raced with the position file](bugs/tests/backup-races-with-position-file.md)
 - [7.3: a test enrolled before `enroll-server` listened](bugs/tests/enrollment-precedes-its-server.md)
 - [7.1: the test of a silent site failed on a fast machine](bugs/tests/silent-site-test-counts-versions.md)
+- [The planted stale read stopped a replica](bugs/tests/planted-stale-read-stops-replica.md)

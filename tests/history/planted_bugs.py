@@ -29,7 +29,10 @@ def read_local_head():
         service.membership.get_ready_ledger()
         return service.store.database.heads.get(stream)
 
-    StorageService.read_head = read_head
+    async def accept_position(service, position):
+        """The real check would notice the stale head, and stop the replica."""
+
+    StorageService.read_head, StorageService.check_position = read_head, accept_position
 
 
 def cache_ledger():
