@@ -25,6 +25,8 @@ def skip_record_fsync():
 
 
 def read_local_head():
+    read_saved_head, get_weights = StorageService.read_head, api.OperatorApi._get_weights
+
     async def read_head(service, stream):
         service.membership.get_ready_ledger()
         return service.store.database.heads.get(stream)
@@ -32,7 +34,14 @@ def read_local_head():
     async def accept_position(service, position):
         """The real check would notice the stale head, and stop the replica."""
 
+    async def get_current_weights(self, request):
+        """A stale head would also fail read_weights, which counts as P1."""
+        service, job_id = self._replica._get_service(), request.match_info["job_id"]
+        await self._replica._bridge.run(read_saved_head(service, job_id))
+        return await get_weights(self, request)
+
     StorageService.read_head, StorageService.check_position = read_head, accept_position
+    api.OperatorApi._get_weights = get_current_weights
 
 
 def cache_ledger():

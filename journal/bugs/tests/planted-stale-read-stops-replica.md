@@ -5,4 +5,6 @@
 - **Cause:** the new check of an operator's position first reads the head linearizably. The planted bug replaces that read, so a
   follower that only lagged took itself for restored.
 - **Fix:** the planted bug also disables that check, and so is the same fault as before. The assertion is unchanged.
+- **A second cause:** in 1 of 6 runs under load, the checker then reported P1 too. A reader requests weights every 30 s, which a
+  slow run reaches, and the stale follower called the version unsaved. The planted bug now spares that request, as `cache_ledger` does.
 - **Cost:** none.
