@@ -9,6 +9,7 @@ from gradcode.protocol.relay.core import RelayCore
 from gradcode.protocol.worker.core import WorkerCore
 from gradcode.schema.config import CodingConfig
 from gradcode.storage.database import Database
+from gradcode.storage.replica import Replica
 from gradcode.storage.service import StorageService
 from gradcode.testing.history.nodes import wrap_function
 from gradcode.transport.frames import get_wire_size
@@ -25,7 +26,7 @@ def skip_record_fsync():
 
 
 def read_local_head():
-    read_saved_head, get_weights = StorageService.read_head, api.OperatorApi._get_weights
+    read_saved_head, read_ledger = StorageService.read_head, api.read_ledger
 
     async def read_head(service, stream):
         service.membership.get_ready_ledger()
@@ -34,14 +35,17 @@ def read_local_head():
     async def accept_position(service, position):
         """The real check would notice the stale head, and stop the replica."""
 
-    async def get_current_weights(self, request):
-        """A stale head would also fail read_weights, which counts as P1."""
-        service, job_id = self._replica._get_service(), request.match_info["job_id"]
-        await self._replica._bridge.run(read_saved_head(service, job_id))
-        return await get_weights(self, request)
+    async def read_ledger_of_job(log, job_id=None):
+        """A stale ledger of a named job would also fail read_weights, which counts as P1."""
+        if job_id is not None:
+            replica = replicas[-1]
+            await replica._bridge.run(read_saved_head(replica._get_service(), job_id))
+        return await read_ledger(log, job_id)
 
+    replicas = []
+    wrap_function(Replica, "__init__", lambda replica, *_, **__: replicas.append(replica))
     StorageService.read_head, StorageService.check_position = read_head, accept_position
-    api.OperatorApi._get_weights = get_current_weights
+    api.read_ledger = read_ledger_of_job
 
 
 def cache_ledger():
