@@ -35,6 +35,7 @@ GROSS_RATIO, BASELINE_RATIO = 5, 2
 # No ratio to a true mean of zero exists. A forecast from -1 to 1, or up to this fraction of the
 # lane's usual volume, is therefore no gross error for it.
 NEGLIGIBLE_FRACTION = 0.05
+MIN_FORECAST = -1  # For a true value up to 1. An unclipped median of zeros can be -0.01.
 COLUMNS = ("forecast", "mean")
 VARIANTS = list(product(COLUMNS, [True, False]))  # A column, and whether the fallback is used.
 DEFAULT_SETTINGS = ("model.parameters=200000", "training.batch_size=1024", "training.steps=200")
@@ -54,7 +55,7 @@ class SeriesResult:
         true_values = self.lane.true_means if column == "mean" else self.lane.true_medians
         lower, upper = sorted([true_values.mean(), self.lane.true_means.mean()])
         maximum = max(ratio * upper, 1, NEGLIGIBLE_FRACTION * self.lane.usual_volume)
-        return (lower / ratio if lower > 1 else -1) <= value <= maximum
+        return (lower / ratio if lower > 1 else MIN_FORECAST) <= value <= maximum
 
     def is_gross_error(self, variant):
         lane, column = self.lane, variant[0]

@@ -18,6 +18,7 @@ SETTINGS = [
 def test_gross_errors_are_rare_and_no_settled_series_has_one(monkeypatch, seeds):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
     known_mean = import_module("known_mean")
+    monkeypatch.setattr(known_mean, "MIN_FORECAST", 0)
     results = [known_mean.measure_table(seed, SETTINGS) for seed in seeds]
     assert [result.verdict for result in results] == ["passed"] * len(seeds)
     series = [item for result in results for item in result.series]

@@ -5,8 +5,6 @@ import time
 import pytest
 from cluster.cluster_fixtures import SMALL_CODE
 
-from gradcode.nodes.coordinator.sessions import UNREACHABLE_SECONDS
-from gradcode.nodes.links import HEARTBEAT_SECONDS
 from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.storage.handover import HANDOVER_DELAY_S, MIN_COOLDOWN_S
 from gradcode.storage.health import WINDOW_S
@@ -66,7 +64,7 @@ def test_job_continues_without_a_silent_site_before_its_connections_close(
     with leader_faults.freeze_site(job.cluster, name):
         last_version = job.wait_for_version(0).saved_version + 10
         # A fast machine saves ten versions before the leader may call a worker unreachable.
-        time.sleep(UNREACHABLE_SECONDS + HEARTBEAT_SECONDS)
+        time.sleep(2.5)
         first_unplanned = job.wait_for_version(0).saved_version + MAX_UNSAVED_STEPS + 1
         status = job.wait_for_version(max(last_version, first_unplanned))
         assert not any(node.state == "gone" for node in status.nodes)
