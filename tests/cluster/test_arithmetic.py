@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals
+from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals, list_workers
 
 long = pytest.mark.long
 # At version 8, the sum of the last segment leaves the range of the prime.
@@ -201,3 +201,15 @@ def test_a_spike_beyond_the_prime_fits_in_a_budget_of_three_bits(start_job):
     job.wait_for_version(12)
     bits = [record.metrics.bits_mean for record in job.finish()]
     assert min(bits[:7]) + 0.5 < bits[7] <= 3
+
+
+@long
+def test_leader_supplies_a_bundle_whose_senders_stop_within_a_budget_of_three_bits(start_job):
+    job = start_job(
+        {"kind": "stop", "step": 4, "phase": "part", "workers": list_workers(0, 1, 2)},
+        workers=10,
+        settings={"compression.bit_budget": 3},
+        failure_timeout=None,
+    )
+    job.wait_for_version(12)
+    assert count_events(job.finish()[4:])["supplied_bundles"] > 0
