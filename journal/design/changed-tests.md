@@ -14,7 +14,7 @@ them. Other changes are as strict or stricter.
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `numerics/placement`: distinct hosts | Deleted without a record | **Restored** in `protocol/host_placement`. One case is an **expected failure**: a host with more workers than there are teams. |
-| `protocol/evidence`: refusal during a trace | Only a part that a spare part contradicts | **Restored** as an **expected failure**: a refusal ends the trace. |
+| `protocol/evidence`: refusal during a trace | Only a part that a spare part contradicts | **Restored** as an expected failure, which passes now. |
 | `transport/openssl` | Deleted | **Restored** unchanged |
 | `protocol/stalls`: reconnecting worker | At most one recomputation. There was none: the leader ignored every report. | **Restored**: an assigned shard, and exactly one |
 | `protocol/adversary`: ten colluders | Seven attacks need not lie, and `framed_root` did not. | **Restored**: a lie or a correction; `framed_root` also runs with merged sums. |

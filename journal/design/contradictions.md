@@ -40,5 +40,5 @@ requirements. "Text" means that the behavior was right or the safe one, and the 
 | 9 | Faults within the tolerance can slow or refuse a step. | The refusal is gone; two slowdowns are open: [H8](../bugs/protocol/h8-suspected-slowdowns.md). |
 | 10 | A retry had a new budget, and relays had none. | [B7](../bugs/protocol/b7-relay-bits-are-not-counted.md) is fixed, and [W4](../bugs/protocol/w4-attempts-renew-budget.md) except for large jobs. |
 | 11 | The default relies on signatures and recomputation to locate a liar. | Kept. Its spare sender detects an error, and the `static` schedule has more. |
-| 12 | The six hours were a projection. | Open: the job misses them ([R7](../bugs/jobs/r7-plan-promises-six-hours.md)). 3 TB are untested. |
+| 12 | The six hours were a projection. | Settled: 0.4.0 measured 2.87 s a step, or 4 hours ([R7](../bugs/jobs/r7-plan-promises-six-hours.md)). 3 TB are untested. |
 | 13 | All machines must compute equal bits. | Kept: exact verification needs it. Intel and Arm are untested. |

@@ -85,7 +85,10 @@ learning rate, the check had been widened to 100%. The cause was the table: its 
 
 The test now has no trend, trains for 60 steps, and holds all three nonzero series to 5%.
 
-## Not fixed
+## Not fixed at the time
+
+The first and the last have been fixed since, and `export` no longer needs the dataset. After a move, `replay` still needs
+`train --data NEW_PATH`.
 
 - Coordinators never delete uploaded inputs, so their disks grow by each night's new blocks.
 - `export` and `replay` cannot be given the new path of a moved dataset.

@@ -1,4 +1,4 @@
-# R7: plan said that the 200M job fits into six hours (open in part)
+# R7: plan said that the 200M job fits into six hours
 
 **Found by:** a run of 200M parameters on 480 machines.
 
@@ -7,10 +7,15 @@ before 47cc9fb took 5.3 s with faults; with the slower float32, `plan` still sai
 
 **Cause:** The model was fitted at 48 workers, and has no hedges, slow coordinators or lost links.
 
-**Fix:** It adds the 3.0 s that it cannot explain at 477 workers, in proportion to the parameters and the
-workers beyond 48. That is a fit to one run. It now says 6.0 s and 8 h 23 min. The job itself still misses its
-six hours.
+**First fix:** It added the 3.0 s that it could not explain at 477 workers, in proportion to the parameters and the
+workers beyond 48, and said 6.0 s. Release 0.4.0 then measured 2.87 s, so that constant described a build that no longer
+exists, and doubled the projection (row 8.9, found by a reading of the manual).
 
-**Test:** `planning/test_plan.py::test_large_job_is_not_projected_faster_than_it_was_measured`.
+**Fix:** `fleet_delay_ns` is fitted to the run of 0.4.0, which gives 0. `plan` says 3.0 s, or 3.4 s with the costs of
+those machines. That is still a fit to one run of 31 steps, and it names the workers as the limit where the run's was the
+coordinators. 0.4.1 has not run on 480 machines.
 
-**Expected failure:** `planning/test_plan.py::test_large_job_is_projected_to_end_within_six_hours`.
+**Test:** `planning/test_plan.py::test_large_job_is_projected_near_its_measured_time_and_no_faster`. It replaces a test
+whose lower limit was the 5.3 s of the old build, and the expected failure for six hours.
+
+**Cost:** None.

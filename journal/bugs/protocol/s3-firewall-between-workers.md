@@ -5,4 +5,4 @@
 - **Cause and fix:** the first timeouts came from a join test that included the download of the inputs
   ([inherited-timings.md](../../design/inherited-timings.md)).
 - **Open:** the first steps are slow, and healthy workers get probation. A firewall that appeared during a job cost 27 s.
-  This part has no expected-failure test.
+- **Expected failure:** `protocol/test_endless_steps.py::test_a_firewall_from_the_start_puts_no_worker_on_probation`.

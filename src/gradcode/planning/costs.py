@@ -45,8 +45,8 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     round_trips_per_step: float = 3.0  # Between the leader and a worker.
     local_round_trip_seconds: float = 0.001
     commit_seconds: float = 0.02  # The etcd transaction and the fsync calls of one save.
-    # What the mean step of 477 workers took beyond the modelled phases, which fit 48 workers.
-    fleet_delay_ns: float = 0.035  # Per parameter and worker beyond fitted_worker_count.
+    # What a mean step takes beyond the modelled phases. The run on 480 workers had no such excess.
+    fleet_delay_ns: float = 0.0  # Per parameter and worker beyond fitted_worker_count.
     fitted_worker_count: int = 48
 
     # Bytes per parameter.

@@ -3,7 +3,7 @@
 The critical path is the bundles, then the upload, the optimizer and the download, which overlap
 slice by slice. Audits, the exchange of totals and the save overlap with those and with the next
 step: they limit it only if they saturate a resource. The leader is the busiest of the owners.
-A large fleet adds a measured delay.
+Costs.fleet_delay_ns adds a delay that was measured on a large fleet.
 """
 
 from collections import defaultdict
