@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 from msgspec.structs import replace
-from torch_jobs import load_task, prepare_job, train_job
+from torch_jobs import compute_gradient, load_task, prepare_job, train_job
 
 from gradcode.errors import InputError
 from gradcode.tasks.pytorch.forecasts import predict_batch
@@ -231,6 +231,14 @@ def test_pytorch_forecasting_model(task, name, loss):
 def test_model_with_another_forecast_is_refused(tmp_path, model, message):
     with pytest.raises(InputError, match=message):
         prepare_model(tmp_path, model)
+
+
+def test_gradient_after_a_forecast_has_the_training_input_size(tmp_path):
+    model = "LSTM(7, 14, inference_input_size=27, recurrent=True, encoder_hidden_size=4)"
+    task = load_task(prepare_model(tmp_path, model))
+    expected = compute_gradient(task, weights := task.create_weights(), version=2)[1]
+    task.evaluate(weights)
+    np.testing.assert_array_equal(compute_gradient(task, weights, version=2)[1], expected)
 
 
 def test_warm_start_trains_the_quantiles_of_the_new_job(tmp_path):

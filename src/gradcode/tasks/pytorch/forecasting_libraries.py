@@ -74,7 +74,7 @@ class LibraryLoss(LightningLoss):
                 + ", ".join(self.loss_names)
             )
 
-    def convert_batch(self, tensors: list[torch.Tensor]) -> Any:
+    def convert_batch(self, tensors: list[torch.Tensor], stage: str) -> Any:
         raise NotImplementedError
 
     def predict_quantiles(self, batch: Any) -> torch.Tensor:
@@ -88,14 +88,15 @@ class LibraryLoss(LightningLoss):
     def compute_training_loss(self, batch: Any, stage: str = "train") -> torch.Tensor:
         if batch[-1].isnan().all():  # neuralforecast would raise.
             return torch.zeros(())
-        return super().compute_training_loss(self.convert_batch(batch), stage)
+        return super().compute_training_loss(self.convert_batch(batch, stage), stage)
 
     def compute_validation_loss(self, batch: Any) -> torch.Tensor:
         return self.compute_training_loss(batch, "validate")
 
     def forecast_windows(self, tensors: list[torch.Tensor]) -> torch.Tensor:
         self.trainer.set_stage("predict")
-        batch = self.convert_batch([*tensors[:-1], torch.full_like(tensors[-1], torch.nan)])
+        targets = torch.full_like(tensors[-1], torch.nan)
+        batch = self.convert_batch([*tensors[:-1], targets], "predict")
         if self.runs_all_hooks:
             batch = self.apply_batch_hooks("predict", batch)
         return self.predict_quantiles(batch)[..., np.argsort(self.list_quantiles())]
@@ -170,12 +171,11 @@ class NeuralForecastLoss(LibraryLoss):
         """Only a recurrent model has an inference_input_size."""
         return getattr(self.module, "inference_input_size", self.module.input_size)
 
-    def convert_batch(self, tensors: list[torch.Tensor]) -> Any:
+    def convert_batch(self, tensors: list[torch.Tensor], stage: str) -> Any:
         past, covariates, static, targets = tensors
         values = torch.cat([past, targets], 1)[:, None]
         temporal = torch.cat([values.nan_to_num(), covariates.mT, ~values.isnan()], 1)
-        is_forecast = self.trainer.state.stage == "predict"
-        length = self._get_inference_length() if is_forecast else self.module.input_size
+        length = self._get_inference_length() if stage == "predict" else self.module.input_size
         length += targets.shape[1]
         return {"temporal": temporal[..., -length:], "static": static, "y_idx": 0, **self._columns}
 
@@ -232,7 +232,7 @@ class PytorchForecastingLoss(LibraryLoss):
                 "windows.create_time_series_dataset(), ...)"
             )
 
-    def convert_batch(self, tensors: list[torch.Tensor]) -> Any:
+    def convert_batch(self, tensors: list[torch.Tensor], stage: str) -> Any:
         past, covariates, static, targets = tensors
         features, settings = self._features, self.module.hparams
         sample_count, length, horizon = *past.shape, targets.shape[1]
