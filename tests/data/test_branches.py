@@ -200,7 +200,6 @@ def test_bound_holds_for_barely_active_units_beside_large_inactive_ones(spec, mo
     test_bound_holds_for_segments_of_barely_active_units(spec, monkeypatch, weight_factor=4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job keeps its digests")
 @pytest.mark.parametrize("spec", [("float32", 3)], ids=str, indirect=True)
 def test_bound_holds_in_a_resumed_float32_job_of_revision_3(spec, monkeypatch):
     config = replace(spec.config, compression=CompressionConfig(prime=4093))

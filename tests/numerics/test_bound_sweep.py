@@ -89,10 +89,12 @@ def test_bound_holds_at_a_learning_rate_that_leaves_few_active_units(tmp_path):
 
 
 @pytest.mark.parametrize("prime", [251, 4093])
-@pytest.mark.parametrize("resume", [(), (3, 2)], ids=["new", "resumed"])
-def test_bound_holds_for_a_table_whose_samples_cancel(tmp_path, prime, resume):
+@pytest.mark.parametrize(
+    ("precision", "resume"), [("mixed", ()), ("mixed", (3, 2)), ("float32", (3, 2))], ids=str
+)
+def test_bound_holds_for_a_table_whose_samples_cancel(tmp_path, prime, precision, resume):
     settings = {
-        "model.precision": "mixed",
+        "model.precision": precision,
         "data.time_format": "integer",
         "data.horizon": 1,
         "data.season_length": 1,

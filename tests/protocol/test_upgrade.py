@@ -49,11 +49,12 @@ def test_a_running_job_of_0_1_0_continues_with_at_least_the_default_count(
     ("is_takeover", "stored_version", "expected_version"),
     [(True, None, 6), (False, None, 6), (False, 3, 3)],
 )
+@pytest.mark.parametrize("precision", ["int16", "float32"])
 def test_switch_to_float32_is_saved_before_the_job_starts(
-    is_takeover, stored_version, expected_version
+    is_takeover, stored_version, expected_version, precision
 ):
     spec = Schedule().create_spec()
-    config = replace(spec.config, model=replace(spec.config.model, precision="int16"))
+    config = replace(spec.config, model=replace(spec.config.model, precision=precision))
     record = JobRecord(replace(spec, config=config, revision=1), 10, 8)
     stored = replace(record, spec=replace(record.spec, first_float32_version=stored_version))
     started_versions = []

@@ -18,9 +18,10 @@ job continues in float32, with the ties and floors of revision 4. The leader sav
 before it starts the job. A client cannot choose it, because a job of 0.1.0 continues without any submission, and
 a client's copy of the record may be stale. Raising the whole revision instead would change the optimizer's state
 and the update format in mid-chain. The limit of 511 on a `mixed` job's integers stays, since DIANA's references
-depend on it. Old float32 jobs keep their digests, and with them their lower floors. That is open: the same switch
-would hold the bound, but `tests/compatibility/` requires those digests. The expected failure is
-`data/test_branches.py::test_bound_holds_in_a_resumed_float32_job_of_revision_3`.
+depend on it. Until 0.4.0, an old float32 job kept its lower floors, and could exceed the bound. It now gets the same switch
+(`data/test_branches.py::test_bound_holds_in_a_resumed_float32_job_of_revision_3`). The cost: every saved version keeps its
+digest, but from the first later step in which a floor or a tie applies, the digests differ from those that the old release would
+give. The float32 runs of 0.1.0 and 0.2.0 in `tests/compatibility/` have no such step, and keep all of theirs.
 
 **Samples that cancel:** A constructed batch reached 14 times the bound: ten samples with equal inputs, whose
 targets have exactly the outputs as quantiles, so that every shard's whole gradient is rounding error. We first

@@ -136,7 +136,8 @@ class JobSpec(Struct, frozen=True):
     group_count: int
     shards_per_group: int
     revision: int = 1  # Selects the rules.
-    # Set once by the leader that continues a job with int16 products, before any further step.
+    # Set once by the leader that continues a forecaster's job of revision 3 or earlier, before any
+    # further step. From this version on, the job has the rules of get_float32_rules.
     first_float32_version: int | None = None
     # The first version of each reduction by OptimizerSettings.plateau. The leader appends one
     # before any step of that version is planned.
@@ -156,8 +157,8 @@ class JobSpec(Struct, frozen=True):
         return replace(self, first_float32_version=1)
 
     def switch_to_float32(self, saved_version: int) -> "JobSpec":
-        """Return a spec whose steps after saved_version have no int16 products."""
-        if self.first_float32_version or self.precision == "float32":
+        """Return a spec whose steps after saved_version have today's products, ties and floors."""
+        if self.first_float32_version or self.config.model.factory or self.rules.has_rounding_floor:
             return self
         return replace(self, first_float32_version=saved_version + 1)
 

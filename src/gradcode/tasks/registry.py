@@ -76,7 +76,8 @@ def create_task(spec: JobSpec, read_blob: BlobReader) -> Task:
 def create_local_task(spec: JobSpec, read_blob: BlobReader) -> Task:
     """Like create_task, for a process that serves only this job."""
     if spec.config.model.factory is None:
-        task_type = PrecisionSwitchTask if spec.first_float32_version else ForecastTask
+        has_switch = spec.first_float32_version not in (None, 1)
+        task_type = PrecisionSwitchTask if has_switch else ForecastTask
         return task_type(spec, read_blob)
     from gradcode.tasks.pytorch.inputs import create_torch_task
 

@@ -164,8 +164,8 @@ class Numerics(Quantizer):
         return np.append(segment_scales, self._axis_rule.compute_factors(axis_state))
 
     def _get_scale_rule(self, version: int) -> ScaleRule:
-        is_float32 = self.spec.get_step_spec(version).precision == "float32"
-        return self._float32_scale_rule if is_float32 else self._scale_rule
+        is_switched = self.spec.get_step_spec(version).first_float32_version == 1
+        return self._float32_scale_rule if is_switched else self._scale_rule
 
     def enlarge_scales(
         self, version: int, scales: FloatArray, segments: Sequence[int]

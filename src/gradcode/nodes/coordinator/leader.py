@@ -242,7 +242,7 @@ class Leader:
                 await self._start_job(is_takeover=False)
 
     def _switch_to_float32(self, spec: JobSpec) -> JobSpec:
-        """No core runs a job with int16 products before its record has the switch."""
+        """No core runs a forecaster's job of 0.2.0 or earlier before its record has the switch."""
         return spec.switch_to_float32(get_index(self._replica.get_local_head(spec.job_id)))
 
     async def _check_resume(self, stored: JobRecord, spec: JobSpec, job: LoadedJob) -> None:
