@@ -6,6 +6,7 @@ import signal
 import time
 from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPConnection
+from itertools import pairwise
 
 import psutil
 import pytest
@@ -13,6 +14,7 @@ from cli.cli_fixtures import WORKER_COUNT, read_json, run_command, start_command
 
 from gradcode.client import Client
 from gradcode.errors import GradcodeError
+from gradcode.monitoring.history import History, list_resume_times
 from gradcode.pki.credentials import read_cluster_config
 
 pytestmark = pytest.mark.long
@@ -99,9 +101,12 @@ def test_terminated_run_is_interrupted_and_its_downtime_is_no_step(job_file, tmp
         *list_arguments(job_file, tmp_path, version + 20, "--set=training.quality_gate=false")
     )
     times = [record.metrics.saved_at for record in Client(tmp_path).list_versions()]
-    longest = max(
-        times[index] - times[index - 1] for index in range(1, len(times)) if index != version
+    intervals = [later - earlier for earlier, later in pairwise(times)]
+    history = History(
+        Client(tmp_path).list_versions(), list_resume_times(Client(tmp_path).get_status())
     )
+    assert history.get_maximum("interval") == max(intervals[: version - 1] + intervals[version:])
+    longest = max(intervals[version:])  # The tiles cover the resumed run, as the summary does.
     value, unit = re.search(r", max (\S+) (m?s)<", (tmp_path / "report.html").read_text()).groups()
     assert float(value) / (1000 if unit == "ms" else 1) == pytest.approx(longest, rel=0.01)
     assert (

@@ -128,12 +128,16 @@ class FakeReplica:
 
     def get_local_head(self, stream):
         records = self.streams.get(stream)
-        return SimpleNamespace(index=len(records)) if records else None
+        return self._create_entry(stream, len(records)) if records else None
 
     async def read_entries(self, stream, first, last):
-        records = self.streams[stream][first - 1 : last]
-        self.read_count += len(records)
-        return [SimpleNamespace(body=msgspec.msgpack.encode(record)) for record in records]
+        indexes = range(first, min(last, len(self.streams[stream])) + 1)
+        self.read_count += len(indexes)
+        return [self._create_entry(stream, index) for index in indexes]
+
+    def _create_entry(self, stream, index):
+        body = msgspec.msgpack.encode(self.streams[stream][index - 1])
+        return SimpleNamespace(stream=stream, index=index, body=body)
 
 
 class FakeCoordinator:

@@ -4,7 +4,9 @@ import asyncio
 import shutil
 from contextlib import asynccontextmanager
 
+import numpy as np
 import pytest
+from data.data_fixtures import write_csv
 from monitoring.monitoring_fixtures import (
     MARKUP,
     FakeCoordinator,
@@ -14,6 +16,7 @@ from monitoring.monitoring_fixtures import (
 )
 from playwright.async_api import async_playwright, expect
 
+from gradcode.cli.main import main
 from gradcode.monitoring.report import write_report
 from gradcode.monitoring.server import serve_status_page
 
@@ -92,5 +95,29 @@ def test_report_fits_the_window_and_loads_nothing(tmp_path, width, color_scheme)
             assert await page.evaluate("document.documentElement.scrollWidth") <= width
             assert await page.evaluate(LIST_CLIPPED_TEXT) == []
             assert urls == [path.as_uri()]
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("cutoff_count", [1, 3])
+def test_hourly_backtest_is_readable_on_a_phone(tmp_path, cutoff_count):
+    start = np.datetime64("2026-01-01T00:00")
+    rows = [(name, start + 60 * hour, 50 + hour % 24) for name in "ab" for hour in range(504)]
+    settings = [f"data.path={write_csv(tmp_path / 'table.csv', rows)}", "data.horizon=6"]
+    settings += ["model.parameters=20000", "training.steps=2", "training.batch_size=64"]
+    options = [f"--cutoff-count={cutoff_count}", *(f"--set={text}" for text in settings)]
+    assert main(["backtest", f"--output-dir={tmp_path / 'out'}", *options]) == 0
+
+    async def run_scenario():
+        async with open_page(viewport={"width": 390, "height": 900}) as page:
+            await page.goto((tmp_path / "out/backtest.html").as_uri())
+            await page.screenshot(path=tmp_path / "backtest.png", full_page=True)
+            await expect(page.locator("th", has_text="Coverage").first).to_be_visible()
+            chart = page.locator("figure", has_text="WAPE by cutoff")
+            labels = await chart.locator("text[text-anchor=middle]").all_text_contents()
+            assert labels[1::2] == ["05:00", "11:00", "17:00"][-cutoff_count:]
+            assert await chart.locator("path").first.evaluate("path => path.getBBox().width") > 3
+            assert await page.evaluate("document.documentElement.scrollWidth") <= 390
+            assert await page.evaluate(LIST_CLIPPED_TEXT) == []
 
     asyncio.run(run_scenario())

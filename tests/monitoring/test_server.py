@@ -10,9 +10,12 @@ from monitoring.monitoring_fixtures import (
     create_records,
     create_status,
 )
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from gradcode.jobs.timeline import TimelineEntry
 from gradcode.monitoring import server
+from gradcode.schema.records import ControlState
 
 
 @pytest.fixture
@@ -141,17 +144,34 @@ def test_metrics_name_what_holds_up_the_steps(coordinator):
 
 
 def test_page_without_a_leader_keeps_the_deadline_and_the_links(coordinator):
-    async def run_requests():
-        async with serve_requests(coordinator) as send_request:
-            coordinator.status.is_deadline_at_risk = True
-            await send_request("/")
-            coordinator.status = None
-            return (await send_request("/"))[1]
-
-    page = asyncio.run(run_requests())
-    assert "version 1,500 of 6,000 was saved. The deadline is " in page
+    streams = coordinator.replica.streams
+    streams["control"] = [ControlState(coordinator.status.job)]
+    streams["job-1.timeline"] = [TimelineEntry(is_deadline_at_risk=True), TimelineEntry()]
+    coordinator.status = None
+    page = fetch_path(coordinator, "/")[1]
+    assert "ends at version 2,000 of 6,000. The deadline is " in page
     assert "the projected finish was after it" in page
     assert '<a href="http://[::1]:7005/">coordinator-0</a>' in page
+
+
+def test_page_without_a_majority_shows_no_outdated_version_or_deadline_warning(coordinator):
+    streams, job = coordinator.replica.streams, coordinator.status.job
+    coordinator.status = replace(create_status(16, 13), is_deadline_at_risk=True)
+    streams |= {"control": [ControlState(job)], "job-1": create_records(13)}
+    streams["job-1.timeline"] = [TimelineEntry(is_deadline_at_risk=True)]
+
+    async def run_requests():
+        async with serve_requests(coordinator) as send_request:
+            await send_request("/")
+            streams["job-1"], coordinator.status = create_records(303), None
+            streams["job-1.timeline"].append(TimelineEntry(is_deadline_at_risk=False))
+            page = (await send_request("/"))[1]
+            assert "version 303 of" in page and "version 13 of" not in page
+            assert "the projected finish" not in page and "<svg" not in page
+            streams["control"].append(ControlState(replace(job, state="finished")))
+            assert "The deadline is" not in (await send_request("/"))[1]
+
+    asyncio.run(run_requests())
 
 
 def test_only_the_refresh_of_an_open_page_counts_as_a_reader(coordinator):

@@ -109,7 +109,6 @@ def test_one_late_shard_does_not_make_a_worker_slow(fleet, event_kinds):
     assert event_kinds == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the median of 512 tasks lags")
 def test_no_worker_is_called_slow_if_all_slow_down_together(fleet, event_kinds):
     members = [fleet.add_member(create_identity(f"worker-{index}"), None) for index in range(7)]
     for step, seconds in enumerate([0.1] * 100 + [0.4] * 20):

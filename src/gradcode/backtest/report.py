@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 
 from gradcode.backtest.scores import Scoreboard
 from gradcode.calendars.frequency import Frequency
-from gradcode.monitoring.charts import Chart, Series, create_chart
+from gradcode.monitoring.charts import Chart, Series, create_chart, format_time_label
 from gradcode.monitoring.report import load_template
 
 MAX_ROW_COUNT = 50  # Of the groups, and of the series.
@@ -24,7 +24,9 @@ def select_rows(metrics: pa.Table, level: str, count: int | None = None) -> list
 
 
 def _list_tick_positions(count: int) -> list[int]:
-    return np.unique(np.linspace(0, count - 1, TICK_COUNT).round().astype(int)).tolist()
+    # Among slightly more points than ticks, two dates would be adjacent and overlap.
+    tick_count = TICK_COUNT - (TICK_COUNT < count < 2 * TICK_COUNT - 1)
+    return np.unique(np.linspace(0, count - 1, tick_count).round().astype(int)).tolist()
 
 
 def _create_metric_chart(
@@ -39,7 +41,7 @@ def _create_metric_chart(
     ]
     if nominal is not None:
         series.append(Series("nominal", x, np.full(len(x), nominal), style="limit"))
-    ticks = [(float(i), rows[i]["key"][:10]) for i in _list_tick_positions(len(rows))]
+    ticks = [(float(i), format_time_label(rows[i]["key"])) for i in _list_tick_positions(len(rows))]
     return create_chart(title, series, ticks)
 
 
@@ -57,7 +59,7 @@ def _create_total_chart(
     series = [Series(label, x, column) for label, column in zip(labels, columns, strict=True)]
     indices = np.unique(x[~np.isnan(x)]).astype(np.int64)
     indices = indices[_list_tick_positions(len(indices))]
-    texts = (text[:10] for text in frequency.format_indices(indices))
+    texts = map(format_time_label, frequency.format_indices(indices))
     return create_chart(title, series, list(zip(indices.tolist(), texts, strict=True)))
 
 

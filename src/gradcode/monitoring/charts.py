@@ -17,6 +17,8 @@ WIDTH, HEIGHT = 520, 220
 MIN_LEFT, RIGHT, TOP, BOTTOM = 56, 486, 10, 194
 LABEL_CHARACTER_WIDTH = 12  # An upper bound, for the larger font of a narrow screen.
 COLOR_COUNT = 15
+LABEL_LINE_HEIGHT = 18
+MARKER_OFFSETS = (-2, 0), (0, -2), (2, 0), (0, 2), (-2, 0)  # Around a point without neighbors.
 MIN_PHASE_FRACTION = 0.005  # Of the critical path, for a phase to be drawn.
 # Values beyond OUTLIER_FACTOR times the BULK_FRACTION quantile are cut off near CLIPPED_FACTOR.
 BULK_FRACTION, OUTLIER_FACTOR, CLIPPED_FACTOR = 0.9, 4, 1.5
@@ -50,6 +52,12 @@ def format_tick(value: float) -> str:
         if factor <= abs(value) < 1000 * factor:
             return f"{value / factor:.5g}{suffix}"
     return format_number(value)
+
+
+def format_time_label(text: str) -> str:
+    """Return the label of an ISO 8601 time. A time of day gets a second line."""
+    date, separator, time = text.partition("T")
+    return f"{date}\n{time.removesuffix(':00') if len(time) > 5 else time}" if separator else text
 
 
 def compute_ticks(low: float, high: float, min_step: float = 1e-12) -> list[float]:
@@ -92,9 +100,10 @@ def _trace_path(x: Column, y: Column, lower: Column | None) -> str:
         points = list(zip(x[run].tolist(), y[run].tolist(), strict=True))
         if lower is not None:
             points += zip(x[run[::-1]].tolist(), lower[run[::-1]].tolist(), strict=True)
+        if len(points) == 1:
+            points = [(points[0][0] + a, points[0][1] + b) for a, b in MARKER_OFFSETS]
         if points:
-            # The final "h0" makes a single point visible as a round line cap.
-            subpaths.append("M" + " ".join(f"{a:.1f},{b:.1f}" for a, b in points) + "h0")
+            subpaths.append("M" + " ".join(f"{a:.1f},{b:.1f}" for a, b in points))
     return "".join(subpaths)
 
 
@@ -109,6 +118,8 @@ def create_chart(
     y_ticks = compute_ticks(values.min(), values.max())
     left = max(MIN_LEFT, LABEL_CHARACTER_WIDTH * max(len(format_tick(y)) for y in y_ticks) + 8)
     x_range = x_ticks[0][0], x_ticks[-1][0]
+    if x_range[0] == x_range[1]:
+        x_range = x_range[0] - 1, x_range[1] + 1
 
     def scale_x(x: Any) -> Any:
         return np.interp(x, x_range, (left, RIGHT))
@@ -217,4 +228,5 @@ def create_forecast_chart(example: Mapping[str, Any]) -> Chart:
         Series("forecast interval", forecast_x, upper, lower, "band"),
     ]
     tick_indices = np.linspace(0, len(dates) - 1, 4).astype(int)
-    return create_chart(example["series"], series, [(i, dates[i][:10]) for i in tick_indices])
+    ticks = [(i, format_time_label(dates[i])) for i in tick_indices]
+    return create_chart(example["series"], series, ticks)

@@ -82,7 +82,9 @@ class History:
             # A new leader's clock may be behind that of the previous leader.
             row["interval"] = max(metrics.saved_at - last.metrics.saved_at, 0)
             self._interval_counts[float(f"{row['interval']:.{INTERVAL_DIGIT_COUNT}g}")] += 1
-            self.totals["leader_changes"] += last.term != record.term
+            if last.term != record.term:
+                self.totals["leader_changes"] += 1
+                row["failover_interval"] = row["interval"]
         self._add_row({name: Aggregate(1, value, value, value) for name, value in row.items()})
         self.totals["refused_steps"] += metrics.refused_count
         self.totals["ingress_bytes"] += metrics.ingress_bytes

@@ -38,8 +38,10 @@ PROFILE_FLUSH_SECONDS = 10.0
 class JobObserver:
     """Observes one job during one term. Times are Unix times."""
 
-    def __init__(self, timeline: Timeline, now: float) -> None:
-        self._timeline = timeline
+    def __init__(self, timeline: Timeline, now: float, saved_at: float | None = None) -> None:
+        """saved_at is the time of the job's last version, if an earlier leader has saved it."""
+        self._timeline, self._saved_at = timeline, saved_at
+        self._inherited_seconds = 0.0  # Without a saved version, before this term.
         self._started_at = self._progress_at = self._nodes_observed_at = now
         self._version: int | None = None
         self.is_running = False
@@ -110,7 +112,7 @@ class JobObserver:
         if self._stall and status.saved_version == self._version:
             if self._stall[0] and not status.waiting:  # A retry does not end the wait.
                 status.activity = self._stall[1]
-            status.stalled_seconds, status.waiting = now - self._progress_at, True
+            status.stalled_seconds, status.waiting = self._measure_stall(now), True
             status.steps_per_hour, status.projected_finish = 0.0, None
         return status
 
@@ -157,13 +159,29 @@ class JobObserver:
         is_kept = known.state not in (*ABSENT_STATES, "active") and idle_node.state == "active"
         return known if is_kept else idle_node
 
+    def _measure_stall(self, now: float) -> float:
+        return self._inherited_seconds + now - self._progress_at
+
+    def _inherit_stall(self, status: ClusterStatus, now: float) -> None:
+        """Continue the time without a saved version, and the stall, of an earlier term."""
+        if self._get_new_submission_time(status) is not None:
+            return
+        start = max(filter(None, [self._saved_at, self._timeline.submitted_at]), default=now)
+        self._inherited_seconds = max(now - start, 0)
+        for event in self._timeline.extend_status(status).events:
+            if event.kind == "stall" and event.version == self._version and event.time >= start:
+                self._stall = False, event.message
+
     def _observe_progress(self, status: ClusterStatus, now: float) -> None:
-        seconds = now - self._progress_at
+        seconds, is_first = now - self._progress_at, self._version is None
         if status.saved_version != self._version or not self.is_running:
             if self._stall and self.is_running:
-                message = f"saving resumed after {format_duration(seconds)}"
+                message = f"saving resumed after {format_duration(self._measure_stall(now))}"
                 self._events.append(("stall_end", message))
             self._version, self._progress_at, self._stall = status.saved_version, now, None
+            self._inherited_seconds = 0.0
+            if is_first and self.is_running:
+                self._inherit_stall(status, now)
             return
         timeout = START_WAIT_SECONDS if status.waiting else START_STALL_SECONDS
         if status.steps_per_hour:

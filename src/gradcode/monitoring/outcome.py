@@ -1,12 +1,13 @@
 """What a report says first: whether the model may ship, and what went wrong."""
 
 from collections.abc import Iterator, Sequence
+from math import inf
 from typing import Literal
 
 from msgspec import Struct
 
 from gradcode.common.formatting import format_duration, format_names
-from gradcode.monitoring.history import History
+from gradcode.monitoring.history import History, list_resume_times
 from gradcode.monitoring.observer import describe_coordinator_fault
 from gradcode.protocol.leader.pipeline import OUTAGE_PREFIX
 from gradcode.schema.status import ClusterStatus
@@ -73,6 +74,27 @@ def _list_stalls(status: ClusterStatus) -> Iterator[str]:
         yield f"Earlier stalls: at least {len(stalls) - MAX_LISTED_STALLS}"
 
 
+def _count_last_leader_changes(status: ClusterStatus, history: History) -> int:
+    """Return the leader changes of the running job that no saved version has followed."""
+    assert status.job is not None
+    saved_times = [history.last.metrics.saved_at] if history.last else []
+    start = max([*saved_times, *list_resume_times(status)], default=inf)
+    end_times = [event.time for event in status.events if event.kind == status.job.state]
+    end = max(end_times, default=-inf) if status.job.has_ended else inf
+    return sum(event.kind == "leader" and start < event.time < end for event in status.events)
+
+
+def _describe_leader_changes(status: ClusterStatus, history: History) -> Iterator[str]:
+    last_count = _count_last_leader_changes(status, history)
+    clauses = [f"Leader changes or restarts: {history.totals['leader_changes'] + last_count:,}"]
+    if (seconds := history.get_maximum("failover_interval")) is not None:
+        clauses.append(f"the longest step with one took {format_duration(seconds)}")
+    if last_count:
+        clauses.append("no version was saved after the last one")
+    if len(clauses) > 1:
+        yield "; ".join(clauses)
+
+
 def list_problems(status: ClusterStatus, history: History) -> list[str]:
     """Return one line for each kind of fault of the job, the most serious first."""
     if status.job is None:
@@ -83,6 +105,11 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
     job_id = status.job.spec.job_id
     if liars := [item.name for item in status.exclusions if item.job_id == job_id]:
         problems.append(_format_names("Excluded for lying", liars))
+    proven_names = {e.message.partition(" ")[0] for e in status.events if e.kind == "exclusion"}
+    if any(event.kind == "readmission" for event in status.events) and (
+        names := sorted(proven_names - {item.name for item in status.exclusions})
+    ):
+        problems.append(_format_names("Excluded for lying, and since readmitted", names))
     # A worker that could not load the job is active again once the job has ended.
     refused = {e.message.partition(":")[0] for e in status.events if e.kind == "incompatible"}
     if names := [n.name for n in status.nodes if n.state == "incompatible" or n.name in refused]:
@@ -98,9 +125,7 @@ def list_problems(status: ClusterStatus, history: History) -> list[str]:
         for fault, version in faults.items()
         if fault not in current_faults
     ]
-    if count := history.totals["leader_changes"]:
-        longest = format_duration(history.compute_interval_quantiles().get(1.0))
-        problems.append(f"Leader changes or restarts: {count:,}; the longest step took {longest}")
+    problems += _describe_leader_changes(status, history)
     if count := history.totals["resumes"]:
         problems.append(f"Resumed after a stop or an outage: {count:,}")
     # A step that is repeated with other scales is ordinary, and no node is at fault.

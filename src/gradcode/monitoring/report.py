@@ -14,6 +14,7 @@ from gradcode.common import formatting
 from gradcode.common.atomic_files import write_atomically
 from gradcode.monitoring import charts
 from gradcode.monitoring.history import History, list_resume_times
+from gradcode.monitoring.local_progress import LocalProgress
 from gradcode.monitoring.observer import describe_coordinator_fault
 from gradcode.monitoring.outcome import Outcome, assess_outcome, list_problems
 from gradcode.monitoring.profile import (
@@ -86,14 +87,17 @@ def render_page(
     outcome: Outcome | None = None,
     coordinators: Sequence[CoordinatorStatus] = (),
     status_urls: Mapping[str, str] | None = None,
-    last_status: ClusterStatus | None = None,
+    local_progress: LocalProgress | None = None,
+    measured_history: History | None = None,
     problems: Sequence[str] = (),
 ) -> str:
     """Return a self-contained HTML page, which refreshes itself if served_by is given.
 
     outcome and coordinators default to those of status. status_urls has the pages of the other
-    coordinators by name. last_status, in brief, and problems are shown if status is None.
+    coordinators by name. local_progress and problems are shown if status is None. The tiles cover
+    measured_history, the versions of summary, which defaults to history.
     """
+    measured_history = measured_history or history
     job = status.job if status else None
     nodes = sorted(status.nodes, key=_compute_sort_key) if status else []
     state_counts = Counter(node.state for node in nodes if node.role == "worker")
@@ -113,11 +117,12 @@ def render_page(
     return load_template("page.html").render(
         job_state=describe_job_state(status) if status else "",
         status_urls=status_urls or {},
-        last_status=last_status,
+        local_progress=local_progress,
+        measured_history=measured_history,
         is_recent=is_recent,
         profile=profile,
         slowdowns=slowdowns,
-        machine_bits=history.get_maximum("machine_bits_max"),
+        machine_bits=measured_history.get_maximum("machine_bits_max"),
         status=status,
         job=job,
         history=history,
@@ -129,7 +134,7 @@ def render_page(
         coordinators=coordinators or (status.coordinators if status else ()),
         now=time.time(),
         bit_budget=bit_budget,
-        intervals=history.compute_interval_quantiles(),
+        intervals=measured_history.compute_interval_quantiles(),
         history_charts=charts.create_history_charts(history, bit_budget, path_history),
         forecast_charts=[charts.create_forecast_chart(example) for example in examples],
         sites=_group_nodes(nodes),
@@ -148,7 +153,11 @@ def write_report(
 ) -> None:
     """Write the HTML report of a run to path. records are in version order."""
     history = History(records, list_resume_times(status))
-    page = render_page(status, history, summary=summary, examples=examples)
+    first_index = len(records) - summary.get("measured_versions", len(records))
+    measured_history = History(records[first_index:], list_resume_times(status))
+    page = render_page(
+        status, history, summary=summary, examples=examples, measured_history=measured_history
+    )
     write_atomically(path, page.encode(errors="backslashreplace"))
 
 

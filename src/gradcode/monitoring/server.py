@@ -13,6 +13,7 @@ from prometheus_client.exposition import CONTENT_TYPE_PLAIN_0_0_4
 
 from gradcode.errors import GradcodeError
 from gradcode.monitoring.history import History, list_resume_times
+from gradcode.monitoring.local_progress import LocalProgress, LocalProgressReader
 from gradcode.monitoring.metrics import render_metrics
 from gradcode.monitoring.report import render_page
 from gradcode.schema.cluster import CoordinatorAddress
@@ -41,7 +42,7 @@ class StatusEndpoints:
         self._lock = asyncio.Lock()
         self._expiry_time = -math.inf
         self._status: ClusterStatus | None = None
-        self._last_status: ClusterStatus | None = None  # Kept while no leader answers.
+        self._progress_reader = LocalProgressReader(coordinator.replica)
         self._refreshed_at = -math.inf  # By the script of an open page.
         self._error: str | None = None
         self._page: str | None = None
@@ -61,7 +62,7 @@ class StatusEndpoints:
                 self._error = str(error) or f"No reply within {STATUS_TIMEOUT_SECONDS:g} s"
             else:
                 await self._extend_history(status)
-                self._status, self._last_status, self._error = status, status, None
+                self._status, self._error = status, None
             self._page = self._metrics = None
             self._expiry_time = time.monotonic() + CACHE_SECONDS
 
@@ -81,6 +82,14 @@ class StatusEndpoints:
                 record = msgspec.msgpack.decode(entry.body, type=VersionRecord)
                 self._history.append_record(record, resume_times)
             await asyncio.sleep(0)
+
+    async def _read_local_progress(self) -> LocalProgress | None:
+        """The page must answer while the local disk fails or hangs."""
+        try:
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                return await self._progress_reader.read_progress()
+        except (GradcodeError, OSError):
+            return None
 
     def _list_status_urls(self) -> dict[str, str]:
         credentials = self._coordinator.credentials
@@ -111,11 +120,11 @@ class StatusEndpoints:
                 self._page = await asyncio.to_thread(
                     render_page,
                     self._status,
-                    self._history,
+                    self._history if self._status else History(),  # It ends at the last view.
                     served_by=self._coordinator.credentials.identity.name,
                     error=self._error,
                     status_urls=self._list_status_urls(),
-                    last_status=self._last_status,
+                    local_progress=None if self._status else await self._read_local_progress(),
                     coordinators=() if self._status else self._list_coordinators(),
                 )
         return web.Response(

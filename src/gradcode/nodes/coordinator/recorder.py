@@ -70,15 +70,18 @@ class TimelineRecorder(EventLog):
         finally:
             sampler.cancel()
 
+    def _get_last_record(self, job_id: str) -> VersionRecord | None:
+        head = self._replica.get_local_head(job_id)
+        return decode_entry(head, VersionRecord) if head else None
+
     def _note_cluster_start(self) -> None:
         """Add a "resume" event if the job has saved nothing since long before this process."""
         job = self._get_status().job
-        head = job and job.state == "running" and self._replica.get_local_head(job.spec.job_id)
-        if head:
-            saved_at = decode_entry(head, VersionRecord).metrics.saved_at
+        if job and job.state == "running" and (record := self._get_last_record(job.spec.job_id)):
+            saved_at = record.metrics.saved_at
             if saved_at < psutil.Process().create_time() - MIN_DOWNTIME_SECONDS:
                 downtime = format_duration(time.time() - saved_at)
-                self.add_event("resume", head.index, f"the cluster is back after {downtime}")
+                self.add_event("resume", record.version, f"the cluster is back after {downtime}")
 
     def _is_job_running(self) -> bool:
         return self._observer is not None and self._observer.is_running
@@ -100,7 +103,9 @@ class TimelineRecorder(EventLog):
                     timeline = await read_timeline(self._replica, job_id)
                 except Unavailable:
                     return  # The job does not depend on its timeline, so the term goes on.
-                self._job_id, self._observer = job_id, JobObserver(timeline, time.time())
+                record = self._get_last_record(job_id)
+                saved_at = record.metrics.saved_at if record else None
+                self._job_id, self._observer = job_id, JobObserver(timeline, time.time(), saved_at)
                 status = self._get_status()
             if status.job is None or status.job.spec.job_id != job_id:
                 return

@@ -131,8 +131,18 @@ class Fleet:
             member.relative_seconds += SPEED_SAMPLE_WEIGHT * (samples[1] - member.relative_seconds)
             if max(samples) <= RECOVERED_FACTOR:
                 member.is_slow = False
-            elif min(samples) > RECOVERED_FACTOR and member.relative_seconds > SLOW_FACTOR:
+            elif (
+                min(samples) > RECOVERED_FACTOR
+                and member.relative_seconds > SLOW_FACTOR
+                and not (member.is_slow or self._have_peers_slowed(member))
+            ):
                 self._mark_slow(member, now)
+
+    def _have_peers_slowed(self, member: Member) -> bool:
+        """In a small fleet, the median of the last tasks lags a common slowdown by many steps."""
+        peers = [peer for peer in self.workers.values() if peer is not member]
+        slow_count = sum(peer.last_relative_seconds > RECOVERED_FACTOR for peer in peers)
+        return 2 * slow_count > len(peers)
 
     def record_abandoned_task(self, member: Member, seconds: float, now: float) -> None:
         """The task was cancelled after seconds, because other workers had finished it."""

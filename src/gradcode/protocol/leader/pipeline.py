@@ -15,6 +15,7 @@ from gradcode.protocol.health.timing_note import TimingNote
 from gradcode.protocol.leader.attempt import Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.correction import Accusations, get_trace_timeout
+from gradcode.protocol.leader.intervals import IntervalTotals
 from gradcode.protocol.leader.planner import Parent, Planner
 from gradcode.protocol.leader.step import MAX_STALL_COUNT, Step
 from gradcode.protocol.leader.verifier import Verifier
@@ -64,6 +65,7 @@ class Pipeline:
         self.steps: list[Step] = []
         self.retired: OrderedDict[bytes, RetiredAttempt] = OrderedDict()
         self.recent_records: deque[VersionRecord] = deque(maxlen=50)
+        self.save_intervals = IntervalTotals()  # Of this term.
         self.planner = Planner(services, control)
         self.owner = OwnerCore(self._environment, numerics, services.name, lambda: self.saved)
         self.weights = WeightServer(self._environment, sum(numerics.chunk_sizes))
@@ -396,6 +398,9 @@ class Pipeline:
 
     def _finish_save(self, record: VersionRecord, checkpoint: Checkpoint) -> None:
         self.is_committing, self.saved = False, checkpoint
+        if self.recent_records:
+            previous_time = self.recent_records[-1].metrics.saved_at
+            self.save_intervals.add_interval(record.metrics.saved_at - previous_time)
         self.recent_records.append(record)
         if "corrections" in record.metrics.event_counts:
             message = f"version {record.version} was saved after a wrong sum had been corrected"

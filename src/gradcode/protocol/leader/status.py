@@ -1,6 +1,9 @@
 """What the leader tells operators about the job and its nodes."""
 
+from itertools import pairwise
+
 from gradcode.protocol.leader.fleet import Fleet
+from gradcode.protocol.leader.intervals import IntervalTotals
 from gradcode.protocol.leader.pipeline import Pipeline
 from gradcode.schema.records import ControlState
 from gradcode.schema.status import NodeStatus
@@ -15,11 +18,19 @@ def get_steps_per_hour(pipeline: Pipeline) -> float | None:
 
 
 def project_finish(pipeline: Pipeline, unix_time: float) -> float | None:
-    """Return the Unix time at which the last version is saved at the recent rate."""
+    """Return the Unix time at which the last version is saved at the recent rate.
+
+    The longest recent interval counts only as far as such delays have recurred in this term.
+    """
     if (steps_per_hour := get_steps_per_hour(pipeline)) is None:
         return None
+    recent_intervals = IntervalTotals()
+    for first, second in pairwise(pipeline.recent_records):
+        recent_intervals.add_interval(second.metrics.saved_at - first.metrics.saved_at)
+    limit = max(recent_intervals.trimmed_mean, pipeline.save_intervals.trimmed_mean)
+    step_seconds = min(3600 / steps_per_hour, limit)
     remaining_count = pipeline.record.target_version - pipeline.saved.state.version
-    return unix_time + 3600 * remaining_count / steps_per_hour
+    return unix_time + remaining_count * step_seconds
 
 
 def describe_activity(pipeline: Pipeline, fleet: Fleet) -> tuple[str, bool]:
@@ -36,7 +47,8 @@ def describe_activity(pipeline: Pipeline, fleet: Fleet) -> tuple[str, bool]:
     if not pipeline.is_started:
         joined_count = len(fleet.list_compatible_workers())
         expected_count = pipeline.record.expected_worker_count
-        return f"{JOIN_WAIT_PREFIX}: {joined_count} of {expected_count} have joined", True
+        condition = f"the job starts with {expected_count}, or once no more arrive"
+        return f"{JOIN_WAIT_PREFIX}: {joined_count} have joined; {condition}", True
     if pipeline.wait_reason:
         return f"version {version} is waiting: {pipeline.wait_reason}", True
     if not pipeline.steps:
