@@ -99,14 +99,6 @@ def test_new_file_without_rows_is_no_fault(nights, tmp_path, text):
     assert nights.run_night(2, f"--data={directory}") == 0
 
 
-def test_corrected_delivery_replaces_a_bad_first_table(nights):
-    for day, rows in enumerate([build_rows() + CORRECTION, build_rows()], 1):
-        write_csv(nights.incoming / "history.csv", rows)
-        nights.run_night(day)
-    assert read_targets(nights.state / "dataset") == index_rows(build_rows())
-    assert (nights.state / "rejected/2030-01-02/history.csv").exists()
-
-
 def test_table_that_lacks_the_datasets_time_format_is_rejected(nights):
     nights.job_file.write_text('data.time_format = "%d/%m/%Y"')
     for name, rows in {"a": build_rows(), "c": CORRECTION}.items():
@@ -114,16 +106,6 @@ def test_table_that_lacks_the_datasets_time_format_is_rejected(nights):
     write_csv(nights.incoming / "b.csv", build_rows(days=[60]))
     assert nights.run_night(1) == 2
     assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 recorded no file of --data")
-def test_first_night_after_an_upgrade_does_not_revert_a_correction(nights, tmp_path):
-    """Release 0.4.0 ran these two commands in a night."""
-    history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
-    prepare_table(history, dataset)
-    main(["prepare", write_csv(tmp_path / "correction.csv", CORRECTION), str(dataset), "--append"])
-    nights.run_night(2, f"--set=data.path={history}")
-    assert read_targets(dataset) == index_rows(build_rows(), CORRECTION)
 
 
 def test_path_that_returns_to_earlier_bytes_is_appended(nights, tmp_path):

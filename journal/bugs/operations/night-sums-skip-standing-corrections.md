@@ -1,8 +1,11 @@
-# With sums, a changed history reverts the corrections of a later `--data` (open)
+# With sums, a changed history reverts the corrections of a later `--data`
 
 - **Found by:** an independent test of the night's fixes.
-- **How it shows:** with `data.overlap = "replace"`, a corrected 55 became 999 again, with status 0. A corrected `data.decimal_mark` is
+- **How it showed:** with `data.overlap = "replace"`, a corrected 55 became 999 again, with status 0. A corrected `data.decimal_mark` is
   ignored too. Release 0.4.0 does the same.
 - **Cause:** `find_skipped_files` skips the later file by its digest, although the night hands it on.
-- **Fix:** none tried. A file that is handed on would have to bypass that check under a replacing rule.
-- **Test:** `night/test_open_appends.py::test_changed_sums_are_followed_by_the_unchanged_later_table`, an expected failure.
+- **Fix:** an append records, for the night's later tables, the series and times at which it has replaced stored values. A later file with a row
+  there is read again, also for sums. Doing so after every change of an earlier table, as before, reverted the corrections of unrelated tables.
+  Sums cannot be taken back, so a format that reads other rows exits 2.
+- **Test:** `tests/night/test_night_tables.py::test_changed_sums_are_followed_by_the_unchanged_later_table`, and `test_night_model.py`.
+- **Cost:** two more passes over a later table after such a replacement.

@@ -124,8 +124,10 @@ def add_commands(subparsers: Subparsers) -> None:
     )
     # For `night`: exit with ExitStatus.BAD_TABLE after a TableError.
     parser.add_argument("--report-table-errors", action="store_true", help=argparse.SUPPRESS)
-    # For `night`: the table_keys of ingest/unchanged_files.py.
+    # For `night`: see PrepareOptions.
     parser.add_argument("--table-key", action="append", default=[], help=argparse.SUPPRESS)
+    parser.add_argument("--may-be-unrecorded", action="store_true", help=argparse.SUPPRESS)
+    parser.add_argument("--later-tables", nargs="*", default=[], help=argparse.SUPPRESS)
     stages = parser.add_argument_group(
         "several machines", "run --scan on each of N machines, then --write, then --commit on one"
     ).add_mutually_exclusive_group()
@@ -250,6 +252,8 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
         is_parallel_stage=bool(arguments.scan or arguments.write),
         explicit_keys=settings.explicit_keys,
         night_table_keys=tuple(arguments.table_key),
+        may_be_unrecorded=arguments.may_be_unrecorded,
+        later_tables=tuple(arguments.later_tables),
     )
     inputs = arguments.table, arguments.dataset, settings.config.data
     if not (arguments.scan or arguments.write or arguments.commit):

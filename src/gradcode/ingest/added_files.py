@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import groupby
 from typing import Any, Literal
 
@@ -12,11 +12,9 @@ from msgspec import Struct, msgpack
 from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.errors import UnsupportedTableError
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
-from gradcode.ingest.table_scan import Part, SplitSummary, TableScanner, TableSummary
-from gradcode.schema.config import DataConfig
+from gradcode.ingest.table_scan import SplitSummary, TableSummary
 from gradcode.stores.blobs import open_blob_reader, write_blob
 from gradcode.tables.chunks import Chunk, hash_ids, mix_bits
-from gradcode.tables.conventions import EarlierColumn
 from gradcode.tables.table_files import TableFile
 
 logger = logging.getLogger("gradcode.data")
@@ -28,7 +26,7 @@ class AddedFile(Struct, frozen=True, omit_defaults=True):
     path: str  # Absolute, or a URL without its secrets and its query. Release 0.2.0 stored none.
     digest: str = ""
     has_targets: bool = True
-    # In place of digest, releases 0.2.0 and 0.3.0 stored the row count and _sum_row_hashes.
+    # In place of digest, releases 0.2.0 and 0.3.0 stored the row count and sum_row_hashes.
     row_checksum: tuple[int, int] | None = None
 
 
@@ -50,7 +48,7 @@ def list_added_files(summary: TableSummary, files: Sequence[TableFile]) -> dict[
     return records
 
 
-def _sum_row_hashes(chunk: Chunk) -> int:
+def sum_row_hashes(chunk: Chunk) -> int:
     hashes = hash_ids(chunk.ids).view(np.uint64).take(chunk.series_codes)
     hashes ^= mix_bits(chunk.timestamps.view(np.uint64)).take(chunk.time_codes)
     for values in chunk.values:
@@ -59,25 +57,23 @@ def _sum_row_hashes(chunk: Chunk) -> int:
     return int(mix_bits(hashes).sum())
 
 
-def _hash_splits(
-    source: RowSource, summary: TableSummary, file_indices: Sequence[int]
-) -> list[tuple[int, int]]:
-    """Return the file index and the _sum_row_hashes of each split."""
+def map_chunks(
+    source: RowSource,
+    summary: TableSummary,
+    file_indices: Sequence[int],
+    function: Callable[[Chunk], int],
+) -> Counter[int]:
+    """Return, by file index, the sum of function over the file's chunks."""
     conventions = {split.key: split.conventions for split in summary.splits}
 
-    def hash_split(key: SplitKey, parse: SplitParser) -> tuple[int, int]:
+    def map_split(key: SplitKey, parse: SplitParser) -> tuple[int, int]:
         chunks = filter(None, (batch.chunk for batch in parse(conventions[key])))
-        return key[0], sum(map(_sum_row_hashes, chunks))
+        return key[0], sum(map(function, chunks))
 
-    return map_splits(source, file_indices, conventions.__contains__, hash_split)
-
-
-def compute_row_checksum(
-    source: RowSource, config: DataConfig, earlier: Sequence[EarlierColumn]
-) -> int:
-    summary = TableScanner(source, config, 0).scan_table(earlier, Part())
-    hashes = _hash_splits(source, summary, range(len(source.file_names)))
-    return sum(value for _, value in hashes) % 2**64
+    totals = Counter[int]()
+    for index, total in map_splits(source, file_indices, conventions.__contains__, map_split):
+        totals[index] += total
+    return totals
 
 
 def upgrade_records(
@@ -90,11 +86,9 @@ def upgrade_records(
     row_counts = {record.row_checksum[0] for record in records if record.row_checksum}
     file_splits = _group_splits(summary.splits)
     counts = {index: sum(split.row_count for split in file_splits[index]) for index in files}
-    indices, totals = [index for index in files if counts[index] in row_counts], Counter[int]()
-    for index, total in _hash_splits(source, summary, indices):
-        totals[index] += total
+    indices = [index for index in files if counts[index] in row_counts]
     matches = defaultdict[object, list[AddedFile]](list)
-    for index, total in totals.items():
+    for index, total in map_chunks(source, summary, indices, sum_row_hashes).items():
         matches[counts[index], total % 2**64].append(files[index])
 
     def upgrade_record(record: AddedFile) -> AddedFile:

@@ -36,7 +36,7 @@ from gradcode.dataset.manifest import (
 )
 from gradcode.dataset.reader import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.errors import InputError
-from gradcode.ingest.group_writer import GroupWriter, WriteSettings
+from gradcode.ingest.group_writer import GroupWriter, TimeSpans, WriteSettings
 from gradcode.ingest.overlap import OverlapPlan
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.similar_ids import has_invisible_characters
@@ -73,6 +73,7 @@ class WritePlan(Struct, frozen=True):
     is_exclusive: bool = True  # False: another command may need the blobs that this one wrote.
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
+    records_replacements: bool = False  # In PartSummary.replaced_spans.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -89,6 +90,7 @@ class GroupSummary(Struct, frozen=True, array_like=True):
 class PartSummary(Struct, frozen=True):
     groups: list[GroupSummary]
     static_counts: list[dict[str, int]]  # Per column, the number of series with each value.
+    replaced_spans: list[TimeSpans] = []  # As in GroupWriter.
 
 
 class _GroupResult(Struct, frozen=True):
@@ -96,6 +98,7 @@ class _GroupResult(Struct, frozen=True):
     provisional_digests: set[str]  # Blobs that this run created, and that later tiles may replace.
     summary: GroupSummary | None  # After the group's last tile.
     static_counts: list[Counter[str]]
+    replaced_spans: TimeSpans
 
 
 def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupSummary:
@@ -138,6 +141,7 @@ class PartWriter:
             read_blob,
             span_starts,
             plan.revised_indices,
+            plan.records_replacements,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
@@ -189,6 +193,7 @@ class PartWriter:
         if not new.ids and rows.start == rows.stop:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
+        spans: TimeSpans = {}
         if (
             entry is None
             or new.ids
@@ -202,14 +207,17 @@ class PartWriter:
             settings = replace(
                 self._settings, overlap=plan.overlap.clip_bounds(tile.start, tile.stop)
             )
-            entry, group = GroupWriter(key, group, rows, new, settings, write_data).write_group()
+            writer = GroupWriter(key, group, rows, new, settings, write_data)
+            entry, group = writer.write_group()
+            spans = writer.replaced_spans
             if replaced_digests := created.difference(list_group_blobs(entry, group.blocks)):
                 delete_blobs(plan.location, replaced_digests)
                 created -= replaced_digests
         if not is_final:
-            return _GroupResult(entry, created, None, [])
+            return _GroupResult(entry, created, None, [], spans)
         static_counts = list(map(Counter, group.static_values))
-        return _GroupResult(entry, set(), _summarize_group(entry, group, plan), static_counts)
+        summary = _summarize_group(entry, group, plan)
+        return _GroupResult(entry, set(), summary, static_counts, spans)
 
     def _read_chunks(self, tile: Tile) -> list[SortedChunk]:
         splits, frequency = {split.key: split for split in tile.splits}, self._plan.frequency
@@ -255,6 +263,8 @@ class PartWriter:
         with WorkerPool(write_group, worker_count, cpu_seconds) as pool:
             results = pool.collect_results(list(map(pool.submit, tile.groups)))
         for index, result in zip(tile.groups, results, strict=True):
+            if result and result.replaced_spans:
+                part.replaced_spans.append(result.replaced_spans)
             if result and result.summary:
                 part.groups.append(result.summary)
                 for counts, counter in zip(part.static_counts, result.static_counts, strict=True):

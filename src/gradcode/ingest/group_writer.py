@@ -1,7 +1,7 @@
 """Merges rows into one group of series, and rewrites only the blocks that change."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Any
 
@@ -33,6 +33,15 @@ from gradcode.schema.task import BlobReader
 from gradcode.tables.chunks import describe_static_conflict
 
 MAX_SLAB_CELL_COUNT = 1 << 22  # Of the dense array in which consecutive blocks are assembled.
+TimeSpans = dict[str, tuple[int, int]]  # By series id, the times of a first and a last time step.
+
+
+def merge_time_spans(parts: Iterable[TimeSpans]) -> TimeSpans:
+    spans: TimeSpans = {}
+    for series_id, span in (item for part in parts for item in part.items()):
+        times = *span, *spans.get(series_id, ())
+        spans[series_id] = min(times), max(times)
+    return spans
 
 
 class Records(Struct, frozen=True):
@@ -61,6 +70,7 @@ class WriteSettings(Struct, frozen=True):
     read_blob: BlobReader
     span_starts: dict[int, int]  # See compute_block_bounds.
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
+    records_replacements: bool = False  # In GroupWriter.replaced_spans.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -91,6 +101,7 @@ class GroupWriter:
         )
         self._layout = get_plane_layout(settings.config, settings.frequency)
         self._old_blocks: dict[int, Block] = {}
+        self.replaced_spans: TimeSpans = {}  # Contain each stored value that another has replaced.
         old_ids = old.ids[old_rows]
         self._is_split = len(old_ids) < len(old.ids) or key != old.key
         ids = sorted({*old_ids, *new.ids}) if old_ids and old_ids != new.ids else new.ids
@@ -119,6 +130,14 @@ class GroupWriter:
             [],
         )
 
+    def _record_replacements(
+        self, ids: list[str], first_indices: IntegerArray, last_indices: IntegerArray
+    ) -> None:
+        compute_times = self._settings.frequency.compute_times
+        firsts, lasts = compute_times(first_indices).tolist(), compute_times(last_indices).tolist()
+        spans = dict(zip(ids, zip(firsts, lasts, strict=True), strict=True))
+        self.replaced_spans = merge_time_spans([self.replaced_spans, spans])
+
     def _merge_static_values(
         self, ids: list[str], new: NewRows, new_positions: IntegerArray
     ) -> list[list[str]]:
@@ -132,6 +151,11 @@ class GroupWriter:
                 row = is_conflict.argmax()
                 reason = describe_static_conflict(name, old_values[row], values[row])
                 raise InputError(f"series {ids[row]!r}: {reason}")
+            if self._settings.records_replacements:
+                rows = np.flatnonzero(is_conflict)
+                old_rows = self._old_rows.start + self._old_positions.searchsorted(rows)
+                bounds = self._old.beginnings[old_rows], self._old.ends[old_rows] - 1
+                self._record_replacements([ids[row] for row in rows], *bounds)
             columns.append([new or old for new, old in zip(values, old_values, strict=True)])
         return columns
 
@@ -249,6 +273,15 @@ class GroupWriter:
             # Future columns are averaged over rows with a target. Any other value is a revision.
             is_added = ~np.isnan(addends) & ~np.isnan(planes[0] + old_planes[0])
             np.add(planes[:count], addends, out=planes[:count], where=is_added)
+        elif self._settings.records_replacements:
+            differences = np.abs(planes - old_planes)[: layout.channel_count]
+            is_replaced = np.fmax.reduce(differences) > 0
+            rows = np.flatnonzero(is_replaced.any(axis=1))
+            self._record_replacements(
+                [self._group.ids[row] for row in rows],
+                start + is_replaced[rows].argmax(axis=1),
+                start + length - 1 - is_replaced[rows, ::-1].argmax(axis=1),
+            )
         np.copyto(planes, old_planes, where=np.isnan(planes))
 
     def _update_extents(self, planes: Planes, start: int) -> tuple[np.ndarray, np.ndarray]:

@@ -6,8 +6,9 @@ result depends on the set of rows, not on their format, their order or their spl
 
 import logging
 import re
+from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -63,6 +64,7 @@ from gradcode.ingest.absent_offsets import check_absent_offsets, check_stored_of
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
 from gradcode.ingest.covariate_tables import select_history_columns
 from gradcode.ingest.dataset_writer import PartSummary, PartWriter, WritePlan, write_manifest
+from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
 from gradcode.ingest.omitted_zeros import check_omitted_zeros
 from gradcode.ingest.overlap import (
     REPLACING_RULES,
@@ -85,11 +87,11 @@ from gradcode.ingest.table_scan import (
     describe_timestamp_error,
 )
 from gradcode.ingest.unchanged_files import (
-    FileRecord,
+    FORMAT_KEYS,
+    NightTable,
     TableUnchanged,
-    read_file_records,
-    select_changed_files,
-    write_file_records,
+    read_table_records,
+    write_table_records,
 )
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import (
@@ -124,7 +126,10 @@ class PrepareOptions(Struct, frozen=True):
     explicit_keys: frozenset[str] = frozenset()  # As in JobSettings.
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
-    night_table_keys: tuple[str, ...] = ()  # The table_keys of select_changed_files, if it applies.
+    night_table_keys: tuple[str, ...] = ()  # The table_keys of NightTable, for such a table.
+    # An earlier release, which recorded no file, may have appended that table before a correction.
+    may_be_unrecorded: bool = False
+    later_tables: tuple[str, ...] = ()  # Those that the night appends after this one.
     # For a job of release 0.4.0 or earlier: without the later rules for times and last periods.
     reads_as_release_4: bool = False
 
@@ -237,49 +242,88 @@ class Preparation:
             declared = replace(config, overlap=config.overlap if self._declares_overlap else None)
             check_overlap_settings(declared, options.identical_files is not None)
         directory = resources.enter_context(TemporaryDirectory(prefix="gradcode-download-"))
-        # A server may answer for a valid file with an error page, or with status 404.
-        with attribute_errors_to_table(options.appends and not is_served_table(table)):
-            self.files = list_table_files(table, config, Path(directory), location)
-        if self.base and not is_key_set(config, "encoding", options.explicit_keys):
-            encoding = self.old_pointer.encoding
-            self.files = [replace(file, other_encoding=encoding) for file in self.files]
-        # Without records_time_format, an earlier release began the dataset.
-        if self.base and not self.old_pointer.records_time_format:
-            _check_escaped_partitions(self.files)
-        time_format = self._list_earlier_columns()[0].convention
-        self.files = [replace(file, earlier_time_format=time_format) for file in self.files]
+        # A server may answer for a valid file with an error page, or with status 404, so such a
+        # table of incoming/ must stay there. One of --data is read again in any case.
+        may_be_bad = bool(options.night_table_keys) or not is_served_table(table)
+        with attribute_errors_to_table(options.appends and may_be_bad):
+            self.files = self._list_files(table, Path(directory))
         if config.has_other_covariates:
             self.config = config = replace(config, future_columns=self._select_history_columns())
         self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
-        self._night_files: list[FileRecord] | None = None  # None: the records do not change.
-        self._has_skipped_files = False
+        self._night_table: NightTable | None = None
+        self._rereads_files = options.replaces_values
+        unchanged_indices = set[int]()
         if options.night_table_keys:
-            self._skip_unchanged_files()
-        self.source = TableSource(self.files, config)
+            with attribute_errors_to_table(options.appends):
+                unchanged_indices = self._list_unchanged_files()
+        # An empty cell keeps the stored value. An append to sums skips known files itself.
+        is_summed = config.duplicates == "sum"
+        self.source = TableSource(self.files, config, () if is_summed else unchanged_indices)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
         self._static_spellings: tuple[tuple[str, ...], ...] = ()
         self._target_range: TargetRange | None = None
         self._closing_times = ClosingTimes()
 
-    def _skip_unchanged_files(self) -> None:
-        config, records = self.config, read_file_records(self.location, self._night_file_lists)
-        earlier, keys = self._list_earlier_columns(), self.options.night_table_keys
-        with attribute_errors_to_table(self.options.appends):
-            files, self._night_files = select_changed_files(
-                self.files, config, earlier, records, keys
-            )
-        # An append to sums skips known files itself, and needs the whole table's range.
-        if config.duplicates == "sum" and (
-            files
-            or any(
+    def _list_files(self, table: str, download_directory: Path) -> list[TableFile]:
+        files = list_table_files(table, self.config, download_directory, self.location)
+        if self.base and not is_key_set(self.config, "encoding", self.options.explicit_keys):
+            files = [replace(file, other_encoding=self.old_pointer.encoding) for file in files]
+        # Without records_time_format, an earlier release began the dataset.
+        if self.base and not self.old_pointer.records_time_format:
+            _check_escaped_partitions(files)
+        time_format = self._list_earlier_columns()[0].convention
+        return [replace(file, earlier_time_format=time_format) for file in files]
+
+    def _list_unchanged_files(self) -> set[int]:
+        """Return the indices of the files of a night's table that deliver no values."""
+        config, records = self.config, read_table_records(self.location, self._night_file_lists)
+        self._night_table = table = NightTable(
+            self.files, config, self._list_earlier_columns(), records, self.options.night_table_keys
+        )
+        if self.base is None:
+            return set()
+        with self._attribute_errors_to_keys(FORMAT_KEYS):
+            overwritten = table.list_overwritten_files(self.base.manifest.frequency)
+        reformatted, has_new_keys = table.list_reformatted_files(), False
+        if config.duplicates == "sum":
+            if reformatted:
+                raise InputError(
+                    f"the dataset sums {self.files[min(reformatted)].name} as it was read with "
+                    "another data.time_format, data.decimal_mark or data.encoding. Prepare the "
+                    "dataset again if those sums are wrong, or else remove that file from --data"
+                )
+            self._rereads_files = bool(overwritten) and config.overlap in REPLACING_RULES
+            has_new_keys = any(
                 (getattr(config, k) or None) != getattr(self.old_pointer, k) for k in POINTER_KEYS
             )
-        ):
-            return
-        if not files:
+        indices = table.list_known_files() - reformatted - overwritten
+        if len(indices) == len(self.files) and not (has_new_keys or table.record.replaced_spans):
             raise TableUnchanged
-        self._has_skipped_files, self.files = len(files) < len(self.files), files
+        return indices
+
+    def _may_revert_corrections(self) -> bool:
+        """A dataset of sums has always recorded its files."""
+        table, is_declared = self._night_table, self._declares_overlap
+        is_unknown = self.options.may_be_unrecorded and table and not table.record.files
+        return bool(is_unknown) and not (is_declared or self.config.duplicates == "sum")
+
+    def _check_unrecorded_table(self, dataset: Dataset, replaced_spans: TimeSpans) -> None:
+        """Only a target that the dataset lacked shows that a file has not been appended before."""
+        if not (self.base and replaced_spans and self._may_revert_corrections()):
+            return
+        if len(self.files) == 1 and dataset.manifest.target_count > self.base.manifest.target_count:
+            return
+        series_id, (time, _) = min(replaced_spans.items())
+        frequency = dataset.manifest.frequency
+        [text] = frequency.format_indices(frequency.compute_indices(np.array([time])))
+        raise InputError(
+            f"{self.files[0].table_name} would change the stored row of series {series_id!r} for "
+            f"{text}, which may be a correction: release 0.4.0 did not record whether it has "
+            "appended this table. If it has, remove the table from --data or data.path. To append "
+            "it, run this night with --set data.overlap=replace, and with a copy of each later "
+            "correction of appended/ in incoming/"
+        )
 
     def _is_stored_format(self, key: str) -> bool:
         """Return whether the dataset's earlier tables were read with the job's value of key."""
@@ -362,7 +406,7 @@ class Preparation:
         ]
 
     def scan_part(self, scanner: TableScanner, part: Part) -> TableSummary:
-        with self._attribute_errors_to_keys(["time_format", "decimal_mark", "encoding"]):
+        with self._attribute_errors_to_keys(FORMAT_KEYS):
             summary = scanner.scan_table(self._list_earlier_columns(), part)
         if self.config.duplicates != "sum":
             return summary
@@ -419,6 +463,18 @@ class Preparation:
             parts.append(base_starts)
         return select_earliest_starts(merge_group_starts(parts))
 
+    def _count_later_targets(self, days: range) -> Counter[int]:
+        """Return the targets that the night's later tables have on each of days."""
+        counts = Counter[int]()
+        for table in self.options.later_tables:
+            # The table's own append reports such an error.
+            with suppress(InputError), TemporaryDirectory(prefix="gradcode-download-") as directory:
+                source = TableSource(self._list_files(table, Path(directory)), self.config)
+                scanner = TableScanner(source, self.config, 0)
+                summary = scanner.scan_table(self._list_earlier_columns(), Part())
+                counts.update({d: n for d, n in summary.daily_target_counts.items() if d in days})
+        return counts
+
     def _check_rows(self, summary: TableSummary, times: TimeSummary, frequency: Frequency) -> None:
         """Refuse the rows of the table that frequency would store in the wrong cells."""
         stored = None
@@ -434,9 +490,17 @@ class Preparation:
             )
         try:
             check_absent_offsets(times.timestamps, frequency, self.base is not None)
-            check_trailing_dates(
-                summary.daily_target_counts, times.target_timestamps, stored, self.config, frequency
-            )
+            counts, arguments = summary.daily_target_counts, (stored, self.config, frequency)
+            try:
+                check_trailing_dates(counts, times.target_timestamps, *arguments)
+            except TimestampError:
+                if not (stored and self.options.later_tables):
+                    raise
+                later_counts = self._count_later_targets(
+                    range(stored.last_day + 1, max(counts) + 1)
+                )
+                counts = Counter(counts) + later_counts
+                check_trailing_dates(counts, times.target_timestamps, *arguments)
         except TimestampError as error:
             message = describe_timestamp_error(error, self.source, summary, self.config)
             raise UnsupportedTableError(message or _describe_dataset_error(error)) from error
@@ -454,8 +518,6 @@ class Preparation:
         """Return summary without repeated files, the plan, and the times of the new dataset."""
         config, expected = self.config, self.options.frequency
         if not summary.splits:
-            if self._has_skipped_files:
-                raise TableUnchanged
             raise InputError(f"{self._table} has no data rows")
         self._static_spellings = self._merge_static_spellings(summary)
         times = new_times = summary.decode_times()
@@ -508,7 +570,9 @@ class Preparation:
             revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
         # A column of the dataset that is empty has been accepted before.
         settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
-        return summary, WritePlan(self.location, config, frequency, first, last, *settings), times
+        plan = WritePlan(self.location, config, frequency, first, last, *settings)
+        records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
+        return summary, replace(plan, records_replacements=records_replacements), times
 
     def _plan_sums(
         self, summary: TableSummary, frequency: Frequency
@@ -518,9 +582,8 @@ class Preparation:
             records = added_files.read_added_files(self.location, self.old_pointer.file_lists)
             timestamps = self._read_base_times(self.base).target_timestamps
             stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps)
-        table = SummedTable(
-            self.source, self.files, self.config, options.replaces_values, options.identical_files
-        )
+        rules = options.replaces_values, options.identical_files, self._rereads_files
+        table = SummedTable(self.source, self.files, self.config, *rules)
         skipped, self._file_records = table.find_skipped_files(summary, records)
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
@@ -551,6 +614,11 @@ class Preparation:
     ) -> PreparedTable:
         """summary is the result of plan_dataset."""
         pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
+        replaced_spans = merge_time_spans(spans for part in parts for spans in part.replaced_spans)
+        self._check_unrecorded_table(dataset, replaced_spans)
+        if self._night_table:
+            records = self._night_table.update_records(replaced_spans)
+            self._night_file_lists = write_table_records(self.location, records)
         if checks_gaps := not (self.base or self._declares_missing):
             check_omitted_zeros(dataset, self._table)
         if self.options.frequency:  # predict prints no description of the dataset.
@@ -589,9 +657,7 @@ class Preparation:
             else (),
             records_time_format=self.base is None or self.old_pointer.records_time_format,
             static_spellings=self._static_spellings,
-            night_file_lists=self._night_file_lists
-            if self._night_files is None
-            else write_file_records(self.location, self._night_files),
+            night_file_lists=self._night_file_lists,
             daily_row_count=self.old_pointer.daily_row_count
             if self.base
             else estimate_daily_row_count(summary.daily_target_counts),

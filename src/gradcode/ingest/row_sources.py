@@ -1,7 +1,7 @@
 """Sources of rows that can be read repeatedly, split by split and on all cores."""
 
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from itertools import groupby
@@ -9,6 +9,7 @@ from typing import Any, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
 from gradcode.calendars.timestamps import restore_timestamps, restore_utc_offsets
@@ -56,9 +57,21 @@ class RowSource(Protocol):
         """Raise GradcodeError if the file has changed since it was first read."""
 
 
+def _clear_values(batch: ParsedBatch) -> ParsedBatch:
+    if (chunk := batch.chunk) is None:
+        return batch
+    values = [np.full_like(column, np.nan) for column in chunk.values]
+    static_values = [np.full_like(column, "") for column in chunk.static_values]
+    return replace(batch, chunk=replace(chunk, values=values, static_values=static_values))
+
+
 class TableSource:
-    def __init__(self, files: Sequence[TableFile], config: DataConfig) -> None:
-        self._files, self._config = files, config
+    """The files at cleared_indices are validated, but their rows have only an id and a time."""
+
+    def __init__(
+        self, files: Sequence[TableFile], config: DataConfig, cleared_indices: Container[int] = ()
+    ) -> None:
+        self._files, self._config, self._cleared_indices = files, config, cleared_indices
         self._versions: dict[int, list[object]] = {}  # By the index of a file that was opened.
         self.file_names: Sequence[str] = [file.plain_name for file in files]
         sizes = [measure_file(file, config) for file in files[:MEASURED_FILE_COUNT]]
@@ -108,7 +121,8 @@ class TableSource:
         self, file_index: int, split: SplitReader, conventions: Conventions
     ) -> Iterator[ParsedBatch]:
         batches = read_split(self._files[file_index], split, self._config)
-        return (parse_batch(batch, self._config, conventions) for batch in batches)
+        parsed = (parse_batch(batch, self._config, conventions) for batch in batches)
+        return map(_clear_values, parsed) if file_index in self._cleared_indices else parsed
 
 
 class DatasetSource:

@@ -65,6 +65,7 @@ class SummedTable(Struct, frozen=True):
     config: DataConfig
     replaces_values: bool  # As in PrepareOptions, like identical_files.
     identical_files: IdenticalFiles | None
+    rereads_files: bool  # Also those that the dataset has recorded.
 
     def find_skipped_files(
         self, summary: TableSummary, records: list[AddedFile]
@@ -74,10 +75,10 @@ class SummedTable(Struct, frozen=True):
         records = added_files.upgrade_records(records, files, self.source, summary)
         skipped, new_records = added_files.find_repeated_files(
             {index: file for index, file in files.items() if file.has_targets},
-            [] if self.replaces_values else records,
+            [] if self.rereads_files else records,
             rule,
         )
-        if self.replaces_values:
+        if self.rereads_files:
             new_records = list((Counter(new_records) - Counter(records)).elements())
         if rule == "add" and skipped and len(self.files) == 1 and f"?{MASK}" in self.files[0].name:
             raise InputError(
@@ -86,7 +87,7 @@ class SummedTable(Struct, frozen=True):
             )
         # A file without targets can be applied again, unless it would overwrite a skipped file.
         covariate_files = {index: file for index, file in files.items() if not file.has_targets}
-        if skipped and not self.replaces_values:
+        if skipped and not self.rereads_files:
             digests = {record.digest for record in records}
             skipped |= {index for index, file in covariate_files.items() if file.digest in digests}
         paths = {file.path for file in covariate_files.values()}

@@ -5,22 +5,29 @@ part of the dataset's pointer, so they stay true if the dataset is restored or p
 """
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
+import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from gradcode.calendars.frequency import Frequency
+from gradcode.calendars.timestamps import compute_time_indices
 from gradcode.errors import InputError
-from gradcode.ingest.added_files import compute_row_checksum
+from gradcode.ingest.added_files import map_chunks, sum_row_hashes
+from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
 from gradcode.ingest.row_sources import TableSource
+from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader, read_chunks, write_chunks
+from gradcode.tables.chunks import Chunk
 from gradcode.tables.conventions import EarlierColumn
-from gradcode.tables.table_files import TableFile, read_header
+from gradcode.tables.table_files import TableFile
 
 logger = logging.getLogger("gradcode.data")
 FORMAT_KEYS = ("time_format", "decimal_mark", "encoding")
+Formats = tuple[str | None, ...]  # The values of FORMAT_KEYS.
 
 
 class TableUnchanged(Exception):
@@ -28,73 +35,106 @@ class TableUnchanged(Exception):
 
 
 class FileRecord(Struct, frozen=True, array_like=True):
-    table_key: str  # Identifies the table of the file.
-    path: str  # Relative to that table.
+    path: str  # Relative to its table.
     digest: str
-    formats: tuple[str | None, ...]  # The values of FORMAT_KEYS with which it was read.
+    formats: Formats  # With which it was read.
 
 
-def read_file_records(location: str, digests: Sequence[str]) -> list[FileRecord]:
+class TableRecord(Struct, frozen=True):
+    files: list[FileRecord] = []
+    # Where the night's earlier tables have replaced stored values since this table's last append.
+    replaced_spans: TimeSpans = {}
+
+
+def read_table_records(location: str, digests: Sequence[str]) -> dict[str, TableRecord]:
     data = read_chunks(open_blob_reader(location), list(digests)) if digests else None
-    return msgpack.decode(data, type=list[FileRecord]) if data else []
+    return msgpack.decode(data, type=dict[str, TableRecord]) if data else {}
 
 
-def write_file_records(location: str, records: Sequence[FileRecord]) -> tuple[str, ...]:
+def write_table_records(location: str, records: Mapping[str, TableRecord]) -> tuple[str, ...]:
     return tuple(write_chunks(location, msgpack.encode(records)))
 
 
-def _have_other_rows(
-    files: list[TableFile],
-    config: DataConfig,
-    old_formats: tuple[str | None, ...],
-    earlier: Sequence[EarlierColumn],
-) -> bool:
-    """Return whether config reads other rows from files than old_formats did."""
-    try:
-        checksum = compute_row_checksum(TableSource(files, config), config, earlier)
-    except InputError as error:  # The new formats may be those of later tables.
-        logger.warning("The dataset keeps the rows of a file that it has read before: %s", error)
-        return False
-    config = replace(config, **dict(zip(FORMAT_KEYS, old_formats, strict=True)))
-    with suppress(InputError):
-        return checksum != compute_row_checksum(TableSource(files, config), config, earlier)
-    return True
+class NightTable:
+    """A `--data` table. table_keys has its key, and then those of the night's later tables."""
 
+    def __init__(
+        self,
+        files: list[TableFile],
+        config: DataConfig,
+        earlier: Sequence[EarlierColumn],
+        records: Mapping[str, TableRecord],
+        table_keys: Sequence[str],
+    ) -> None:
+        self._files, self._config, self._earlier = files, config, earlier
+        self._records, self._table_keys = records, table_keys
+        self.record = records.get(table_keys[0], TableRecord())
+        self._formats = tuple(getattr(config, key) for key in FORMAT_KEYS)
+        digests = TableSource(files, config).compute_file_digests(range(len(files)))
+        self._file_records = [
+            FileRecord(ascii(file.name.removeprefix(file.table_name)), digests[i], self._formats)
+            for i, file in enumerate(files)
+        ]
+        formats = {(item.path, item.digest): item.formats for item in self.record.files}
+        self._known_formats = {
+            index: formats[item.path, item.digest]
+            for index, item in enumerate(self._file_records)
+            if (item.path, item.digest) in formats
+        }
 
-def select_changed_files(
-    files: list[TableFile],
-    config: DataConfig,
-    earlier: Sequence[EarlierColumn],
-    records: Sequence[FileRecord],
-    table_keys: Sequence[str],
-) -> tuple[list[TableFile], list[FileRecord]]:
-    """Return the changed files, and the records after their append.
+    def list_known_files(self) -> set[int]:
+        """Return the indices of the files whose bytes were last appended from their paths."""
+        return set(self._known_formats)
 
-    table_keys has the key of this table, and then those of the night's later tables. These lose
-    their records, because their rows must again replace those of this one.
-    """
-    digests = TableSource(files, config).compute_file_digests(range(len(files)))
-    formats = tuple(getattr(config, key) for key in FORMAT_KEYS)
-    new_records = [
-        FileRecord(table_keys[0], file.name.removeprefix(file.table_name), digests[index], formats)
-        for index, file in enumerate(files)
-    ]
-    stored_formats = {replace(record, formats=formats): record.formats for record in records}
-    groups: dict[tuple[str | None, ...] | None, list[TableFile]] = {}
-    for file, record in zip(files, new_records, strict=True):
-        groups.setdefault(stored_formats.get(record), []).append(file)
-    changed = set(groups.pop(None, ()))
-    if groups:  # An empty file is valid only beside others.
-        changed = {file for file in changed if read_header(file, config)}
-    for old_formats, group in groups.items():
-        assert old_formats is not None
-        if old_formats != formats and _have_other_rows(group, config, old_formats, earlier):
-            changed.update(group)
-    paths = {record.path for record in new_records}
-    other_records = [
-        record
-        for record in records
-        if record.table_key not in table_keys
-        or (record.table_key == table_keys[0] and record.path not in paths)
-    ]
-    return [file for file in files if file in changed], [*other_records, *new_records]
+    def _compute_checksums(self, indices: Sequence[int], formats: Formats) -> dict[int, int]:
+        config = replace(self._config, **dict(zip(FORMAT_KEYS, formats, strict=True)))
+        source = TableSource([self._files[index] for index in indices], config)
+        summary = TableScanner(source, config, 0).scan_table(self._earlier, Part())
+        totals = map_chunks(source, summary, range(len(indices)), sum_row_hashes)
+        return {index: totals[position] % 2**64 for position, index in enumerate(indices)}
+
+    def list_reformatted_files(self) -> set[int]:
+        """Return the known files from which new values of FORMAT_KEYS read other rows."""
+        result = set[int]()
+        for formats in set(self._known_formats.values()) - {self._formats}:
+            indices = [index for index, item in self._known_formats.items() if item == formats]
+            try:
+                checksums, old_checksums = self._compute_checksums(indices, self._formats), {}
+            except InputError as error:  # The new formats may be those of later tables.
+                logger.warning(
+                    "The dataset keeps the rows of a file that it has read before: %s", error
+                )
+                continue
+            with suppress(InputError):
+                old_checksums = self._compute_checksums(indices, formats)
+            result.update(i for i in indices if checksums[i] != old_checksums.get(i))
+        return result
+
+    def list_overwritten_files(self, frequency: Frequency) -> set[int]:
+        """Return the indices of the files that have a row in record.replaced_spans."""
+        if not (spans := self.record.replaced_spans):
+            return set()
+
+        def count_overwritten_rows(chunk: Chunk) -> int:
+            ids = chunk.ids.to_pylist()
+            has_span = np.array([series_id in spans for series_id in ids])
+            times = np.array([spans.get(series_id, (0, 0)) for series_id in ids], np.int64)
+            first, last = (frequency.compute_indices(item)[chunk.series_codes] for item in times.T)
+            indices = compute_time_indices(chunk.timestamps, frequency)[chunk.time_codes]
+            return int(
+                (has_span[chunk.series_codes] & (first <= indices) & (indices <= last)).sum()
+            )
+
+        source = TableSource(self._files, self._config)
+        summary = TableScanner(source, self._config, 0).scan_table(self._earlier, Part())
+        return set(+map_chunks(source, summary, range(len(self._files)), count_overwritten_rows))
+
+    def update_records(self, replaced_spans: TimeSpans) -> dict[str, TableRecord]:
+        """Return the records after an append that has replaced stored values in replaced_spans."""
+        records, paths = dict(self._records), {item.path for item in self._file_records}
+        for key in self._table_keys[1:]:
+            record = records.get(key, TableRecord())
+            spans = merge_time_spans([record.replaced_spans, replaced_spans])
+            records[key] = replace(record, replaced_spans=spans)
+        absent_files = [item for item in self.record.files if item.path not in paths]
+        return records | {self._table_keys[0]: TableRecord([*absent_files, *self._file_records])}

@@ -2,12 +2,13 @@
 
 import os
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
 
+from gradcode.common.atomic_files import write_atomically
 from gradcode.dataset.reader import find_dataset
 from gradcode.errors import ExitStatus, GradcodeError, get_exit_status
 from gradcode.night import commands
@@ -20,6 +21,9 @@ from gradcode.redaction import redact_text
 CLAIM_DIRECTORY = ".appending"  # In incoming/, which may be a file system of its own.
 # One run's claims. The dot tells them from the tables that release 0.4.0 claimed without a batch.
 BATCH_PREFIX = ".batch-"
+# Absent while appended/ may have a correction of a --data table that the dataset has no record of.
+RECORDED_FILE = ".tables-recorded"
+MAX_LATER_TABLE_COUNT = 1000  # Limits the length of a command line.
 
 
 def move_table(table: Path, destination: Path, move_file: Callable[[Path, Path], object]) -> None:
@@ -34,12 +38,19 @@ def _list_tables(directory: Path) -> list[Path]:
     return sorted(directory.glob("[!.]*"))
 
 
+def _format_later_tables(tables: Sequence[str | Path]) -> list[str]:
+    """No absolute path or URL can be taken for an option."""
+    locations = map(str, tables[:MAX_LATER_TABLE_COUNT])
+    return ["--later-tables", *(t if "://" in t else os.path.abspath(t) for t in locations)]
+
+
 class TableAppender:
     def __init__(self, options: NightOptions) -> None:
         self._options = options
         self._state_directory = options.state_directory.resolve()
         self._incoming = self._state_directory / "incoming"
         self._failed_tables = list(options.tables)  # Of NightSources.tables.
+        self.failure_cause = ""
 
     def _list_batches(self) -> list[Path]:
         return sorted((self._incoming / CLAIM_DIRECTORY).glob(BATCH_PREFIX + "[0-9]" * 6))
@@ -100,48 +111,49 @@ class TableAppender:
         path = redact_text(location) if "://" in location else os.path.abspath(location)
         return ascii(path.removeprefix(self._options.temporary_directory))
 
-    def _replace_first_table(self, sources: NightSources, table: Path) -> bool:
-        """Return whether a later delivery of table's name has created the dataset in its place.
-
-        Without a dataset, nothing else shows that table, and not a setting, is at fault.
-        """
-        with suppress(GradcodeError):
-            if sources.may_create_dataset and find_dataset(sources.dataset) is None:
-                copies = [item for item in self._list_claimed_tables() if item.name == table.name]
-                for index, copy in enumerate(copies[1:], 1):
-                    self._resolve_outer_links(copy)
-                    status = self._append_table(sources, copy)
-                    if status == ExitStatus.DONE:
-                        for refused in copies[:index]:
-                            self._archive_table(refused, "rejected")
-                        self._archive_table(copy, "appended")
-                    if status != ExitStatus.BAD_INPUT:
-                        return status == ExitStatus.DONE
-        return False
+    def _append_data_tables(self, sources: NightSources, claimed: list[Path]) -> int:
+        """Return the status of the first fault that is not a table's, or else ExitStatus.DONE."""
+        recorded_file = self._state_directory / RECORDED_FILE
+        is_recorded = recorded_file.exists() or not (self._state_directory / "appended").exists()
+        key_options = [f"--table-key={self._get_table_key(table)}" for table in sources.tables]
+        status: int = ExitStatus.DONE
+        for index, location in enumerate(sources.tables):
+            options = [*key_options[index:], *["--may-be-unrecorded"] * (not is_recorded)]
+            options += _format_later_tables([*sources.tables[index + 1 :], *claimed])
+            if (table_status := self._append_table(sources, location, *options)) == ExitStatus.DONE:
+                self._failed_tables.remove(location)
+            elif table_status != ExitStatus.BAD_TABLE:
+                status = table_status
+                break
+        if (is_recorded or not self._failed_tables) and not recorded_file.exists():
+            write_atomically(recorded_file, b"")
+        return status
 
     def append_tables(self, sources: NightSources) -> int:
         """After a fault that is not a table's, the remaining ones wait, which keeps their order."""
-        statuses, self._failed_tables = set[int](), list(sources.tables)
-        key_options = [f"--table-key={self._get_table_key(table)}" for table in sources.tables]
-        for index, location in enumerate(sources.tables):
-            statuses.add(status := self._append_table(sources, location, *key_options[index:]))
-            if status == ExitStatus.DONE:
-                self._failed_tables.remove(location)
-            elif status != ExitStatus.BAD_TABLE:
-                return status
-        for table in filter(os.path.lexists, self._list_claimed_tables()):
+        self._failed_tables, claimed = list(sources.tables), self._list_claimed_tables()
+        for table in claimed:
             self._resolve_outer_links(table)
-            statuses.add(status := self._append_table(sources, table))
-            if status == ExitStatus.BAD_INPUT and self._replace_first_table(sources, table):
+        if status := self._append_data_tables(sources, claimed):
+            return status
+        has_bad_table = bool(self._failed_tables)
+        for index, table in enumerate(claimed):
+            if not os.path.lexists(table):  # It has been withdrawn.
                 continue
+            status = self._append_table(sources, table, *_format_later_tables(claimed[index + 1 :]))
             if status not in (ExitStatus.DONE, ExitStatus.BAD_TABLE):
-                logger.warning("night: %s waits for the next run, as do the later tables", table)
+                self.failure_cause = (
+                    f"{table} waits for the next run, as do the later tables. If it is at fault, "
+                    "correct or delete it there"
+                )
+                logger.warning("night: %s", self.failure_cause)
                 return status
             self._archive_table(table, "rejected" if status else "appended")
+            has_bad_table |= bool(status)
         for batch in self._list_batches():
             with suppress(OSError):  # It has the checksum file of a withdrawn table.
                 batch.rmdir()
-        return ExitStatus.BAD_INPUT if ExitStatus.BAD_TABLE in statuses else ExitStatus.DONE
+        return ExitStatus.BAD_INPUT if has_bad_table else ExitStatus.DONE
 
     def list_problems(self) -> list[str]:
         rejected = self._state_directory.glob(f"rejected/{self._options.night}*/[!.]*")

@@ -179,6 +179,7 @@ class Night:
             logger.warning("night: append: %s", error)
             claim_status, self._failure_causes["append"] = ExitStatus.FAILED, str(error)
         status = self._wait_for_sources("append") or self._appender.append_tables(self._sources)
+        self._failure_causes.setdefault("append", self._appender.failure_cause)
         return status or claim_status
 
     def _report_missing_result(self, reason: str) -> None:

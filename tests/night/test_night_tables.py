@@ -1,0 +1,174 @@
+"""The order in which the tables of nights take effect, with the real `prepare` in this process."""
+
+import json
+
+import pytest
+from data.data_fixtures import HEADER, build_rows, get_date, prepare_table, write_csv
+from mock_store import serve_directory
+from night import test_night_appends
+from night.test_night_appends import CORRECTION, index_rows, read_targets
+
+from gradcode.cli.main import main
+from gradcode.dataset.reader import find_dataset
+
+nights = test_night_appends.nights
+SUMS = '[data]\nfrequency = "day"\nduplicates = "sum"\noverlap = "replace"'
+
+
+def read_problems(nights, day):
+    return json.loads((nights.state / f"nights/2030-01-0{day}/summary.json").read_text())[
+        "problems"
+    ]
+
+
+def test_week_of_a_small_depot_is_appended_before_that_of_a_large_one(nights):
+    nights.job_file.write_text('data.missing = "zero"')
+    ids = [f"lane-{index}" for index in range(12)]
+    tables = build_rows(ids, range(60)), *(build_rows(p, range(60, 67)) for p in (ids[:1], ids[1:]))
+    for name, rows in zip(["0-history", "aachen", "berlin"], tables, strict=True):
+        write_csv(nights.incoming / f"{name}.csv", rows)
+    nights.run_night(1)
+    assert read_targets(nights.state / "dataset") == index_rows(*tables)
+
+
+def test_older_waiting_table_does_not_overwrite_the_corrected_first_table(nights):
+    write_csv(nights.incoming / "history.csv", build_rows(days=[*range(50), 0]))
+    write_csv(nights.incoming / "june.csv", [("a", get_date(55), 999)])
+    nights.run_night(1)
+    write_csv(nights.incoming / "history.csv", rows := build_rows(days=range(60)))
+    assert nights.run_night(2) == 2
+    refused = nights.incoming / ".appending/.batch-000001/history.csv"
+    assert f"{refused} waits for the next run" in read_problems(nights, 2)[0]
+    refused.unlink()
+    assert nights.run_night(2) == 0
+    assert read_targets(nights.state / "dataset") == index_rows(rows)
+
+
+def test_first_table_that_a_setting_refuses_is_not_replaced_by_the_next_day(nights):
+    nights.job_file.write_text('data.frequency = "day"')
+    tables = build_rows(days=[day for day in range(1, 90) if day % 5 < 3]), build_rows(days=[90])
+    for day, rows in enumerate(tables, 1):
+        write_csv(nights.incoming / "export.csv", rows)
+        nights.run_night(day)
+    nights.run_night(3, "--set=data.missing=mask")
+    assert read_targets(nights.state / "dataset") == index_rows(*tables)
+
+
+def test_changed_sums_are_followed_by_the_unchanged_later_table(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    correction = [("a", get_date(5), 777)]
+    tables = tmp_path / "history.csv", write_csv(tmp_path / "c.csv", correction)
+    for day in (1, 2):
+        write_csv(tables[0], rows := build_rows(days=range(60 + day)))
+        assert nights.run_night(day, *(f"--data={table}" for table in tables)) == 0
+    assert read_targets(nights.state / "dataset") == index_rows(rows, correction)
+
+
+def test_sums_are_refused_if_a_new_format_changes_their_rows(nights, tmp_path):
+    nights.job_file.write_text('[data]\nfrequency = "day"\nduplicates = "sum"')
+    rows = [(name, time, "1,105") for name, time, _ in build_rows()]
+    option = f"--data={write_csv(tmp_path / 'history.csv', rows)}"
+    assert nights.run_night(1, option, "--set=data.decimal_mark=,") == 0
+    assert nights.run_night(2, option, "--set=data.decimal_mark=.") == 2
+    assert nights.run_night(3, option, "--set=data.decimal_mark=,") == 0
+
+
+def test_new_file_does_not_replace_a_row_of_an_unchanged_file_of_its_table(nights, tmp_path):
+    (directory := tmp_path / "tables").mkdir()
+    write_csv(directory / "history.csv", build_rows())
+    assert nights.run_night(1, f"--data={directory}") == 0
+    write_csv(directory / "late.csv", [("a", get_date(59), 2)])
+    assert nights.run_night(2, f"--data={directory}") == 2
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows())
+
+
+def test_new_file_takes_the_decimal_mark_of_the_unchanged_files(nights, tmp_path):
+    (directory := tmp_path / "tables").mkdir()
+    write_csv(directory / "history.csv", [(name, time, "1,5") for name, time, _ in build_rows()])
+    write_csv(nights.incoming / "correction.csv", [("a", get_date(5), "2.5")])
+    assert nights.run_night(1, f"--data={directory}") == 0
+    write_csv(directory / "day.csv", [("a", get_date(60), "1,125")])
+    assert nights.run_night(2, f"--data={directory}") == 0
+    assert read_targets(nights.state / "dataset")["a", str(get_date(60))] == 1.125
+
+
+def test_later_tables_do_not_excuse_a_booking(nights):
+    nights.job_file.write_text('data.missing = "zero"')
+    ids = [f"lane-{index}" for index in range(12)]
+    tables = build_rows(ids, range(60)), build_rows(ids[:1], [80]), build_rows(ids, [60])
+    for index, rows in enumerate(tables):
+        write_csv(nights.incoming / f"{index}.csv", rows)
+    assert nights.run_night(1) == 2
+    assert read_targets(nights.state / "dataset") == index_rows(tables[0], tables[2])
+
+
+@pytest.mark.parametrize("settings", ["", SUMS])
+@pytest.mark.parametrize(("ids", "days"), [("c", range(60)), ("ab", range(60, 70))])
+def test_revised_table_does_not_revert_a_correction_of_another(
+    nights, tmp_path, settings, ids, days
+):
+    nights.job_file.write_text(settings)
+    tables = (
+        tmp_path / "first.csv",
+        write_csv(tmp_path / "second.csv", other := build_rows(ids, days)),
+    )
+    write_csv(nights.incoming / "correction.csv", correction := [(ids[0], get_date(days[5]), 777)])
+    for day in (1, 2, 3):
+        write_csv(tables[0], rows := [(name, time, y + day) for name, time, y in build_rows()])
+        assert nights.run_night(day, *(f"--data={table}" for table in tables)) == 0
+    assert read_targets(nights.state / "dataset") == index_rows(rows, other, correction)
+
+
+def test_static_value_of_a_later_table_outlasts_a_changed_history(nights, tmp_path):
+    nights.job_file.write_text('data.static_columns = ["depot"]')
+    header = *HEADER, "depot"
+    correction = write_csv(tmp_path / "c.csv", [("a", get_date(5), "", "south")], header)
+    for day in (1, 2):
+        rows = [(*row, "north") for row in build_rows(days=range(60 + day))]
+        history = write_csv(tmp_path / "history.csv", rows, header)
+        assert nights.run_night(day, f"--data={history}", f"--data={correction}") == 0
+    panel = find_dataset(str(nights.state / "dataset")).read_panel(0)
+    assert panel.header.static_values == [["south"], ["north"]]
+
+
+def test_absent_url_does_not_hold_back_the_deliveries(nights, tmp_path):
+    prepare_table(write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset")
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    with serve_directory(tmp_path) as store:
+        url = store.url
+        assert nights.run_night(1, f"--data={url}/absent.csv") == 2
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION)
+    assert f"Not in the dataset: {url}/absent.csv" in read_problems(nights, 1)
+
+
+def run_night_of_release_0_4_0(nights, table):
+    """It ran these two commands, and recorded no file."""
+    prepare_table(table, dataset := nights.state / "dataset")
+    (archive := nights.state / "appended/2030-01-01").mkdir(parents=True)
+    correction = write_csv(archive / "correction.csv", CORRECTION)
+    assert main(["prepare", correction, str(dataset), "--append"]) == 0
+
+
+@pytest.mark.parametrize("is_directory", [False, True])
+def test_first_night_after_an_upgrade_does_not_revert_a_correction(nights, tmp_path, is_directory):
+    (tmp_path / "tables").mkdir()
+    history, dataset = write_csv(tmp_path / "tables/1.csv", build_rows()), nights.state / "dataset"
+    run_night_of_release_0_4_0(nights, history)
+    write_csv(tmp_path / "tables/2.csv", new_rows := build_rows(days=[60]))
+    option = f"--set=data.path={tmp_path / 'tables' if is_directory else history}"
+    for day in (2, 3):
+        write_csv(nights.incoming / "today.csv", new_rows)
+        assert nights.run_night(day, option) == 2
+        assert read_targets(dataset) == index_rows(build_rows(), CORRECTION, new_rows)
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    assert nights.run_night(3, option, "--set=data.overlap=replace") == 0
+    assert nights.run_night(4, option) == 0
+    assert read_targets(dataset) == index_rows(build_rows(), CORRECTION, new_rows)
+
+
+def test_first_night_after_an_upgrade_appends_a_table_with_new_rows(nights, tmp_path):
+    run_night_of_release_0_4_0(nights, write_csv(tmp_path / "history.csv", build_rows()))
+    tables = [*build_rows(days=[60]), ("b", get_date(59), 888)], [("b", get_date(58), 999)]
+    for day, rows in enumerate(tables, 2):
+        assert nights.run_night(day, f"--data={write_csv(tmp_path / f'{day}.csv', rows)}") == 0
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION, *tables)
