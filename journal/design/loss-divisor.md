@@ -29,7 +29,9 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 | A penalty in a step whose count is below its limit | The first shard runs other shards' forward passes until it knows the missing count, and adds that to its weight. |
 | A difference at a kink or at an exact fit | Rounding decides it. It counts only if it persists at two perturbations of the parameters by 0.1%. |
 | Dropout, Gaussian noise, batch normalization | The trial makes the first two constant and uses running statistics, so a Dice term beside them is still refused. |
-| Other randomness, padding, own batch statistics | Unequal gradients prove nothing. The counts must add up, and terms without a count must not depend on the samples. |
+| Other randomness, padding, own batch statistics | Unequal gradients prove nothing. The counts must add up, and terms without a count must not depend on the samples. A shard's loss weights must be among those of its batch. |
+| A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It is compared only if it is equal under eight other seeds and perturbed model weights, and only confirms a failed comparison of gradients. |
+| Weights that were equal for all samples of the trial | Each pass looks for unequal ones, and then compares the weights of two unequal parts of its shard. |
 | A second divisor that the trial did not see | The job stops and names `model.loss_reduction`. |
 
 ## What failed or was rejected
@@ -42,6 +44,7 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 - Several exact divisors would need a gradient for each, or a round trip between the forward and the backward pass.
 - Python's `max(count, 8)` reaches PyTorch as a comparison, but so does `if self.step < 8`. It is left to the
   trial, which refuses it if one of its shards is below the limit, and to the later comparisons.
+- Making every random number constant, so that gradients decide. Mixup with `flip` or `roll` would then be refused, and padding remain.
 - Pools of other shards' outputs, for RMSE and Dice, were tried and undone in revision 4 (Y11).
 
 ## Cost

@@ -203,22 +203,18 @@ def test_weights_that_the_batch_normalizes_stop_a_job_without_a_scan(
         list(iterate_steps(spec))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no comparison is conclusive")
-@pytest.mark.parametrize(
-    ("expression", "step_count", "has_scan"),
-    [(f"{NORMALIZED_LOSSES[0]} * (1 + torch.rand(()))", 4, True), (NORMALIZED_LOSSES[0], 3, False)],
-    ids=["random_numbers", "no_rare_sample_in_a_checked_step"],
-)
-def test_normalized_weights_are_never_computed_for_each_shard(
-    tmp_path, monkeypatch, expression, step_count, has_scan
+@pytest.mark.parametrize("expression", NORMALIZED_LOSSES)
+@pytest.mark.parametrize("factor", ["1", "(1 + torch.rand(()))"])
+def test_normalized_weights_stop_a_job_before_its_first_rare_sample(
+    tmp_path, monkeypatch, expression, factor
 ):
-    if not has_scan:
-        hide_rare_samples(monkeypatch)
-    try:
-        list(iterate_steps(prepare_loss(tmp_path, expression, 5000, {"steps": step_count})))
-    except InputError:
-        return
-    raise AssertionError("the job has normalized the weights of each shard by themselves")
+    hide_rare_samples(monkeypatch)
+    spec = prepare_loss(tmp_path, f"({expression}) * {factor}", 5000, {"steps": 100})
+    task, dataset = load_task(spec), create_reference(spec)[2]
+    versions = [x for x in range(1, 100) if dataset[draw_indices(spec, x, len(dataset))][2].any()]
+    for version in [x for x in versions if not spec.is_checked_version(x)][:10]:
+        with pytest.raises(InputError, match="halves of a shard"):
+            compute_batch_gradient(spec, task, version=version)
 
 
 def test_metric_state_that_enters_the_loss_late_stops_the_job(tmp_path):

@@ -16,11 +16,14 @@
   when its only target was in that shard. All shards of a comparison now share that count.
 - **Regression of the fix:** in the first run with long shards, the compared steps made the leader call all twelve workers slow, and
   report a stall. It now measures the tasks of such steps separately (`tests/protocol/test_checked_versions.py`).
-- **Still open:** weights that the batch normalizes leave no trace in the graph, so only a comparison shows them. It
-  proves nothing with padding, batch statistics or random numbers. Without a scan, as for Parquet files and streams,
-  a job with small batches may end before a compared step has a rare sample.
-- **Test:** `tests/pytorch/test_rare_losses.py`, whose expected failures show the open cases.
+- **Second fix:** a comparison of gradients proves nothing with padding, batch statistics or random numbers, and without a scan
+  no compared step may have a rare sample. So the weights themselves are read from the graph and compared, and the first shard
+  whose weights are unequal, unlike the trial's, is checked.
+- **Still open:** in a model with padding, batch statistics or random numbers, normalized weights that are themselves random or
+  depend on the model. They differ between a shard and its batch in a valid loss too, as with mixup.
+- **Test:** `tests/pytorch/test_rare_losses.py` and `tests/pytorch/test_loss_weights.py`, whose expected failure shows the open case.
 - **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes: four to
   eight times the CPU time of a shard in the examples. The leader's deadlines grow with them. Every pass
-  digests up to 24 nodes of each term. A model whose result depends on the size of its batch now needs
+  digests up to 24 nodes of each term and reads their weights. A shard with a rare mask or weight that the trial did not see runs
+  two more forward passes. A model whose result depends on the size of its batch now needs
   `model.loss_reduction`.

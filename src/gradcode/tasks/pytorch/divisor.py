@@ -11,6 +11,7 @@ import torch
 from gradcode.errors import InputError
 from gradcode.schema.gradient_metadata import NEGLIGIBLE_DIVISOR
 from gradcode.tasks.pytorch.loss_terms import LossTerm, identify_term, list_loss_terms
+from gradcode.tasks.pytorch.loss_weights import list_varied_keys, read_loss_weights
 from gradcode.tasks.pytorch.manifest import LossCounts, LossStructure
 from gradcode.tasks.pytorch.numerics import PassContext
 
@@ -30,6 +31,7 @@ class ShardDivisor(NamedTuple):
     loss_weight: float
     has_penalty: bool = False  # Only set if the divisor is a count of the loss.
     unchecked_terms: Sequence[LossTerm] = ()  # Their keys are not in LossStructure.checked_keys.
+    has_unchecked_weights: bool = False  # Weights vary whose key is not in varied_keys.
 
 
 # Returns the divisor of a shard's loss, and adapts its graph to it.
@@ -160,7 +162,11 @@ def prepare_divisor(
             divisor = divisor._replace(has_penalty=has_penalty)
         elif not all(_is_proportional(term, context.sample_count, per_sample) for term in terms):
             raise SeveralDivisorsError(describe_several_divisors(terms, context.sample_count))
-    return divisor._replace(unchecked_terms=list_unchecked_terms(all_terms, structure))
+    weights = read_loss_weights(list_counted_terms(all_terms, structure.penalties))
+    return divisor._replace(
+        unchecked_terms=list_unchecked_terms(all_terms, structure),
+        has_unchecked_weights=not list_varied_keys(weights).issubset(structure.varied_keys),
+    )
 
 
 def compute_missing_count(divisors: Iterable[ShardDivisor]) -> tuple[float, float]:

@@ -21,6 +21,7 @@ from gradcode.tasks.pytorch.divisor import (
     list_counted_terms,
     list_sample_terms,
 )
+from gradcode.tasks.pytorch.loss_weights import list_varied_keys
 from gradcode.tasks.pytorch.manifest import LossStructure, ModelLayout
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
 from gradcode.tasks.pytorch.passes import PassRunner
@@ -162,18 +163,7 @@ def _split_batches(
     return batches
 
 
-@np.errstate(all="ignore")
-def derive_loss_structure(
-    runner: PassRunner,
-    layout: ModelLayout,
-    source: BatchSource,
-    rare_indices: Sequence[int],
-    weights: FloatArray,
-    policy: OperatorPolicy,
-) -> LossStructure:
-    """Return the argument of prepare_divisor with which the shards add up, or raise InputError."""
-    comparison = ShardComparison(runner, layout, weights, 0, policy)
-    batches = _split_batches(comparison, source, rare_indices, policy)
+def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) -> LossStructure:
     parts = [part for batch in batches for part in batch.parts]
     penalties = list_penalties(parts)
     by_counts = LossStructure(_derive_ratios(parts, penalties), penalties)
@@ -208,8 +198,29 @@ def derive_loss_structure(
     )
     if is_inconclusive and _has_additive_structure(comparison, batches, penalties):
         structure = by_samples if has_mean_per_sample else by_counts
-        return _add_checked_keys(comparison, parts, structure)
+        if not any(comparison.has_batch_dependent_weights(x, structure) for x in batches):
+            return _add_checked_keys(comparison, parts, structure)
     raise InputError(
         "the gradients of a trial batch's shards do not add up to that of the whole batch, "
         + NOT_ADDITIVE_ADVICE
     )
+
+
+@np.errstate(all="ignore")
+def derive_loss_structure(
+    runner: PassRunner,
+    layout: ModelLayout,
+    source: BatchSource,
+    rare_indices: Sequence[int],
+    weights: FloatArray,
+    policy: OperatorPolicy,
+) -> LossStructure:
+    """Return the argument of prepare_divisor with which the shards add up, or raise InputError."""
+    comparison = ShardComparison(runner, layout, weights, 0, policy)
+    batches = _split_batches(comparison, source, rare_indices, policy)
+    structure = _select_structure(comparison, batches)
+    # A dropout mask near the loss is a weight too, but only varies in a pass with noise.
+    noisy_passes = ShardComparison(runner, layout, weights, 0, policy, keeps_noise=True)
+    parts = [noisy_passes.read_part(x.whole.values, x.whole.sample_count) for x in batches]
+    varied_keys = {key for part in parts for key in list_varied_keys(part.loss_weights)}
+    return replace(structure, varied_keys=tuple(sorted(varied_keys)))

@@ -41,6 +41,7 @@ class LossTerm(NamedTuple):
     divisions: tuple[Division, ...]  # Between the node and the loss.
     has_zero_factor: bool
     is_weighted: bool = False  # Its count is a sum of weights, and not the size of a tensor.
+    scale: float = 1.0  # The product of its factors and inverse divisors, except its count.
     operator_digest: str = ""  # This and shape_digest are set by identify_term.
     shape_digest: str | None = None
 
@@ -88,11 +89,11 @@ COUNT_OVERRIDES: dict[Any, Callable[..., Any]] = {
 }
 
 
-def _get_kind(node: Any) -> str:
+def get_node_kind(node: Any) -> str:
     return node.name().partition("Backward")[0]
 
 
-def _read_saved_value(value: Any) -> np.ndarray:
+def read_saved_value(value: Any) -> np.ndarray:
     """No intercepted operator, item() included, accepts the tensor that holds a Python number."""
     return np.array(value.tolist() if isinstance(value, torch.Tensor) else value, np.float64)
 
@@ -104,21 +105,21 @@ def _is_scalar(node: Any, output_index: int) -> bool:
 def _is_stack_of_scalars(node: Any) -> bool:
     """Return whether node stacks scalar losses, or multiplies such a stack by their weights."""
     edges = [edge for edge in node.next_functions if edge[0] is not None]
-    if _get_kind(node) == "Mul":
+    if get_node_kind(node) == "Mul":
         return len(edges) == 1 and _is_stack_of_scalars(edges[0][0])
-    return _get_kind(node) in ("Stack", "Cat") and all(_is_scalar(*edge) for edge in edges)
+    return get_node_kind(node) in ("Stack", "Cat") and all(_is_scalar(*edge) for edge in edges)
 
 
 def _is_linear(node: Any) -> bool:
     """Return whether node only combines terms. Its result is a scalar or a stack of them."""
-    if (kind := _get_kind(node)) in ("Sum", "Mean"):
+    if (kind := get_node_kind(node)) in ("Sum", "Mean"):
         parent, index = node.next_functions[0]
         return not parent._input_metadata[index].shape or _is_stack_of_scalars(parent)
     return kind in LINEAR_KINDS or _is_stack_of_scalars(node)
 
 
 def _read_mean_count(node: Any) -> float | None:
-    if _get_kind(node) == "Mean":
+    if get_node_kind(node) == "Mean":
         return float(node._saved_self_sym_numel)
     if getattr(node, "_saved_reduction", None) != MEAN_REDUCTION:
         return None
@@ -130,7 +131,7 @@ def _read_mean_count(node: Any) -> float | None:
 
 def _read_division(node: Any, clamped_scalars: Sequence[ClampedScalar]) -> Division:
     saved = node._saved_other
-    divisor = _read_saved_value(saved).item()
+    divisor = read_saved_value(saved).item()
     address = saved.data_ptr() if isinstance(saved, torch.Tensor) else None
     is_float32 = getattr(saved, "dtype", None) is torch.float32
     for result, value in reversed(clamped_scalars):
@@ -141,7 +142,9 @@ def _read_division(node: Any, clamped_scalars: Sequence[ClampedScalar]) -> Divis
     return Division(node, divisor, divisor, is_float32)
 
 
-def _create_term(edge: Any, divisions: tuple[Division, ...], has_zero_factor: bool) -> LossTerm:
+def _create_term(
+    edge: Any, divisions: tuple[Division, ...], has_zero_factor: bool, scale: float
+) -> LossTerm:
     """divisions start with the innermost. After the first count, only a float32 tensor is one."""
     node, mean_count = edge[0], _read_mean_count(edge[0])
     counts = tuple(
@@ -153,34 +156,36 @@ def _create_term(edge: Any, divisions: tuple[Division, ...], has_zero_factor: bo
         hasattr(node, "_saved_total_weight")
         and mean_count not in (None, node._saved_target.numel())
     )
-    return LossTerm(edge, mean_count, counts, has_zero_factor, is_weighted)
+    scale /= prod(item.divisor for item in divisions if item not in counts) or 1.0
+    return LossTerm(edge, mean_count, counts, has_zero_factor, is_weighted, scale)
 
 
 def list_loss_terms(loss: torch.Tensor, context: PassContext) -> list[LossTerm]:
     """Call this before the backward pass, which frees the graph's saved values."""
     terms: list[LossTerm] = []
     visited: set[Any] = set()
-    pending: list[Any] = [((loss.grad_fn, loss.output_nr), (), False)]
+    pending: list[Any] = [((loss.grad_fn, loss.output_nr), (), False, 1.0)]
     while pending:
-        edge, divisions, has_zero_factor = entry = pending.pop()
-        if (node := edge[0]) is None or entry in visited:
+        edge, divisions, has_zero_factor, scale = pending.pop()
+        if (node := edge[0]) is None or (entry := (edge, divisions, has_zero_factor)) in visited:
             continue
         visited.add(entry)
-        kind, parents = _get_kind(node), [item for item in node.next_functions if item[0]]
+        kind, parents = get_node_kind(node), [item for item in node.next_functions if item[0]]
         if kind == "Mul" and len(parents) == 1:
             factor = node._saved_other if node.next_functions[0][0] else node._saved_self
-            has_zero_factor |= not _read_saved_value(factor).any()
+            has_zero_factor |= not (values := read_saved_value(factor)).any()
+            scale *= values.item() if values.size == 1 else 1.0
         if kind == "Div":
             numerator, *denominators = node.next_functions
             if denominators and denominators[0][0]:  # A trained value is no count.
                 terms.append(LossTerm(denominators[0], None, (), has_zero_factor))
             else:
                 divisions = (_read_division(node, context.clamped_scalars), *divisions)
-            pending.append((numerator, divisions, has_zero_factor))
+            pending.append((numerator, divisions, has_zero_factor, scale))
         elif _is_linear(node):
-            pending += [(parent, divisions, has_zero_factor) for parent in reversed(parents)]
+            pending += [(parent, divisions, has_zero_factor, scale) for parent in reversed(parents)]
         else:
-            terms.append(_create_term(edge, divisions, has_zero_factor))
+            terms.append(_create_term(edge, divisions, has_zero_factor, scale))
     return terms
 
 

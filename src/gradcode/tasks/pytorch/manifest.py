@@ -68,6 +68,7 @@ class LossStructure(Struct, frozen=True):
     per_sample: tuple[float, ...] | None
     penalties: tuple[str, ...]  # The shape_digest of each term that does not depend on the samples.
     checked_keys: tuple[str, ...] = ()  # A shard with another term is compared with its halves.
+    varied_keys: tuple[str, ...] = ()  # So is one in which other weights differ between samples.
 
 
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):

@@ -41,6 +41,8 @@ from gradcode.tasks.pytorch.shard_comparison import (
 )
 
 MIN_SPLIT_SIZE = 4  # Many models treat a batch of one sample differently.
+# Equal halves with one rare weight each would have the mean weight of their shard.
+UNEVEN_FRACTION = 0.382
 
 
 @dataclass
@@ -64,11 +66,12 @@ class ShardChecker:
         result = None
         with suppress(SeveralDivisorsError):  # One may be that of a penalty which starts late.
             result = run_pass(structure)
-        if result is None or result[2].unchecked_terms or is_scheduled:
+        has_new_weights = result is not None and result[2].has_unchecked_weights
+        if result is None or result[2].unchecked_terms or is_scheduled or has_new_weights:
             comparison = ShardComparison(
                 self.runner, layout, weights, batch.step_count, self.policy
             )
-            halves = self._split_shard(comparison, batch)
+            halves = self._split_shard(comparison, batch, has_new_weights)
             penalties = set(list_penalties(halves.parts) if halves else ())
             if result is None or not penalties <= set(structure.penalties):
                 structure = replace(structure, penalties=(*structure.penalties, *penalties))
@@ -126,12 +129,15 @@ class ShardChecker:
         for shard in range(1, self.spec.shard_count):
             yield self.call_job_code(read_divisor, self.load_batch(batch.step_count + 1, shard))
 
-    def _split_shard(self, comparison: ShardComparison, batch: Batch) -> SplitBatch | None:
+    def _split_shard(
+        self, comparison: ShardComparison, batch: Batch, is_uneven: bool
+    ) -> SplitBatch | None:
         """Return None if the model raises, as one may for few samples or samples of one class."""
         size = max(batch.sample_count, MIN_SPLIT_SIZE)
+        first_size = max(int(size * UNEVEN_FRACTION), 2) if is_uneven else size // 2
         try:
             collate_part = self.open_shard(batch, size - batch.sample_count)
-            sizes = size // 2, size - size // 2
+            sizes = first_size, size - first_size
             return self.call_job_code(comparison.split_batch, collate_part, sizes)
         except Exception as error:
             if find_store_error(error):
@@ -153,14 +159,18 @@ def _check_halves(
     keys = [
         index_terms(list_sample_terms(x.terms, structure.penalties)).keys() for x in batch.parts
     ]
-    if not is_scheduled and (not terms or (are_counted and keys[0] == keys[1] == keys[2])):
+    has_dependent_weights = comparison.has_batch_dependent_weights(batch, structure)
+    has_known_terms = not terms or (are_counted and keys[0] == keys[1] == keys[2])
+    if has_known_terms and not (is_scheduled or has_dependent_weights):
         return
     if is_scheduled and comparison.depends_on_metric_state(batch):
         raise InputError(
             "the loss depends on earlier updates of a torchmetrics object, which are not carried "
             "between steps; use its functional form, or keep the state in a persistent buffer"
         )
-    is_conclusive = not (batch.is_random or batch.is_padded or comparison.has_batch_statistics)
+    is_conclusive = has_dependent_weights or not (
+        batch.is_random or batch.is_padded or comparison.has_batch_statistics
+    )
     if not is_conclusive and (are_counted or not comparison.has_term_gradient(batch.whole, terms)):
         return
     tolerance = MAX_RELATIVE_ERROR if are_counted else STRICT_RELATIVE_ERROR

@@ -3,6 +3,7 @@
 import random
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from copy import copy
 from dataclasses import replace
 from functools import partial
 from itertools import accumulate, pairwise
@@ -22,10 +23,18 @@ from gradcode.tasks.pytorch.divisor import (
     ShardDivisor,
     compute_missing_count,
     get_sample_divisor,
+    list_counted_terms,
     prepare_divisor,
 )
 from gradcode.tasks.pytorch.loop_limit import limit_loops
 from gradcode.tasks.pytorch.loss_terms import LossTerm, identify_term, list_loss_terms
+from gradcode.tasks.pytorch.loss_weights import (
+    WeightTable,
+    are_weights_equal,
+    has_other_weights,
+    read_loss_weights,
+    sort_weights,
+)
 from gradcode.tasks.pytorch.manifest import LossStructure, ModelLayout
 from gradcode.tasks.pytorch.model import split_vector
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, aten, seed_generators
@@ -40,6 +49,8 @@ TENSOR_ERROR_FACTOR, TENSOR_ERROR_FLOOR = 10, 0.005
 # Rounding decides a gradient at a kink or at an exact fit. So a difference counts only if it
 # persists in this many comparisons, at parameters with this relative change.
 PERTURBATION_COUNT, PERTURBATION_SIZE = 2, 1e-3
+# The data alone determines a weight that is equal under this many other seeds and model weights.
+WEIGHT_PROBE_COUNT = 8
 NOT_ADDITIVE_ADVICE = (
     "as with RMSE, Dice, a sum, weights that are normalized by the batch, Python's max(count, 1), "
     "or a loss that compares samples; return a sum divided by one count, such as "
@@ -67,6 +78,8 @@ class Part(NamedTuple):
     values: Any
     sample_count: int
     terms: list[LossTerm]  # Without their graph.
+    loss_weights: WeightTable  # Of the terms with a count.
+    samples: slice = WHOLE_BATCH  # Its argument of SplitBatch.collate_part.
 
 
 class SplitBatch(NamedTuple):
@@ -109,9 +122,12 @@ class ShardComparison:
         weights: FloatArray,
         step_count: int,
         policy: OperatorPolicy,
+        keeps_noise: bool = False,
     ) -> None:
         self._runner, self._weights, self._step_count = runner, weights, step_count
-        self._policy = replace(policy, overrides=policy.overrides | NOISE_OVERRIDES)
+        overrides = policy.overrides | ({} if keeps_noise else NOISE_OVERRIDES)
+        self._policy = replace(policy, overrides=overrides)
+        self._is_initializing = bool(layout.initialized) and not step_count
         modules = runner.model.list_modules().values()
         self._batch_norms = [module for module in modules if isinstance(module, _BatchNorm)]
         # Then a sample's own loss differs between a shard and the whole batch.
@@ -129,10 +145,12 @@ class ShardComparison:
                 yield loss
 
     def read_part(self, values: Any, sample_count: int, seed: int = 0) -> Part:
-        with self._run_forward(part := Part(values, sample_count, []), seed) as loss:
-            for term in map(identify_term, list_loss_terms(loss, self._policy.pass_context)):
-                divisions = tuple(item._replace(node=None) for item in term.divisions)
-                part.terms.append(term._replace(edge=(None, 0), divisions=divisions))
+        with self._run_forward(part := Part(values, sample_count, [], {}), seed) as loss:
+            terms = [*map(identify_term, list_loss_terms(loss, self._policy.pass_context))]
+            part.loss_weights.update(read_loss_weights(list_counted_terms(terms, ())))
+        for term in terms:
+            divisions = tuple(item._replace(node=None) for item in term.divisions)
+            part.terms.append(term._replace(edge=(None, 0), divisions=divisions))
         return part
 
     def split_batch(self, collate_part: PartCollator, sizes: Sequence[int]) -> SplitBatch:
@@ -146,7 +164,7 @@ class ShardComparison:
                 states.append(_read_generator_states())
                 result = self.read_part(values, sample_count)
                 states.append(_read_generator_states())
-            return result
+            return result._replace(samples=part)
 
         whole = read_slice(WHOLE_BATCH, sum(sizes))
         with limit_loops():
@@ -249,6 +267,37 @@ class ShardComparison:
         for _, view in split_vector(self._runner.model.parameters, result):
             view *= 1 + PERTURBATION_SIZE * (2 * generator.random(view.shape, np.float32) - 1)
         return result
+
+    def _iterate_probes(self, batch: SplitBatch, part: Part) -> Iterator[WeightTable]:
+        """Yield the loss weights of part under other seeds, parameters and carried state."""
+        for seed in range(1, 1 + WEIGHT_PROBE_COUNT):
+            noise = np.random.default_rng(seed).random(self._weights.shape, np.float32) - 0.5
+            probe = copy(self)
+            probe._weights = self._weights + PERTURBATION_SIZE * noise * (1 + np.abs(self._weights))
+            values = batch.collate_part(part.samples, seed)
+            yield probe.read_part(values, part.sample_count, seed).loss_weights
+
+    def has_batch_dependent_weights(self, batch: SplitBatch, structure: LossStructure) -> bool:
+        """Return whether the data alone gives a shard's samples other weights than in the batch."""
+        if self._is_initializing:  # This pass computes state from its batch, unlike later ones.
+            return False
+        # Unless the counts weight the shards, a scalar may be the true count.
+        sort_values = partial(sort_weights, includes_scalars=structure.per_sample is not None)
+        for shard in batch.shards:
+            keys = [
+                key
+                for key in shard.loss_weights
+                if (actual := sort_values(shard.loss_weights, key)) is not None
+                if (expected := sort_values(batch.whole.loss_weights, key)) is not None
+                if has_other_weights(actual, expected)
+            ]
+            for part in (shard, batch.whole):
+                tables = self._iterate_probes(batch, part)
+                while keys and (table := next(tables, None)) is not None:
+                    keys = [x for x in keys if are_weights_equal(table, part.loss_weights, x)]
+            if keys:
+                return True
+        return False
 
     def depends_on_metric_state(self, batch: SplitBatch) -> bool:
         """Return whether the updates of torchmetrics objects change the next pass's gradient."""

@@ -1,0 +1,103 @@
+"""Loss weights in models whose gradient for a sample differs between a shard and the batch."""
+
+import pytest
+from pytorch.test_user_code import write_files
+from torch_jobs import compute_batch_gradient, load_task, prepare_job
+
+from gradcode.errors import InputError
+
+SOURCE = """
+import numpy as np, torch
+from torch import nn
+from torch.utils.checkpoint import checkpoint
+from gradcode.torch import Training
+
+class Model(nn.Module):
+    def __init__(self, expression, kind):
+        super().__init__()
+        self.layer, self.expression, self.kind = nn.Linear(3, 3), expression, kind
+        if kind == "batch_statistics":
+            self.register_buffer("average", torch.ones(3))
+
+    def forward(self, sequences, y, w):
+        x = self.layer(sequences).mean(1)  # It includes the padding.
+        if self.kind == "random":
+            x = x * torch.rand_like(x) + float(np.random.rand())
+        if self.kind == "batch_statistics":
+            self.average = 0.9 * self.average + 0.1 * y.mean(0)
+            x = x - x.mean(0)
+        names = {"x": x, "y": y, "w": w, "errors": (x - y).square().sum(1), "model": self}
+        names |= {"torch": torch, "F": nn.functional, "labels": y.argmax(1), "np": np}
+        return eval(self.expression, names | {"checkpoint": checkpoint})
+
+def pad_samples(samples):
+    sequences, *others = zip(*samples)
+    return nn.utils.rnn.pad_sequence(sequences, batch_first=True), *map(torch.stack, others)
+
+def create_model(expression, kind):
+    lengths = torch.randint(1, 9, [300]) if kind == "padded" else [2] * 300
+    weights = 1 + 9.0 * (torch.arange(300) < 60)
+    samples = [(torch.randn(n, 3), torch.rand(3), w) for n, w in zip(lengths, weights)]
+    return Training(Model(expression, kind), None, samples, collate_fn=pad_samples)
+"""
+KINDS = ["random", "padded", "batch_statistics"]
+
+
+def prepare_loss(directory, expression, kind):
+    write_files(directory, {"model.py": SOURCE})
+    arguments = {"expression": expression, "kind": kind}
+    return prepare_job(directory, "create_model", arguments, file=directory / "model.py")
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(errors * (w / w.mean())).mean()",
+        "(errors * w / w.max()).mean()",
+        "(errors * w).mean() * (1 / w.mean().item())",
+        "((x - y) / y.std()).square().mean()",
+        "F.cross_entropy(x, labels, 1 / (1 + labels.bincount(minlength=3)))",
+    ],
+)
+def test_weights_that_depend_on_the_batch_are_refused(tmp_path, expression, kind):
+    with pytest.raises(InputError, match="weights that are normalized by the batch"):
+        prepare_loss(tmp_path, expression, kind)
+
+
+@pytest.mark.parametrize(
+    ("expression", "kind"),
+    [
+        *(("(errors * w).sum() / w.sum()", kind) for kind in KINDS),
+        *(("(errors * errors.detach().sigmoid()).mean()", kind) for kind in KINDS),
+        *(("F.cross_entropy(x, labels, torch.tensor([1, 2, 7.0]))", kind) for kind in KINDS),
+        ("(errors * w * torch.rand_like(w)).mean()", "random"),
+        ("(errors * torch.lerp(w, w.flip(0), np.random.beta(1, 1))).mean()", "random"),
+        ("(errors * int(torch.randint(1, 3, ()))).mean()", "random"),
+        ("sum((x[i] - y[i]).square().mean() for i in range(len(x))) / len(x)", "padded"),
+        ("checkpoint(torch.mul, errors, w, use_reentrant=False).mean()", "padded"),
+        ("((x - y) / model.average).square().mean()", "batch_statistics"),
+    ],
+)
+def test_weights_of_single_samples_pass_the_trial_and_a_checked_step(tmp_path, expression, kind):
+    task = load_task(spec := prepare_loss(tmp_path, expression, kind))
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+
+
+def test_dropout_before_the_loss_causes_no_comparison(tmp_path):
+    task = load_task(spec := prepare_loss(tmp_path, "(F.dropout(x) - y).square().mean()", "plain"))
+    passes = []
+    task._training.model.register_forward_hook(lambda *_: passes.append(1))
+    compute_batch_gradient(spec, task, version=2)
+    assert len(passes) == spec.shard_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="random weights are not compared")
+def test_random_weights_that_the_batch_normalizes_are_refused(tmp_path):
+    try:
+        prepare_loss(
+            tmp_path, "(errors * ((r := w * torch.rand_like(w)) / r.mean())).mean()", "random"
+        )
+    except InputError:
+        return
+    raise AssertionError("the job normalizes the weights of each shard by themselves")
