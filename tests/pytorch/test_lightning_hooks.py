@@ -52,6 +52,9 @@ def create_figure(values):
     import matplotlib.pyplot as plt
     return plt.hist(values)
 
+def fill_array(values):
+    np.copyto(values, 0)
+
 def record_output(outputs):
     outputs.append(1)
 
@@ -234,6 +237,12 @@ def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
         "self.trainer.strategy.barrier()",
         "self.losses.clear(); self.losses = []",
         "figure = create_figure(self.outputs); figure.suptitle('loss')",
+        "values = self.layer.weight.detach().numpy(); np.save('w', values); create_figure(values)",
+        "self.log('rank', np.linalg.matrix_rank(self.layer.weight.data.numpy()))",
+        "import matplotlib.pyplot as plt\n_, axes = plt.subplots(); axes.imshow(self.layer.weight)",
+        "import lane_scores\nlane_scores.report(self.outputs, self.bias.clone(), float(self.bias))",
+        "norms = []\nfor x in self.parameters(): norms.append(torch.norm(x.grad)); norms.sort()",
+        "values = np.asarray(self.outputs); values -= 1; np.random.shuffle(values)",
     ],
 )
 def test_uncalled_hook_that_only_reports_gets_a_warning(caplog, body):
@@ -262,17 +271,25 @@ def test_functions_of_an_installed_module_are_followed(tmp_path):
         check_lightning_hooks(call_factory(function, {}, None, 0, OperatorPolicy(), 10))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="another library's function is not inspected"
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "np.copyto(self.bias.detach().numpy(), 0)",
+        "values = self.layer.weight.data.numpy(); np.fill_diagonal(values, 0)",
+        "[np.clip(x.data.numpy(), 0, 1, x.data.numpy()) for x in self.parameters()]",
+        "generator = np.random.default_rng(); generator.shuffle(self.layer.bias.data.numpy())",
+        "self.layer.bias.detach().numpy().sort()",
+        "np.asarray(self.layer.bias.detach())[0] = 0",
+        "torch.diagonal(self.layer.weight.data).zero_()",
+        "import operator; result = operator.imul(self.bias.data, 0.5)",
+        "from lane_pruning import prune_rows; self.log('zeros', prune_rows(self.layer.weight))",
+        "import lane_pruning; pruner = lane_pruning.Pruner(); pruner.prune(self.state_dict())",
+        "fill_array(self.bias.detach().numpy())",
+    ],
 )
-def test_hook_that_changes_a_weight_in_another_library_is_refused():
-    module = "def on_train_epoch_end(self): np.copyto(self.bias.detach().numpy(), 0)"
-    is_refused = False
-    try:
-        check_hooks(module=module)
-    except InputError:
-        is_refused = True
-    assert is_refused
+def test_hook_that_changes_a_weight_in_another_library_is_refused(statement):
+    with pytest.raises(InputError, match="may change the training with"):
+        check_hooks(module=f"def on_train_epoch_end(self): {statement}")
 
 
 def test_hooks_are_checked_with_the_optimizer_of_the_factory(tmp_path):

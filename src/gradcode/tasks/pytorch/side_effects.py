@@ -20,6 +20,12 @@ import numpy as np
 import torch
 from torch.utils.data import DataLoader, Dataset, Sampler
 
+from gradcode.tasks.pytorch.library_calls import (
+    ALIASING_NAMES,
+    STATE_METHODS,
+    TENSOR_ATTRIBUTES,
+    may_change_weight,
+)
 from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
 
 _READING_NAMES = """
@@ -160,6 +166,17 @@ def list_read_attributes(owners: Iterable[Any], method_names: Iterable[str]) -> 
     return names
 
 
+def _list_imported_packages(nodes: Iterable[ast.AST]) -> dict[str, str]:
+    """Return the package of each name that an absolute import among nodes binds."""
+    packages = {}
+    for node in nodes:
+        if isinstance(node, ast.Import | ast.ImportFrom) and not getattr(node, "level", 0):
+            for item in node.names:
+                module_name = getattr(node, "module", item.name)
+                packages[item.asname or item.name.partition(".")[0]] = module_name.partition(".")[0]
+    return packages
+
+
 def _list_restored_mode_changes(definition: Definition) -> set[ast.AST]:
     """Return each x.eval() that x.train() follows in the same block, and that x.train()."""
     calls: set[ast.AST] = set()
@@ -188,21 +205,21 @@ class SideEffectFinder:
         self.read_attributes, self.is_evaluating = read_attributes, is_evaluating
         self._shared_results: dict[tuple[FunctionType, int], bool] = {}
         self._skipped_packages = skipped_packages  # Their hooks only report.
-        self._visited: set[tuple[FunctionType, int]] = set()
+        self._visited: set[tuple[FunctionType, int, bool]] = set()
 
     def is_skipped(self, function: Any) -> bool:
         return _get_package(function) in self._skipped_packages
 
-    def find_statement(self, value: Any) -> str | None:
+    def find_statement(self, value: Any, gets_weights: bool = False) -> str | None:
         """Return the source of the first side effect of a function, or of those that it calls."""
         function, definition = _unwrap_function(value), find_definition(value)
         if function is None or definition is None:
             return "code without source"
         owner = getattr(value, "__self__", None)
-        if (function, id(owner)) in self._visited:
+        if (key := (function, id(owner), gets_weights)) in self._visited:
             return None
-        self._visited.add((function, id(owner)))
-        return _Scope(self, function, definition, owner).find_statement()
+        self._visited.add(key)
+        return _Scope(self, function, definition, owner, gets_weights).find_statement()
 
     def has_shared_result(self, value: Any) -> bool:
         """Return whether a function with shared arguments may return or yield a shared value."""
@@ -212,16 +229,24 @@ class SideEffectFinder:
         owner = getattr(value, "__self__", None)
         if (key := (function, id(owner))) not in self._shared_results:
             self._shared_results[key] = True  # The result of a recursive call.
-            scope = _Scope(self, function, definition, owner)
+            scope = _Scope(self, function, definition, owner, gets_weights=True)
             self._shared_results[key] = scope.has_shared_result()
         return self._shared_results[key]
 
 
 class _Scope:
-    """One function. A shared value may be, or be a view of, an object of the training."""
+    """One function. A shared value may be, or be a view of, an object of the training.
+
+    A weight is a shared value that may be, or hold, the memory of a module's tensor.
+    """
 
     def __init__(
-        self, finder: SideEffectFinder, function: FunctionType, definition: Definition, owner: Any
+        self,
+        finder: SideEffectFinder,
+        function: FunctionType,
+        definition: Definition,
+        owner: Any,
+        gets_weights: bool,
     ) -> None:
         self._finder, self._definition, self._owner = finder, definition, owner
         self._function, self._nodes = function, list(ast.walk(definition))
@@ -239,12 +264,14 @@ class _Scope:
         self._values = {name: values[name] for name in values.keys() - self._local_names}
         if owner is not None and definition.args.args:
             self._values[definition.args.args[0].arg] = owner
+        self._weight_names = self._shared_names - self._values.keys() if gets_weights else set()
+        self._local_packages = _list_imported_packages(self._nodes)  # Of each variable's origin.
         self._container_names: set[str] = set()  # Each is new, although its items may be shared.
         while self._propagate_shared_names():
             pass
 
     def _propagate_shared_names(self) -> bool:
-        count = len(self._shared_names)
+        count = len(self._shared_names) + len(self._weight_names)
         for node in self._nodes:
             value = getattr(node, "iter", None) or getattr(node, "value", None)
             if value and isinstance(
@@ -263,7 +290,62 @@ class _Scope:
                     self._container_names |= {x.id for x in targets if isinstance(x, ast.Name)}
                 if self._is_shared(value):
                     self._shared_names |= names
-        return len(self._shared_names) > count
+                if self._is_weight(value):
+                    self._weight_names |= names
+                if package := self._find_package(value):
+                    self._local_packages = dict.fromkeys(names, package) | self._local_packages
+        return len(self._shared_names) + len(self._weight_names) > count
+
+    def _find_package(self, node: ast.expr) -> str:
+        """Return the other library that the value of node comes from, or ""."""
+        if (value := self._resolve_value(node)) is not None:
+            package = _get_package(value) or _get_package(type(value))
+            package = value.__name__.partition(".")[0] if inspect.ismodule(value) else package
+            is_own = package.startswith(PACKAGE_PREFIX) or package == _get_package(self._function)
+            return "" if is_own else package
+        match node:
+            case ast.Name(name):
+                return self._local_packages.get(name, "")
+            case ast.Attribute(item) | ast.Subscript(item) | ast.Call(ast.Attribute(item) | item):
+                return self._find_package(item)
+        return ""
+
+    def _is_weight(self, node: ast.AST) -> bool:
+        match node:
+            case ast.Name(name):
+                return name in self._weight_names or torch.is_tensor(self._values.get(name))
+            case ast.Attribute(receiver, name):
+                if (value := self._resolve_value(node)) is not None:
+                    return torch.is_tensor(value)
+                return name in TENSOR_ATTRIBUTES and self._is_shared(receiver)
+            case ast.Call(callee) if _is_user_function(self._resolve_value(callee), self._function):
+                return self._is_shared(node)
+            case ast.Call(callee) if _get_called_name(node) in STATE_METHODS:
+                return self._is_shared(callee)
+            case ast.Call(ast.Name(name)) if name in SCALAR_BUILTINS:
+                return False
+            case ast.Call(callee):
+                operands = [getattr(callee, "value", callee), *_list_arguments(node)]
+                is_alias = _get_called_name(node) in ALIASING_NAMES
+                return is_alias and any(map(self._is_weight, operands))
+            case ast.Subscript(item) | ast.ListComp(item) | ast.GeneratorExp(item):
+                return self._is_weight(item)
+            case ast.BinOp() | ast.Compare() | ast.JoinedStr() | ast.UnaryOp():
+                return False
+        return any(map(self._is_weight, ast.iter_child_nodes(node)))
+
+    def _may_change_weight(self, node: ast.Call, is_result_used: bool) -> bool:
+        """Return whether node passes a weight to another library's code that may change it."""
+        name, receiver = _get_called_name(node), getattr(node.func, "value", None)
+        if _is_reporting_method(name) or name in MODULE_READERS:
+            return False
+        if receiver and name in dir(np.ndarray) and self._is_weight(receiver):
+            return may_change_weight("numpy", name, is_result_used)  # As with sort.
+        if receiver and self._is_shared(receiver) and not self._is_independent_object(receiver):
+            return False  # Only listed methods are allowed on it.
+        package = self._find_package(receiver or node.func)
+        has_weight = any(map(self._is_weight, _list_arguments(node)))
+        return bool(package) and has_weight and may_change_weight(package, name, is_result_used)
 
     def _resolve_value(self, node: ast.expr) -> Any:
         """Return the object that a dotted name refers to now, or None."""
@@ -295,6 +377,8 @@ class _Scope:
                 return is_passed and self._finder.has_shared_result(self._resolve_value(callee))
             case ast.Call(callee) if _get_called_name(node) in ITERATOR_FUNCTIONS:
                 return any(map(self._is_shared, [callee, *_list_arguments(node)]))
+            case ast.Call() if self._is_weight(node):
+                return True
             case ast.Call(ast.Name(name)) if name in SCALAR_BUILTINS or not hasattr(builtins, name):
                 return False
             case ast.Call(ast.Attribute(_, name) as method):
@@ -348,15 +432,17 @@ class _Scope:
         is_library = is_module and not value.__name__.startswith(PACKAGE_PREFIX)
         return (is_library or not is_global) and not self._is_shared(node)
 
-    def _find_in_call(self, node: ast.Call) -> str | None:
+    def _find_in_call(self, node: ast.Call, is_result_used: bool) -> str | None:
         callee, finder = self._resolve_value(node.func), self._finder
         name, receiver = _get_called_name(node), getattr(node.func, "value", None)
         module_name = str(getattr(callee, "__module__", ""))
         if _is_user_function(callee, self._function):
-            return finder.find_statement(callee)
+            return finder.find_statement(callee, any(map(self._is_weight, _list_arguments(node))))
         if isinstance(callee, torch.nn.Module) or (name[:3] == "on_" and finder.is_skipped(callee)):
             return None
-        if receiver and self._is_shared(receiver) and not self._is_independent_object(receiver):
+        if self._may_change_weight(node, is_result_used):
+            is_allowed = False
+        elif receiver and self._is_shared(receiver) and not self._is_independent_object(receiver):
             is_metric = hasattr(type(self._resolve_value(receiver)), "compute")
             is_allowed = name in READING_METHODS or (_is_reporting_method(name) and name[-1] != "_")
             is_allowed |= name == "eval" and finder.is_evaluating
@@ -402,11 +488,13 @@ class _Scope:
             if isinstance(node, ast.Assign) and ast.unparse(node.value) == "[]"
             for target in filter(self._is_empty_list, node.targets)
         ]
+        statements = [node.value for node in self._nodes if isinstance(node, ast.Expr)]
+        unused_results = {getattr(node, "elt", node) for node in statements}
         for node in self._nodes:
             if node not in cleared_lists and self._is_side_effect(node):
                 return ast.unparse(node) + (" = ..." if isinstance(node, ast.expr) else "")
             if not isinstance(node, ast.Call) or node in restored_calls:
                 continue
-            if statement := self._find_in_call(node):
+            if statement := self._find_in_call(node, node not in unused_results):
                 return statement
         return None
