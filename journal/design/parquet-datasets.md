@@ -16,8 +16,8 @@ The first cache was one LRU of 256 MiB. It filled with finished draws (633 MB in
 than fit would have missed on every read. Each shard now keeps its current and its next draw.
 
 The scan that digests a map-style dataset would read everything at each submission, so the footers identify the files.
-They hold each column chunk's size and statistics; a rewrite can keep all of those, so a resume
-[also compares the bytes](../bugs/pytorch/rewritten-parquet-file-passes-resume.md) of files that can be read in 60 s.
+They hold each column chunk's size and statistics; a rewrite can keep all of those, so reads and resumes
+[also compare the ETag or the time, and the bytes](../bugs/pytorch/rewritten-parquet-file-passes-resume.md) of files that can be read in 60 s.
 
 The prefetch was first submitted at every step. Submitting it once for each draw took the reads from 13.7% to 10.7% of an
 18 to 21 ms step, in one run each on a loaded machine. The target of 10% was not reached with so small a model.

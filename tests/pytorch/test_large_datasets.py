@@ -1,5 +1,6 @@
 """Parquet files and IterableDatasets, of which a process holds only a part."""
 
+import os
 import random
 import shutil
 from collections import Counter
@@ -150,25 +151,60 @@ def swap_labels(path):
     assert pyarrow.parquet.read_table(path)["y"] != table["y"]
 
 
-@pytest.mark.parametrize(
-    "scan_timeout",
-    [
-        60,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only footers identify unscanned files"
-            ),
-        ),
-    ],
-)
+def prepare_scanned_job(directory, scan_timeout, location=None):
+    spec = prepare_datasets(directory, "rows")
+    if location:
+        model = replace(spec.config.model, arguments={"path": location})
+        spec = replace(spec, config=replace(spec.config, model=model))
+    inputs = prepare_inputs(spec.config, directory / "scanned", scan_timeout=scan_timeout)
+    return replace(spec, inputs=inputs)
+
+
+def describe_change(spec):
+    return describe_torch_change(spec, None, open_input_reader(spec.inputs))
+
+
+def read_all_rows(task):
+    return count_rows(task._source.dataset.reader)
+
+
+@pytest.mark.parametrize("scan_timeout", [60, 0])
 def test_rewritten_file_with_an_equal_footer_stops_a_resume(tmp_path, scan_timeout):
-    spec = prepare_datasets(tmp_path, "rows")
-    inputs = prepare_inputs(spec.config, tmp_path / "scanned", scan_timeout=scan_timeout)
-    spec, read_blob = replace(spec, inputs=inputs), open_input_reader(inputs)
-    assert describe_torch_change(spec, None, read_blob) is None
+    assert describe_change(spec := prepare_scanned_job(tmp_path, scan_timeout)) is None
     swap_labels(tmp_path / "rows/1.parquet")
-    assert "other samples" in str(describe_torch_change(spec, None, read_blob))
+    assert "other samples" in str(describe_change(spec))
+
+
+@pytest.mark.parametrize("scan_timeout", [60, 0])
+def test_rewritten_file_with_an_equal_footer_stops_a_read(tmp_path, monkeypatch, scan_timeout):
+    monkeypatch.setattr(parquet, "SCAN_BLOCK_BYTES", 4096)
+    task = load_task(prepare_scanned_job(tmp_path, scan_timeout))
+    assert read_all_rows(task) == 9000
+    swap_labels(tmp_path / "rows/1.parquet")
+    with pytest.raises(InputError, match=r"1\.parquet has (changed|the mtime)"):
+        read_all_rows(task)
+
+
+@pytest.mark.parametrize("scan_timeout", [60, 0])
+def test_node_reads_its_own_copy_with_another_modification_time(tmp_path, scan_timeout):
+    spec = prepare_scanned_job(tmp_path, scan_timeout)
+    os.utime(tmp_path / "rows/1.parquet", (1, 1))
+    assert read_all_rows(load_task(spec)) == 9000
+
+
+def test_equal_bytes_with_a_new_modification_time_stop_no_read_and_no_resume(tmp_path):
+    task = load_task(spec := prepare_scanned_job(tmp_path, 60))
+    os.utime(tmp_path / "rows/1.parquet", (1, 1))
+    assert read_all_rows(task) == 9000 and describe_change(spec) is None
+
+
+@pytest.mark.parametrize("scan_timeout", [60, 0])
+def test_object_that_was_rewritten_before_the_load_stops_a_read(tmp_path, store, scan_timeout):
+    spec = prepare_scanned_job(tmp_path, scan_timeout, "s3://bucket/0.parquet")
+    assert read_all_rows(load_task(spec)) == 500
+    swap_labels(tmp_path / "bucket/0.parquet")
+    with pytest.raises(InputError, match=r"0\.parquet has (changed|the ETag)"):
+        read_all_rows(load_task(spec))
 
 
 @pytest.fixture

@@ -35,7 +35,8 @@ def prepare_inputs(
     """Validate the data and the model of a job, and write their blobs to work_directory.
 
     A prepared dataset is used in place. Equal content gives an equal manifest digest, except that
-    a PyTorch job's has a digest of all samples only if they are read within scan_timeout seconds.
+    a PyTorch job's has a digest of all samples only if they are read within scan_timeout seconds,
+    and has the ETags or modification times of its Parquet files.
     """
     if config.model.factory is None:
         return prepare_forecast_inputs(config, work_directory, revision)

@@ -60,6 +60,7 @@ from gradcode.tasks.pytorch.model import (
 )
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, get_torch_version
 from gradcode.tasks.pytorch.optimizer import translate_optimizer
+from gradcode.tasks.pytorch.parquet import ParquetDataset
 from gradcode.tasks.pytorch.passes import PassRunner, StatefulPassRunner, compute_state_digest
 from gradcode.tasks.pytorch.predict import load_torch_forecaster
 from gradcode.tasks.pytorch.pretrained import check_shipped_config
@@ -362,6 +363,8 @@ def prepare_torch_inputs(
         configured_steps=get_configured_steps(model.training),
         dataset_files=dataset_files,
     )
+    if isinstance(batch_source.dataset, ParquetDataset):
+        manifest = replace(manifest, file_versions=batch_source.dataset.reader.list_file_versions())
     if export and export.history and features and rules.describes_previous_model:
         previous_features = restore_input_filters(features, export.history.features)
         manifest = replace(manifest, previous_features=previous_features)

@@ -71,6 +71,13 @@ class LossStructure(Struct, frozen=True):
     varied_keys: tuple[str, ...] = ()  # So is one in which other weights differ between samples.
 
 
+class FileVersion(Struct, frozen=True, array_like=True):
+    """A Parquet file at the submission."""
+
+    tag: str  # Its ETag or modification time. Another tag triggers a comparison of the blocks.
+    block_digests: tuple[str, ...]  # Of the first blocks, which the scan has read.
+
+
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
     format_version: int
     torch_version: str
@@ -99,6 +106,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     loss_structure: LossStructure | None = None  # Without either, samples weight the shards.
     configured_steps: int = 0  # The max_steps of a LightningModule. A resume does not change it.
     dataset_files: dict[str, str] = {}  # See BatchSource.describe_files.
+    file_versions: tuple[FileVersion, ...] = ()  # Of a ParquetDataset, from revision 6.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:

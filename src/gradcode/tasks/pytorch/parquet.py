@@ -4,6 +4,7 @@ import io
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from itertools import takewhile
 from os import PathLike, fspath
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -22,9 +23,11 @@ from gradcode.stores.blobs import (
     convert_to_os_error,
     convert_to_store_error,
     is_http_url,
+    is_remote_location,
 )
 from gradcode.stores.cache import BoundedCache
 from gradcode.tables.table_files import TableFile, list_table_files
+from gradcode.tasks.pytorch.manifest import FileVersion
 
 # A shard draws the rows of up to this many steps, and of this size, from one read of a row group.
 MAX_REUSE_COUNT, MAX_DRAW_BYTES = 32, 8 << 20
@@ -33,12 +36,13 @@ DECODED_ROW_COUNT = 16_384  # At a time, so that no whole row group is decoded i
 FOOTER_THREAD_COUNT = 16
 SCAN_BLOCK_BYTES = 32 << 20
 MAGIC = b"PAR1"
+TAG_KEYS = ("ETag", "etag", "mtime", "Last-Modified")  # Of fsspec's info, by preference.
 
 Result = TypeVar("Result")
 
 
 class _RowGroup(NamedTuple):
-    file: TableFile
+    file_index: int
     footer_digest: str
     group_index: int
     row_count: int
@@ -73,6 +77,28 @@ def _open_file(file: TableFile) -> Iterator[tuple[Any, bytes, int]]:
             stream.seek(size - length)
             footer = MAGIC + stream.read(length)
         yield stream, footer, size
+
+
+def _read_tag(file: TableFile) -> str:
+    info = _call_file_store(file, lambda filesystem: filesystem.info(file.path))
+    return next((f"{key} {info[key]}" for key in TAG_KEYS if info.get(key)), "")
+
+
+def _read_block_digest(file: TableFile, block_index: int) -> str:
+    def read_block(filesystem: Any) -> bytes:
+        with filesystem.open(file.path, "rb", cache_type="none") as stream:
+            stream.seek(block_index * SCAN_BLOCK_BYTES)
+            return stream.read(SCAN_BLOCK_BYTES)
+
+    return compute_digest(_call_file_store(file, read_block))
+
+
+def _list_group_blocks(group: Any) -> range:
+    """Return the indices of the blocks that hold the row group with this metadata."""
+    columns = [*map(group.column, range(group.num_columns))]
+    starts = [item.dictionary_page_offset or item.data_page_offset for item in columns]
+    stop = max(x + item.total_compressed_size for x, item in zip(starts, columns, strict=True))
+    return range(min(starts) // SCAN_BLOCK_BYTES, -(-stop // SCAN_BLOCK_BYTES))
 
 
 def _read_metadata(file: TableFile) -> tuple[str, Any, int]:
@@ -141,12 +167,17 @@ class RowGroupReader:
         else:
             files = list_table_files(location, DataConfig(), Path(), output_location="")
         self._groups: list[_RowGroup] = []
-        self._blocks: list[tuple[TableFile, int]] = []  # Each with its offset.
+        self._files, self._block_counts = files, list[int]()
+        self._blocks: list[tuple[int, int]] = []  # The index of the file, and that in the file.
+        self._scanned_digests: dict[tuple[int, int], str] = {}  # By block.
+        self._expected_versions: Sequence[FileVersion] = ()
+        self._matching_blocks: set[tuple[int, int, str]] = set()  # Each with the file's tag.
         digests, byte_count, schema = [], 0, None
         with ThreadPoolExecutor(FOOTER_THREAD_COUNT) as executor:
-            for file, (digest, metadata, size) in zip(
-                files, executor.map(_read_metadata, files), strict=True
-            ):
+            self._tags = [*executor.map(_read_tag, files)]
+            results = executor.map(_read_metadata, files)
+            for file_index, (digest, metadata, size) in enumerate(results):
+                file = files[file_index]
                 fields = {item.name: item.type for item in metadata.schema.to_arrow_schema()}
                 schema = schema or {name: fields.get(name) for name in columns or fields}
                 for name, kind in schema.items():
@@ -158,10 +189,11 @@ class RowGroupReader:
                             f"{files[0].name}"
                         )
                 digests.append(digest)
-                self._blocks += [(file, start) for start in range(0, size, SCAN_BLOCK_BYTES)]
+                self._block_counts.append(-(-size // SCAN_BLOCK_BYTES))
+                self._blocks += [(file_index, index) for index in range(self._block_counts[-1])]
                 for index in range(metadata.num_row_groups):
                     if (group := metadata.row_group(index)).num_rows:
-                        self._groups.append(_RowGroup(file, digest, index, group.num_rows))
+                        self._groups.append(_RowGroup(file_index, digest, index, group.num_rows))
                         byte_count += group.total_byte_size
         if not self._groups:
             raise InputError(f"{redact_text(location)} has no rows")
@@ -181,25 +213,64 @@ class RowGroupReader:
 
     def compute_block_digest(self, index: int) -> str:
         """A footer has no checksum of the values, so a scan digests the files' bytes."""
-        file, start = self._blocks[index]
+        file_index, block_index = block = self._blocks[index]
+        self._scanned_digests[block] = _read_block_digest(self._files[file_index], block_index)
+        return self._scanned_digests[block]
 
-        def read_block(filesystem: Any) -> bytes:
-            with filesystem.open(file.path, "rb", cache_type="none") as stream:
-                stream.seek(start)
-                return stream.read(SCAN_BLOCK_BYTES)
+    def list_file_versions(self) -> tuple[FileVersion, ...]:
+        """Return the files' tags, with the results of compute_block_digest."""
+        digests: list[list[str]] = [[] for _ in self._files]
+        for file_index, block_index in takewhile(self._scanned_digests.__contains__, self._blocks):
+            digests[file_index].append(self._scanned_digests[file_index, block_index])
+        return tuple(map(FileVersion, self._tags, map(tuple, digests)))
 
-        return compute_digest(_call_file_store(file, read_block))
+    def expect_file_versions(self, versions: Sequence[FileVersion]) -> None:
+        """Make each later read compare its file with versions, which are of equal footers."""
+        self._expected_versions = versions
+
+    def _describe_change(self, file_index: int, tag: str, blocks: range) -> str | None:
+        file, expected = self._files[file_index], self._expected_versions[file_index]
+        for index in blocks if tag != expected.tag else ():
+            if index >= len(expected.block_digests):
+                return (
+                    f"{file.name} has the {tag}, but had the {expected.tag} at the submission, "
+                    "which had no time to digest its content; restore that, or start a new job "
+                    "with model.warm_start"
+                )
+            if (file_index, index, tag) not in self._matching_blocks:
+                if _read_block_digest(file, index) != expected.block_digests[index]:
+                    return f"{file.name} has changed since the job started"
+                self._matching_blocks.add((file_index, index, tag))
+        return None
+
+    def describe_changed_file(self) -> str | None:
+        """Return how a file differed from expect_file_versions when this reader was created."""
+        indices = range(len(self._expected_versions))
+        blocks = map(range, self._block_counts)
+        return next(filter(None, map(self._describe_change, indices, self._tags, blocks)), None)
+
+    def _check_group(self, file_index: int, blocks: range) -> None:
+        file, tag = self._files[file_index], _read_tag(self._files[file_index])
+        if tag == self._tags[file_index] and not is_remote_location(file.location):
+            # This machine's own copy has another time, so only its digested blocks can differ.
+            digest_count = len(self._expected_versions[file_index].block_digests)
+            blocks = range(blocks.start, min(blocks.stop, digest_count))
+        if change := self._describe_change(file_index, tag, blocks):
+            raise InputError(change)
 
     def _iterate_group(self, group: _RowGroup, batch_size: int) -> Iterator[pa.RecordBatch]:
-        with _open_file(group.file) as (stream, footer, _):
+        with _open_file(file := self._files[group.file_index]) as (stream, footer, _):
             if compute_digest(footer) != group.footer_digest:
-                raise InputError(f"{group.file.name} has changed since the job started")
+                raise InputError(f"{file.name} has changed since the job started")
             metadata = pyarrow.parquet.read_metadata(pa.BufferReader(footer))
-            with convert_to_store_error(group.file.name):
-                file = pyarrow.parquet.ParquetFile(
+            if self._expected_versions:
+                blocks = _list_group_blocks(metadata.row_group(group.group_index))
+                self._check_group(group.file_index, blocks)
+            with convert_to_store_error(file.name):
+                reader = pyarrow.parquet.ParquetFile(
                     stream, metadata=metadata, page_checksum_verification=True
                 )
-                yield from file.iter_batches(
+                yield from reader.iter_batches(
                     batch_size, [group.group_index], self._columns, use_threads=False
                 )
 

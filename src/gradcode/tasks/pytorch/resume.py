@@ -91,6 +91,10 @@ def _describe_data_change(
         return f"the dataset had {manifest.sample_count} samples and now has {sample_count}"
     if source.describe_files() != manifest.dataset_files:
         return "the dataset has other files"
+    if manifest.file_versions and not is_scanned:
+        source.dataset.reader.expect_file_versions(manifest.file_versions)
+        if change := source.dataset.reader.describe_changed_file():
+            return f"the dataset may have other samples: {change}"
     if manifest.sample_digest is not None or is_scanned:
         # If the submission read every sample, so does a resume, however slow its machine is.
         samples = compute_sample_digests(source, OperatorPolicy(revision), inf if is_scanned else 0)

@@ -132,6 +132,8 @@ class TorchTask:
         )
         self._source, self._validation_source = open_batch_sources(self._training, spec.revision)
         self._dataset_files = self._source.describe_files()  # An export may have other files.
+        if manifest.file_versions and self._dataset_files == manifest.dataset_files:
+            self._source.dataset.reader.expect_file_versions(manifest.file_versions)
         self._model = FlatModel(self._training, spec.revision)
         self._factory_digests: dict[str, str] = {}
         self._base_digests = list_base_digests(self._model.module)  # The runner replaces tensors.
