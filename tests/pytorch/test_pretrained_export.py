@@ -121,10 +121,20 @@ def test_bfloat16_base_with_rotary_embeddings_is_exported_as_float32(tmp_path, a
         ("model.transformer.h[0].requires_grad_(False)", True),
         ("model.lm_head = torch.nn.Sequential(torch.nn.Linear(32, 400))", False),
         ("model.transformer.h[0].mlp.act = torch.nn.Tanh()", False),
+        ("model.transformer.h[0].ln_1.eps = 1e-3", False),
+        ("model.transformer.ln_f.register_forward_hook(lambda _, x, y: 2 * y)", False),
         (f"peft.inject_adapter_in_model({LORA}, model)", False),
         (f"[model.add_adapter({LORA}, x) for x in 'ab']; model.set_adapter(['a', 'b'])", False),
     ],
-    ids=["omitted_layer", "other_head", "other_activation", "injected_adapter", "two_adapters"],
+    ids=[
+        "omitted_layer",
+        "other_head",
+        "other_activation",
+        "other_epsilon",
+        "hook",
+        "injected_adapter",
+        "two_adapters",
+    ],
 )
 def test_from_pretrained_fails_if_it_would_build_another_model(
     tmp_path, caplog, statement, omits_frozen_parameters
@@ -134,6 +144,20 @@ def test_from_pretrained_fails_if_it_would_build_another_model(
     assert "no config.json" in caplog.text or "cannot load the adapters" in caplog.text
     with pytest.raises((OSError, ValueError)):
         load_export(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "model.config.pad_token_id = 3; model.config.use_cache = False",
+        "model.resize_token_embeddings(408, mean_resizing=False); model.transformer.drop.p = 0.3",
+        "model.gradient_checkpointing_enable(); model.set_attn_implementation('eager')",
+    ],
+)
+def test_edit_that_keeps_the_function_keeps_the_config(tmp_path, statement):
+    save_base_model(tmp_path / "base")
+    expected = train_modified_model(tmp_path, statement)
+    torch.testing.assert_close(compute_logits(load_export(tmp_path)), expected)
 
 
 @pytest.mark.parametrize(

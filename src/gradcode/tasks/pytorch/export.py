@@ -22,7 +22,7 @@ from gradcode.tasks.forecaster.features import FeatureSpec
 from gradcode.tasks.pytorch.interface import SeriesEmbedding, Training
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, copy_tensors
 from gradcode.tasks.pytorch.numerics import compute_tensor_digest
-from gradcode.tasks.pytorch.pretrained import list_pretrained_files
+from gradcode.tasks.pytorch.pretrained import ModelCall, list_pretrained_files
 from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import (
     decode_extra_state,
@@ -112,6 +112,7 @@ def write_export(
     factory_digests: Mapping[str, str] = {},
     base_digests: Mapping[str, str] = {},
     configured_steps: int = 0,
+    model_call: ModelCall | None = None,
 ) -> None:
     """factory_digests has the tensors to omit if they are unchanged; see list_frozen_digests."""
     metadata, state = {"format": "pt", "format_version": str(FORMAT_VERSION)}, module.state_dict()
@@ -147,7 +148,7 @@ def write_export(
         omitted_digests,
         configured_steps,
     )
-    pretrained_files = list_pretrained_files(module, tensors, base_digests)
+    pretrained_files = list_pretrained_files(module, tensors, base_digests, model_call)
     for name in pretrained_files.keys() & factory.list_files():
         logger.warning("The export has the shipped file %s in place of the model's own.", name)
     files |= pretrained_files

@@ -8,23 +8,37 @@ import logging
 import re
 import sys
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import suppress
 from copy import deepcopy
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import safetensors.torch
 import torch
+from torch.utils._pytree import tree_leaves
 
 from gradcode.errors import InputError
 from gradcode.tasks.pytorch.model import Tensors, copy_tensors
-from gradcode.tasks.pytorch.numerics import compute_tensor_digest
+from gradcode.tasks.pytorch.numerics import (
+    OperatorPolicy,
+    compute_reproducibly,
+    compute_tensor_digest,
+)
 
 logger = logging.getLogger("gradcode.data")
 
 ADAPTER_FILE = "adapter_model.safetensors"
 ADAPTER_KEY_PREFIX = "base_model.model."  # Of the names of a transformers model in ADAPTER_FILE.
 LOADING_ADVICE = "load gradcode.torch.read_state_dict(DIRECTORY) into the factory's model"
+OUTPUT_TOLERANCE = 1e-4  # Relative to the largest value of an output.
+
+
+class ModelCall(NamedTuple):
+    """A call of the trained model in evaluation mode, which the loaded one must repeat."""
+
+    inputs: tuple[tuple[Any, ...], dict[str, Any]]
+    outputs: list[torch.Tensor]
 
 
 def _is_instance(module: object, package: str, class_name: str) -> bool:
@@ -39,6 +53,49 @@ def _has_added_adapter(module: Any) -> bool:
 
 def _has_adapter(module: Any) -> bool:
     return _is_instance(module, "peft", "PeftModel") or _has_added_adapter(module)
+
+
+def _compute_outputs(module: Any, inputs: Any) -> list[torch.Tensor]:
+    arguments, options = deepcopy(inputs)
+    with compute_reproducibly(0, OperatorPolicy()), torch.no_grad():
+        outputs = module(*arguments, **options)
+    if isinstance(outputs, Mapping):  # The user may have replaced the model's loss function.
+        outputs = [value for key, value in outputs.items() if key != "loss"]
+    return [
+        item.float().nan_to_num(0, 0, 0) for item in tree_leaves(outputs) if torch.is_tensor(item)
+    ]
+
+
+def has_exported_config(module: Any) -> bool:
+    return _is_instance(module, "transformers", "PreTrainedModel") and not _has_adapter(module)
+
+
+def record_model_call(module: Any, run_batch: Callable[[], object]) -> ModelCall | None:
+    """Return module's first call in run_batch, or else one with the library's dummy inputs."""
+    calls = []
+
+    def record_inputs(_: Any, *inputs: Any) -> None:
+        calls.append(deepcopy(inputs))
+
+    # An export needs no readable dataset.
+    with suppress(Exception), module.register_forward_pre_hook(record_inputs, with_kwargs=True):
+        run_batch()
+    with suppress(Exception):
+        inputs = calls[0] if calls else ((), module.dummy_inputs)
+        return ModelCall(inputs, _compute_outputs(module, inputs))
+    return None
+
+
+def _has_equal_outputs(module: Any, call: ModelCall) -> bool:
+    with suppress(Exception):
+        return all(
+            torch.allclose(actual, expected, 0, OUTPUT_TOLERANCE * float(expected.abs().max()))
+            for actual, expected in zip(
+                _compute_outputs(module, call.inputs), call.outputs, strict=True
+            )
+            if expected.numel()
+        )
+    return False
 
 
 def check_shipped_config(module: Any, files: Mapping[str, bytes], omits_parameters: bool) -> None:
@@ -93,8 +150,10 @@ def _set_float32(config: Any) -> None:
             _set_float32(item)
 
 
-def _find_loading_difference(module: Any, config: Any, tensors: Tensors) -> str | None:
-    """Return the name of a submodule or a tensor that from_pretrained builds differently."""
+def _find_loading_difference(
+    module: Any, config: Any, tensors: Tensors, call: ModelCall | None
+) -> str | None:
+    """Return the submodule, the tensor or the function that from_pretrained builds differently."""
     library_logging = sys.modules["transformers"].logging
     has_progress_bar = library_logging.is_progress_bar_enabled()
     library_logging.disable_progress_bar()
@@ -115,17 +174,19 @@ def _find_loading_difference(module: Any, config: Any, tensors: Tensors) -> str 
             name in tensors and torch.equal(item, tensors[name].to(item.dtype))
         ):
             return name
+    if call and not _has_equal_outputs(loaded, call):
+        return "function of the inputs, as after a layer's setting was changed outside the config"
     return None
 
 
-def _save_config(module: Any, directory: Path, tensors: Tensors) -> None:
+def _save_config(module: Any, directory: Path, tensors: Tensors, call: ModelCall | None) -> None:
     if tensors.keys() < {x for x, item in module.state_dict().items() if torch.is_tensor(item)}:
         logger.warning("The export omits frozen parameters, so it has no config.json.")
         return
     config = deepcopy(module.config)
     config.architectures = [type(module).__name__]
     _set_float32(config)
-    if (name := _find_loading_difference(module, deepcopy(config), tensors)) is not None:
+    if (name := _find_loading_difference(module, deepcopy(config), tensors, call)) is not None:
         message = "The export has no config.json, because from_pretrained builds another %s; %s."
         logger.warning(message, name, LOADING_ADVICE)
         return
@@ -135,7 +196,7 @@ def _save_config(module: Any, directory: Path, tensors: Tensors) -> None:
 
 
 def list_pretrained_files(
-    module: Any, tensors: Tensors, base_digests: Mapping[str, str]
+    module: Any, tensors: Tensors, base_digests: Mapping[str, str], call: ModelCall | None
 ) -> dict[str, bytes]:
     """Return an adapter, or the configuration for a model.safetensors that has tensors.
 
@@ -152,7 +213,7 @@ def list_pretrained_files(
             _save_peft_model(module, Path(directory), changed_tensors)
         elif _has_added_adapter(module):
             _save_added_adapter(module, Path(directory), changed_tensors)
-        elif _is_instance(module, "transformers", "PreTrainedModel"):
-            _save_config(module, Path(directory), tensors)
+        elif has_exported_config(module):
+            _save_config(module, Path(directory), tensors, call)
         paths = [path for path in sorted(Path(directory).rglob("*")) if path.is_file()]
         return {str(path.relative_to(directory)): path.read_bytes() for path in paths}

@@ -34,7 +34,7 @@ from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
 from gradcode.tasks.pytorch.batch_sources import open_batch_sources
 from gradcode.tasks.pytorch.batches import PartCollator, compute_loss
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
-from gradcode.tasks.pytorch.dataset_digest import compute_dataset_digest
+from gradcode.tasks.pytorch.dataset_digest import READ_TIMEOUT_SECONDS, compute_dataset_digest
 from gradcode.tasks.pytorch.divisor import get_sample_divisor, prepare_revision_5_divisor
 from gradcode.tasks.pytorch.export import HistoryDescription, list_frozen_digests, write_export
 from gradcode.tasks.pytorch.forecasts import (
@@ -60,7 +60,13 @@ from gradcode.tasks.pytorch.passes import (
     StatefulPassRunner,
     list_state,
 )
-from gradcode.tasks.pytorch.pretrained import list_base_digests
+from gradcode.tasks.pytorch.pretrained import (
+    ModelCall,
+    has_exported_config,
+    list_base_digests,
+    record_model_call,
+)
+from gradcode.tasks.pytorch.read_timeout import limit_read_time
 from gradcode.tasks.pytorch.shard_check import ShardChecker
 from gradcode.tasks.pytorch.source import Factory
 from gradcode.tasks.pytorch.state import decode_extra_state, select_loadable_state
@@ -365,6 +371,7 @@ class TorchTask:
             # A model that predict cannot call is still exported.
             with suppress(Exception), runner.load_for_evaluation(weights, self._validation_policy):
                 probe_forecast = compute_probe_forecast(self._training, self._validation_policy)
+        model_call = self._record_model_call(runner, weights)
         buffers = read_initial_tensors(self._read_blob, self._manifest.buffers)
         with runner.load_state(weights):
             for name, parameter in self._model.list_frozen_parameters().items():
@@ -383,7 +390,19 @@ class TorchTask:
                 self._factory_digests,
                 self._base_digests,
                 self._manifest.configured_steps,
+                model_call,
             )
+
+    def _record_model_call(self, runner: PassRunner, weights: FloatArray) -> ModelCall | None:
+        def run_batch() -> None:
+            with limit_read_time(READ_TIMEOUT_SECONDS):
+                values = self._source.draw_batch(TRIAL_BATCH_SIZE, 0, self._validation_policy)
+            compute_loss(self._training, values)
+
+        if not has_exported_config(self._model.module):
+            return None
+        with runner.load_for_evaluation(weights, self._validation_policy):
+            return record_model_call(self._model.module, run_batch)
 
     def _list_loss_state(self) -> Tensors:
         """Return the tensors of the loss module that training changes."""
