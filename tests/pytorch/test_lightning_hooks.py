@@ -445,3 +445,43 @@ def test_forecast_uses_the_batch_hooks_and_predict_step(tmp_path, methods):
         for name in ("forecast.csv", "history.csv")
     )
     assert actual == pytest.approx([past[-14:].mean()] * 14, abs=0.01)
+
+
+SCHEDULED_MODULE = """
+    def configure_optimizers(self):
+        optimizer = torch.optim.SGD([self.bias], lr=0.01)
+        scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: {factor})
+        return [optimizer], [dict(scheduler=scheduler, interval="{interval}")]
+"""
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("interval", ["step", "epoch"])
+@pytest.mark.parametrize("factor", ["self.global_step + 1", "3**self.current_epoch"])
+def test_scheduler_reads_the_counters_of_a_trainer(tmp_path, factor, interval):
+    import lightning
+
+    parts = {
+        "module": SCHEDULED_MODULE.format(factor=factor, interval=interval),
+        "result": "module, DataLoader(SAMPLES, 22)",
+    }
+    actual = train_job(prepare_module(tmp_path, **parts), tmp_path / "export")[1][0]
+    module, loader = runpy.run_path(str(tmp_path / "model.py"))["create_model"]()
+    lightning.Trainer(max_steps=10, barebones=True).fit(module, loader)
+    assert actual == pytest.approx(module.bias.item(), rel=0.03)
+
+
+def test_uncalled_hook_that_changes_an_input_of_the_scheduler_is_refused():
+    module = SCHEDULED_MODULE.format(factor="self.rate_scale", interval="step")
+    module += "    rate_scale = 1\n    def on_train_epoch_end(self): self.rate_scale *= 0.5"
+    with pytest.raises(InputError, match=r"may change the training with `self\.rate_scale"):
+        check_hooks(module=module)
+
+
+def test_validation_loss_applies_the_batch_hooks_once():
+    module = """
+        def on_after_batch_transfer(self, batch, _): return batch.div_(10)
+        def training_step(self, batch): return batch.mean()
+        def validation_step(self, batch): self.log("val_mae", 1.0)
+    """
+    assert check_hooks(module=module).loss.eval()(torch.tensor([100.0])) == 10

@@ -1,6 +1,7 @@
 """What a PyTorch model factory receives and returns. Users import it from gradcode.torch."""
 
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -49,6 +50,10 @@ class StepLoss(torch.nn.Module):
 
     def configure_optimizer(self, steps: int) -> tuple[Any, list[tuple[Any, int]]]:
         """Return an optimizer or None, and each scheduler with the steps between its calls."""
+        raise NotImplementedError
+
+    def expose_step_count(self, step_count: int) -> AbstractContextManager[None]:
+        """Let a scheduler that is called after step_count steps read that number in the model."""
         raise NotImplementedError
 
 

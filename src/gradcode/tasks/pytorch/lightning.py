@@ -5,6 +5,7 @@ Nothing here imports Lightning, which has two package names.
 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from copy import deepcopy
 from functools import partial
 from importlib import import_module
 from math import nan
@@ -56,6 +57,7 @@ class TrainerStub:
         self.datamodule, self._runs_all_hooks = datamodule, runs_all_hooks
         self.train_dataloader: DataLoader[Any] | None = None
         self.global_step = 0
+        self.is_step_finished = False  # global_step includes the step, but the epoch goes on.
         self.job_steps: int | None = None  # Only in configure_optimizers; a resume can change it.
         # A rate is available for logging. In the loss it would fail the trial.
         self.optimizers: list[Any] = [SimpleNamespace(param_groups=[{"lr": nan}])]
@@ -93,7 +95,7 @@ class TrainerStub:
 
     @property
     def current_epoch(self) -> int:
-        return self.global_step // self.num_training_batches
+        return (self.global_step - self.is_step_finished) // self.num_training_batches
 
     @property
     def max_steps(self) -> int:
@@ -218,7 +220,9 @@ class LightningLoss(StepLoss):
 
     def compute_validation_loss(self, batch: Any) -> torch.Tensor:
         if is_overridden(self.module, "validation_step"):
-            result = self.call_step("validate", "validation_step", batch)
+            # The hooks and the step may modify the batch, which training_step may need.
+            step_batch = deepcopy(batch) if self.runs_all_hooks else batch
+            result = self.call_step("validate", "validation_step", step_batch)
             values, self._logged_values = self._logged_values, {}
             for value in [*values.values(), result]:
                 if isinstance(value, Real if self.runs_all_hooks else float):
@@ -271,6 +275,19 @@ class LightningLoss(StepLoss):
         if self.trainer.optimizers is not stub_optimizers:
             self._optimizers += self.trainer.optimizers
             self.trainer.optimizers = stub_optimizers
+
+    @contextmanager
+    def expose_step_count(self, step_count: int) -> Iterator[None]:
+        trainer, original = self.trainer, self.trainer.global_step
+        if self.runs_all_hooks:
+            trainer.global_step, trainer.is_step_finished = step_count, True
+        try:
+            yield
+        finally:
+            trainer.global_step, trainer.is_step_finished = original, False
+
+    def list_schedulers(self) -> list[Any]:
+        return [scheduler for scheduler, _ in self._configuration[1]]
 
     def configure_optimizer(self, steps: int) -> tuple[Any, list[tuple[Any, int]]]:
         if steps == self.configured_steps:

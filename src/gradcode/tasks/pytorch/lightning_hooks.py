@@ -107,13 +107,24 @@ def _list_submodule_aliases(module: Any) -> set[str]:
     }
 
 
+def _iterate_schedule_functions(schedulers: list[Any]) -> Iterator[Any]:
+    """Yield the user's functions that compute a rate."""
+    for scheduler in filter(None, schedulers):
+        yield from getattr(scheduler, "lr_lambdas", ())
+        yield from _iterate_schedule_functions(getattr(scheduler, "_schedulers", []))
+        if is_overridden(scheduler, "get_lr", ("torch",)):
+            yield scheduler.get_lr
+
+
 def check_lightning_hooks(training: Training) -> None:
     """Raise InputError if an uncalled hook may change the weights, a rate or a forecast."""
     if not isinstance(loss := training.loss, LightningLoss):
         return
     # What only validation_step reads affects no weight, unless a scheduler monitors it.
     readers = [name for name in PASS_METHODS if name != "validation_step" or loss.monitored_name]
-    read_attributes = list_read_attributes([loss.module, loss.trainer.datamodule], readers)
+    functions = _iterate_schedule_functions([training.scheduler, *loss.list_schedulers()])
+    owners = [loss.module, loss.trainer.datamodule]
+    read_attributes = list_read_attributes(owners, readers, functions)
     read_attributes |= _list_submodule_aliases(loss.module)
     has_forecasts = isinstance(training.dataset, WindowDataset)
     inactive_prefixes: tuple[str, ...] = (*INACTIVE_PREFIXES, "validation_step")

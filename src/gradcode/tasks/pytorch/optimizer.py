@@ -6,6 +6,7 @@ Neither object runs during training (journal/design/pytorch-optimizer.md).
 import warnings
 from bisect import bisect_left
 from collections.abc import Mapping
+from contextlib import nullcontext
 from itertools import zip_longest
 from math import inf, isclose
 from typing import Any
@@ -134,17 +135,20 @@ def _list_constants(group: dict[str, Any]) -> list[Any]:
 
 
 def _record_schedules(
-    optimizer: optim.Optimizer, schedulers: Schedulers, steps: int
+    training: Training, optimizer: optim.Optimizer, schedulers: Schedulers, steps: int
 ) -> list[list[tuple[float, float]]]:
     """Return the rate and the momentum of each group, from the first step."""
     groups = optimizer.param_groups
     schedules: list[list[tuple[float, float]]] = [[] for _ in groups]
     constants = [_list_constants(group) for group in groups]
+    loss = training.loss
+    expose_step_count = loss.expose_step_count if isinstance(loss, StepLoss) else nullcontext
     for index in range(max(steps, MIN_SCHEDULE_LENGTH) if schedulers else 1):
         try:
             for scheduler, period in schedulers:
                 if index and index % period == 0:
-                    scheduler.step()
+                    with expose_step_count(index):
+                        scheduler.step()
             values = [(float(group["lr"]), _get_momentum(group)) for group in groups]
             if not all(0 <= rate < inf and 0 <= momentum < 1 for rate, momentum in values):
                 raise ValueError(f"the rates and momenta are {values}")
@@ -192,7 +196,7 @@ def translate_optimizer(
     if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler, _ in schedulers):
         plateaus, schedulers = _read_plateau(schedulers, config), []
     with warnings.catch_warnings(action="ignore"):  # optimizer.step() is never called.
-        schedules = _record_schedules(optimizer, schedulers, config.steps)
+        schedules = _record_schedules(training, optimizer, schedulers, config.steps)
     groups = []
     for group, schedule, plateau in zip_longest(optimizer.param_groups, schedules, plateaus):
         base_rate = _get_base_rate(group)
@@ -225,7 +229,7 @@ def check_stored_schedules(
     if optimizer is None or any(isinstance(item, ReduceLROnPlateau) for item, _ in schedulers):
         return
     with warnings.catch_warnings(action="ignore"):
-        schedules = _record_schedules(optimizer, schedulers, steps)
+        schedules = _record_schedules(training, optimizer, schedulers, steps)
     last_valid_steps = [steps]
     for group, schedule in zip(optimizer.param_groups, schedules, strict=True):
         for stored in {settings[key] for key in map(id, group["params"]) if key in settings}:

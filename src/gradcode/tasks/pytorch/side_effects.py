@@ -148,11 +148,13 @@ def _is_user_function(value: Any, caller: FunctionType) -> bool:
     return package.startswith(PACKAGE_PREFIX) or package == _get_package(caller)
 
 
-def list_read_attributes(owners: Iterable[Any], method_names: Iterable[str]) -> set[str]:
-    """Return the attributes that the named methods read, also in the user's other functions."""
+def list_read_attributes(
+    owners: Iterable[Any], method_names: Iterable[str], functions: Iterable[Any]
+) -> set[str]:
+    """Return the attributes that the named methods and functions read, also through the user's."""
     members = [item for owner in owners for x in type(owner).__mro__ for item in vars(x).items()]
     names, visited = set(method_names), set[FunctionType]()
-    pending = [member for name, member in members if name in names]
+    pending = [*functions, *(member for name, member in members if name in names)]
     while pending:
         member = pending.pop()
         function = _unwrap_function(getattr(member, "fget", member))
