@@ -41,14 +41,17 @@ def previous_wape(tmp_path):
     return export_model(tmp_path, "old", 1)[1]
 
 
+@pytest.mark.parametrize("has_warm_start", [True, False])
 @pytest.mark.parametrize(("offset", "expected_status"), [(0.5, 0), (2, 3)])
 def test_night_scores_the_previous_model_with_its_own_code(
-    tmp_path, monkeypatch, previous_wape, offset, expected_status
+    tmp_path, monkeypatch, previous_wape, offset, expected_status, has_warm_start
 ):
     wape = export_model(tmp_path, "new", offset)[1]
     nights = ScriptedNights(tmp_path, monkeypatch)
     (nights.state / "current").symlink_to(tmp_path / "old")
-    nights.metrics = {"validation_wape": wape, "previous_model_wape": wape}
+    nights.metrics = dict.fromkeys(
+        ["validation_wape", *["previous_model_wape"] * has_warm_start], wape
+    )
     write_results = nights._write_results
 
     def write_torch_results(job, args):

@@ -1,17 +1,20 @@
 """Compares a PyTorch model with the warm start of its night, each under its own code.
 
 The job's previous_model_wape has the old weights under the job's code, because a cluster does not
-run the code of a warm start. After a change of the code, that is not the published model.
+run the code of a warm start. After a change of the code, that is not the published model. If those
+weights do not fit the new code, the job has no such figure.
 """
 
 import json
 from pathlib import Path
 
+from gradcode.client.provenance import read_provenance
 from gradcode.errors import ExitStatus, GradcodeError
 from gradcode.night.commands import logger
 from gradcode.night.forecasts import run_predict
 from gradcode.night.options import NightOptions
 from gradcode.schema.config import DataConfig
+from gradcode.schema.job_rules import get_job_rules
 from gradcode.tasks.forecast_model import TORCH_DESCRIPTION_FILE
 
 
@@ -25,14 +28,20 @@ def _read_model_code(model: Path) -> object:
     return description["function_name"], description["arguments"], files
 
 
+def _has_trained_on_holdout(model: Path) -> bool:
+    provenance = read_provenance(str(model))
+    return bool(provenance and get_job_rules(provenance.revision).holds_out_newest_horizon)
+
+
 def compare_changed_model(
     options: NightOptions, data: DataConfig, dataset: str, model: Path, previous_model: Path
 ) -> dict[str, float]:
-    """Return the holdout's validation_wape and previous_model_wape, if the models' code differs.
+    """Return the holdout's validation_wape and previous_model_wape, if PyTorch code differs.
 
     Both are omitted if the models cannot forecast the same targets.
     """
-    if _read_model_code(model) == _read_model_code(previous_model):
+    code, previous_code = _read_model_code(model), _read_model_code(previous_model)
+    if code is None or previous_code in (None, code) or _has_trained_on_holdout(previous_model):
         return {}
     output, scores = model.with_name(".holdout.json"), []
     for path in (model, previous_model):

@@ -231,7 +231,7 @@ class Night:
         try:
             if is_shippable and summary["saved_version"] < config.steps:
                 validations = training.list_validations(summary["job_id"])
-            if is_shippable and "previous_model_wape" in summary and self._record.warm_start:
+            if is_shippable and "validation_wape" in summary and self._record.warm_start:
                 data, previous_model = self._settings.config.data, Path(self._record.warm_start)
                 inputs = data, self._sources.dataset, model, previous_model
                 comparison = compare_changed_model(self._options, *inputs)
