@@ -276,12 +276,22 @@ def test_files_that_an_unused_column_tells_apart_must_not_overlap(
         write_table(tmp_path / "closures" / name, rows, ("ds", "x", "depot")[:width])
     history, paths = write_csv(tmp_path / "h.csv", build_rows()), (str(tmp_path / "closures"),)
     data = {"future_columns": ("x",), "future_defaults": {"x": 0}, "covariate_paths": paths}
-    if second_days[0] < 20:
-        with pytest.raises(InputError, match="'depot' = 'bremen' and 'munich'"):
+    if second_days[0] < 20 or is_partitioned:
+        pattern = "'depot' = 'bremen' and 'munich'" if second_days[0] < 20 else "by 'depot'"
+        with pytest.raises(InputError, match=pattern):
             join_dataset(tmp_path, history, **data)
     else:
         values = read_column(join_dataset(tmp_path, history, **data), 0, 40)
         assert np.flatnonzero(values[0]).tolist() == [3, 9, 20, 30]
+
+
+def test_partitions_by_a_number_apply_to_all_series(tmp_path):
+    for month, day in ((1, 3), (2, 35)):
+        write_table(tmp_path / f"x/month={month}/0.parquet", [(get_date(day), 1)], ("ds", "x"))
+    history, paths = write_csv(tmp_path / "h.csv", build_rows()), (str(tmp_path / "x"),)
+    data = {"future_columns": ("x",), "future_defaults": {"x": 0}, "covariate_paths": paths}
+    values = read_column(join_dataset(tmp_path, history, **data), 0, 40)
+    assert [np.flatnonzero(row).tolist() for row in values] == [[3, 35]] * 2
 
 
 def test_revision_with_a_comment_replaces_the_earlier_file(tmp_path):

@@ -1,5 +1,6 @@
 """Refuses a covariate table whose files belong to different series, by an undeclared column."""
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import cache
@@ -31,6 +32,20 @@ def _read_constant_columns(file: TableFile, config: DataConfig) -> dict[str, str
                         filter(None, pc.unique(convert_to_text(column))[:3].to_pylist())
                     )
     return {name: texts.pop() for name, texts in values.items() if len(texts) == 1}
+
+
+def check_partition_selectors(files: Sequence[TableFile], unused_columns: Sequence[str]) -> None:
+    """Refuse partitions by a name, which unlike year=2025 may select series at any times."""
+    for column in unused_columns:
+        names = {file.partitions.get(column) or "": file.name for file in files}
+        names = {text: name for text, name in names.items() if not re.search(r"\d|^$", text)}
+        if len(names) > 1:
+            first, second = list(names.values())[:2]
+            raise InputError(
+                f"{first} and {second} are partitions by {column!r}; if that column selects the "
+                "series, name it as data.id_column or add it to data.static_columns, and "
+                "otherwise list each file in data.covariate_paths"
+            )
 
 
 def check_file_selectors(

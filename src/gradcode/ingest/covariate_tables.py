@@ -25,7 +25,7 @@ from gradcode.dataset.covariates import normalize_label
 from gradcode.dataset.manifest import Manifest
 from gradcode.dataset.reader import Dataset
 from gradcode.errors import InputError
-from gradcode.ingest.covariate_selectors import check_file_selectors
+from gradcode.ingest.covariate_selectors import check_file_selectors, check_partition_selectors
 from gradcode.ingest.covariate_times import ColumnRules, TableTimes
 from gradcode.ingest.dataset_times import load_time_converter
 from gradcode.ingest.row_sources import TableSource
@@ -174,6 +174,7 @@ def _check_repeated_times(table: _Table, rows: _Rows, manifest: Manifest) -> Non
             "data.static_columns, and otherwise remove those columns"
         )
     check_file_selectors(table.files, table.config, *codes)
+    check_partition_selectors(table.files, table.unused_columns)
 
 
 def _list_static_labels(dataset: Dataset, column: int) -> set[str]:

@@ -84,6 +84,10 @@ class TableFile(Struct, frozen=True):
         )
 
     @property
+    def partitions(self) -> dict[str, str | None]:
+        return _parse_partitions(self.plain_name)
+
+    @property
     def absolute_name(self) -> str:
         has_scheme = "://" in self.name or not is_remote_location(self.location)
         return ("" if has_scheme else f"{self.location.partition('://')[0]}://") + self.plain_name
@@ -421,13 +425,13 @@ def read_header(file: TableFile, config: DataConfig) -> list[str]:
         else:
             text = _decompress_stream(stream, file.plain_name)
             names = read_csv_header(text, _select_encoding(file, config))
-    return names and [*names, *_parse_partitions(file.plain_name)]
+    return names and [*names, *file.partitions]
 
 
 def _list_unguarded_splits(
     file: TableFile, config: DataConfig, allows_empty: bool
 ) -> Iterator[SplitReader]:
-    partitions = _parse_partitions(file.plain_name)
+    partitions = file.partitions
     with _open_file(file) as stream:
         signature = _read_signature(stream, file.name)
         if signature == b"PAR1":
