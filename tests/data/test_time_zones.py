@@ -1,6 +1,5 @@
 """Appends, cutoffs and other sources whose UTC offsets differ from those of the stored rows."""
 
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -262,12 +261,30 @@ def test_date_covers_an_evening_that_is_stored_in_utc(tmp_path):
     ]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="weekly sums store only the days of their rows"
-)
-def test_window_that_starts_inside_the_first_day_of_a_week_drops_no_row(tmp_path):
+@pytest.mark.parametrize("option", [REPLACE, REPLACE_PERIODS])
+@pytest.mark.parametrize("hours", [slice(14 * 24 + 12, None), slice(7 * 24, 21 * 24 - 12)])
+def test_window_that_ends_inside_an_edge_day_of_a_week_drops_no_row(tmp_path, hours, option):
     rows = create_rows(list_hours("2025-05-05", 28, UTC))
-    dataset = SummedDataset(tmp_path, rows, frequency="week")
-    with suppress(InputError):
-        dataset.append_file("window.csv", rows[14 * 24 + 12 :], REPLACE)
+    dataset = SummedDataset(tmp_path, rows[:240], frequency="week")
+    dataset.append_file("later.csv", rows[240:], "--prune")
+    dataset.assert_refused("only a part of the period.*whole days", "a.csv", rows[hours], option)
+    dataset.append_file("b.csv", rows[7 * 24 : 21 * 24], option)
     dataset.assert_rows(rows)
+
+
+def test_whole_days_replace_a_week_whose_first_and_last_rows_are_cancelled(tmp_path):
+    rows = create_rows(list_hours("2025-05-05", 28, UTC))
+    dataset, week = SummedDataset(tmp_path, rows, frequency="week"), rows[173:330]
+    options = "--set=data.first_complete=day", "--set=data.last_complete=day"
+    dataset.append_file("week.csv", week, REPLACE, *options)
+    dataset.assert_rows(rows[:168] + week + rows[336:])
+
+
+@pytest.mark.parametrize("history_has_dates", [False, True])
+def test_date_stands_for_its_whole_day_in_a_weekly_sum(tmp_path, history_has_dates):
+    days = [f"2025-05-{day:02}" for day in range(5, 26)]
+    tables = [[("a", day + time, 1) for day in days] for time in ("T14:00", "")]
+    history, correction = tables[:: -1 if history_has_dates else 1]
+    dataset = SummedDataset(tmp_path, history, frequency="week")
+    dataset.append_file("week.csv", week := [(*row[:2], 2) for row in correction[7:14]], REPLACE)
+    dataset.assert_rows(history[:7] + week + history[14:])

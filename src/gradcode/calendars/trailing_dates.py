@@ -9,9 +9,10 @@ import numpy as np
 from msgspec import Struct
 
 from gradcode.calendars.calendar_inference import TimestampError
+from gradcode.calendars.day_bounds import has_long_sums
 from gradcode.calendars.frequency import DAY, NAMED_FREQUENCIES, Frequency, IntegerArray
 from gradcode.calendars.time_range import parse_declared_bounds
-from gradcode.calendars.timestamps import get_clock_times, get_resolution
+from gradcode.calendars.timestamps import get_clock_times
 from gradcode.schema.config import DataConfig
 
 SPARSE_DAY_RATIO = 10  # A sparse day has at most the usual number of rows over this.
@@ -27,8 +28,7 @@ class StoredDays(Struct, frozen=True):
 
 def depends_on_last_date(config: DataConfig) -> bool:
     """Return whether a later row turns absent rows into zeros, or completes a period's sum."""
-    has_long_sums = config.duplicates == "sum" and get_resolution(config.frequency) == DAY
-    return config.time_format != "integer" and (config.missing == "zero" or has_long_sums)
+    return config.time_format != "integer" and (config.missing == "zero" or has_long_sums(config))
 
 
 def _find_declared_end(

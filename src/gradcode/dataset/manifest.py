@@ -110,6 +110,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     closing_times: ClosingTimes | None = None  # With sums of a data.frequency, from release 0.4.1.
     # By static column, if any has some: its decimals as written (tables/label_spellings.py).
     static_spellings: tuple[tuple[str, ...], ...] = ()
+    day_bounds: tuple[str, ...] = ()  # The chunks of calendars/day_bounds.py, from release 0.4.1.
 
 
 class PanelHeader(Struct, frozen=True):

@@ -43,6 +43,9 @@ UNSUMMED_ADVICE = (
     'the dataset remembers a data.overlap that needs data.duplicates = "sum"; set data.overlap = '
     '"replace" to replace stored values'
 )
+WHOLE_DAY_ADVICE = (
+    '. If each table has whole days, set data.first_complete and data.last_complete to "day"'
+)
 REPLACING_RULES = ("replace", "replace_periods")
 MAX_ZONE_AGE = 5 * WEEK  # A time zone without rows for this long is no longer in use.
 
@@ -182,14 +185,14 @@ def check_replaced_periods(
     frequency: Frequency,
     config: DataConfig,
     file_name: str,
+    resolution: int,
 ) -> None:
-    """Refuse to replace a sum that has rows outside table. stored_timestamps are rounded down.
+    """Refuse to replace a sum that has rows outside table, among the rounded stored_timestamps.
 
     An export of several time zones may be cut at an instant or at a clock time, so a stored row is
     inside table only if both say so.
     """
     bounds, (start, stop) = table.get_timestamps(), table.compute_index_bounds(frequency)
-    resolution = get_resolution(config.frequency)
     indices = compute_time_indices(stored_timestamps, frequency)
     is_replaced = (start <= indices) & (indices < stop)
     clock_times = get_clock_times(stored_timestamps)
@@ -204,10 +207,12 @@ def check_replaced_periods(
         is_outside = is_replaced & _match_outside_times(next(times), next(times), resolution)
     if is_outside.any():
         [time] = frequency.format_indices(indices[is_outside][:1])
+        advice = WHOLE_DAY_ADVICE * (resolution < get_resolution(config.frequency))
         raise InputError(
             f"{file_name}: the appended rows span only a part of the period of {time}, and "
             f'data.overlap = "{config.overlap}" would drop the stored rows of the other part. '
             "Append whole periods, or pass --replace if the table has every row of that period"
+            + advice
         )
     if config.overlap == "replace_periods" and is_outside_clock.any():
         [time] = frequency.format_times(get_clock_times(stored_timestamps[is_outside_clock][:1]))

@@ -26,7 +26,8 @@ from gradcode.calendars.calendar_inference import (
     match_frequency,
 )
 from gradcode.calendars.closing_times import ClosingTimes, find_closing_times, merge_closing_times
-from gradcode.calendars.frequency import DAY, Frequency
+from gradcode.calendars.day_bounds import find_day_bounds, has_times_of_day
+from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
 from gradcode.calendars.time_range import (
     check_outliers,
     find_incomplete_periods,
@@ -148,7 +149,8 @@ class PreparedTable(Struct, frozen=True):
 
     def list_blobs(self) -> list[str]:
         file_lists = *self.pointer.file_lists, *self.pointer.night_file_lists
-        return [*self.dataset.list_blobs(), *self.pointer.time_summary, *file_lists]
+        times = *self.pointer.time_summary, *self.pointer.day_bounds
+        return [*self.dataset.list_blobs(), *times, *file_lists]
 
 
 def convert_dataset(
@@ -386,6 +388,17 @@ class Preparation:
             self._base_times = decode_time_summary(data)
         return self._base_times
 
+    def _read_day_bounds(self) -> IntegerArray:
+        digests = list(self.old_pointer.day_bounds) if self.base else []
+        data = read_chunks(open_blob_reader(self.location), digests) if digests else b""
+        return np.frombuffer(data, "<i8")
+
+    def _write_day_bounds(self, summary: TableSummary) -> tuple[str, ...]:
+        if not has_times_of_day(bounds := np.array(summary.day_bounds, np.int64)):
+            return self.old_pointer.day_bounds if self.base else ()
+        bounds = find_day_bounds(np.append(self._read_day_bounds(), bounds))
+        return tuple(write_chunks(self.location, bounds.astype("<i8").tobytes()))
+
     def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
 
@@ -581,7 +594,8 @@ class Preparation:
         if self.base:
             records = added_files.read_added_files(self.location, self.old_pointer.file_lists)
             timestamps = self._read_base_times(self.base).target_timestamps
-            stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps)
+            day_bounds = self._read_day_bounds()
+            stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps, day_bounds)
         rules = options.replaces_values, options.identical_files, self._rereads_files
         table = SummedTable(self.source, self.files, self.config, *rules)
         skipped, self._file_records = table.find_skipped_files(summary, records)
@@ -657,6 +671,7 @@ class Preparation:
             else (),
             records_time_format=self.base is None or self.old_pointer.records_time_format,
             static_spellings=self._static_spellings,
+            day_bounds=self._write_day_bounds(summary),
             night_file_lists=self._night_file_lists,
             daily_row_count=self.old_pointer.daily_row_count
             if self.base

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import Struct
 
-from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.day_bounds import extend_to_declared_days, has_times_of_day
+from gradcode.calendars.frequency import HOUR, Frequency, IntegerArray
 from gradcode.calendars.timestamps import (
     convert_to_instants,
     get_resolution,
@@ -38,10 +39,11 @@ from gradcode.tables.table_files import TableFile
 class StoredTimes(Struct, frozen=True):
     timestamps: IntegerArray  # Of the dataset's targets, rounded down.
     target_range: TargetRange  # Contains the exact time of each of them.
+    day_bounds: IntegerArray
 
 
 def find_stored_times(
-    pointer: Pointer, manifest: Manifest, timestamps: IntegerArray
+    pointer: Pointer, manifest: Manifest, timestamps: IntegerArray, day_bounds: IntegerArray
 ) -> StoredTimes:
     frequency, frequency_name = manifest.frequency, manifest.config.frequency
     bounds = timestamps + pack_timestamps(get_resolution(frequency_name) - 1)
@@ -56,7 +58,7 @@ def find_stored_times(
         bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
     target_range = find_target_range(np.append(timestamps, bounds))
     assert target_range is not None
-    return StoredTimes(timestamps, target_range)
+    return StoredTimes(timestamps, target_range, day_bounds)
 
 
 class SummedTable(Struct, frozen=True):
@@ -116,14 +118,13 @@ class SummedTable(Struct, frozen=True):
         table = merge_target_ranges(split.target_range for split in splits)
         if not (stored and table):
             return OverlapPlan()
-        rule = self.config.overlap or "error"
+        rule, resolution = self.config.overlap or "error", get_resolution(self.config.frequency)
         bounds = table.compute_index_bounds(frequency) if rule == "replace_periods" else None
         if self.replaces_values:
             return OverlapPlan("replace", bounds, self._describe_files(splits, table, frequency))
         if self.identical_files == "add":
             return OverlapPlan("add")
         if not table.intersects_range(stored.target_range, frequency):
-            resolution = get_resolution(self.config.frequency)
             if rule == "add" or not table.may_restate_rows(
                 stored.target_range, stored.timestamps, frequency, resolution
             ):
@@ -141,6 +142,11 @@ class SummedTable(Struct, frozen=True):
                     "files of the table, or append only the new files"
                 )
             # Without data.frequency, a cell has the rows of one time.
+            arguments = frequency, self.config, name
             if self.config.frequency or bounds:
-                check_replaced_periods(table, stored.timestamps, frequency, self.config, name)
+                check_replaced_periods(table, stored.timestamps, *arguments, resolution)
+            if has_times_of_day(np.array(summary.day_bounds, np.int64)):
+                timestamps = extend_to_declared_days(table.get_timestamps(), self.config)
+                days = find_target_range(timestamps) or table
+                check_replaced_periods(days, stored.day_bounds, *arguments, HOUR)
         return OverlapPlan(rule, bounds, name)

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from gradcode.calendars.calendar_inference import TimestampError
 from gradcode.calendars.closing_times import ClosingTimes, find_closing_times, merge_closing_times
+from gradcode.calendars.day_bounds import find_day_bounds, has_long_sums
 from gradcode.calendars.frequency import DAY, IntegerArray
 from gradcode.calendars.timestamps import (
     SAMPLE_SERIES_COUNT,
@@ -76,6 +77,7 @@ class TableSummary(Struct, frozen=True):
     daily_target_counts: dict[int, int] = {}  # By day, if depends_on_last_date.
     closing_times: ClosingTimes = ClosingTimes()  # With sums of a data.frequency.
     static_spellings: list[Spellings] = []  # By column.
+    day_bounds: list[int] = []  # If has_long_sums.
 
     @property
     def row_count(self) -> int:
@@ -100,6 +102,7 @@ class _SplitResult(Struct):
     chunks: list[SortedChunk] = []
     daily_target_counts: list[dict[int, int]] = []
     closing_times: list[ClosingTimes] = []
+    day_bounds: list[int] = []
 
     def is_valid_under(self, conventions: Conventions) -> bool:
         pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
@@ -157,6 +160,11 @@ def _merge_counts(parts: Iterable[dict[int, int]]) -> dict[int, int]:
     for part in parts:
         counts.update(part)
     return dict(sorted(counts.items()))
+
+
+def _merge_day_bounds(parts: Iterable[list[int]]) -> list[int]:
+    timestamps = np.fromiter({timestamp for part in parts for timestamp in part}, np.int64)
+    return list(find_day_bounds(timestamps).tolist())
 
 
 class TableScanner:
@@ -225,6 +233,8 @@ class TableScanner:
         result.target_ranges.append(find_target_range(chunk.timestamps[has_target]))
         if self._config.duplicates == "sum" and (name := self._config.frequency):
             result.closing_times.append(find_closing_times(chunk.timestamps[has_target], name))
+        if has_long_sums(self._config):
+            result.day_bounds += find_day_bounds(chunk.timestamps[has_target]).tolist()
         if depends_on_last_date(self._config):
             result.daily_target_counts.append(_count_daily_targets(chunk))
         result.row_count += len(chunk.series_codes)
@@ -319,6 +329,7 @@ class TableScanner:
             counts,
             closing,
             spellings,
+            _merge_day_bounds(result.day_bounds for result in results),
         )
 
 
@@ -358,6 +369,7 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
         list(
             map(merge_spellings, zip(*(part.static_spellings for part in summaries), strict=True))
         ),
+        _merge_day_bounds(part.day_bounds for part in summaries),
     )
 
 
