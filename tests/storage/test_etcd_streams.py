@@ -11,7 +11,8 @@ from storage.replica_cluster import LISTEN_HOST
 from gradcode.storage.etcd_streams import has_stream_backlog
 
 
-def test_full_send_buffer_is_a_backlog_of_its_local_port():
+@pytest.mark.parametrize("is_half_closed", [False, True])
+def test_full_send_buffer_is_a_backlog_of_its_local_port(is_half_closed):
     with (
         socket.create_server((LISTEN_HOST, 0)) as server,
         socket.create_connection(server.getsockname()) as receiver,
@@ -21,6 +22,9 @@ def test_full_send_buffer_is_a_backlog_of_its_local_port():
         with suppress(BlockingIOError):
             while True:
                 sender.send(bytes(1 << 16), socket.MSG_DONTWAIT)
+        if is_half_closed:
+            receiver.shutdown(socket.SHUT_WR)
+            assert sender.recv(1) == b""
         assert has_stream_backlog(server.getsockname()[1])
         assert not has_stream_backlog(receiver.getsockname()[1])
 

@@ -100,5 +100,4 @@ async def test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term(cl
     cluster.drop_packets(follower, [f"ip daddr {{host}} tcp dport {port}" for port in queued_bytes])
     outcome = await history.wait_until_healthy(), len(history.list_events("lead"))
     await history.check_history()
-    if outcome != (leader, term_count):
-        pytest.xfail("under load, etcd can still stall")
+    assert outcome == (leader, term_count)

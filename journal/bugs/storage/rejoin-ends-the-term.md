@@ -1,4 +1,4 @@
-# A coordinator that rejoined after a power loss ended the leader's term (open in part)
+# A coordinator that rejoined after a power loss ended the leader's term
 
 - **How it showed:** `member/remove` timed out, and the leader reported that etcd had no quorum. Forced in
   network namespaces, no entry was saved for 12.9 s.
@@ -13,6 +13,8 @@
   peer's member would hide the state of its own.
 - **Cost:** a host that returns within about a minute of its power loss rejoins later. Saves continue meanwhile.
 - **Test:** `tests/storage/test_etcd_streams.py`.
-- **Still open:** on a machine with a load of about 200, the term ended in 4 of 20 runs. None of the four had seen
-  a backlog; `member/add` or `member/remove` timed out. The cause is not known.
-- **Expected failure:** `test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term`, not strict.
+- **Second cause:** under load the term still ended in 8 of 12 runs. Sampling the sockets every 150 ms showed that the
+  killed member's FIN arrived late, so the blocked stream went from ESTABLISHED to CLOSE-WAIT. The check counted only the
+  first state, but the writer stays blocked in both. With both counted, 24 of 24 runs passed at a load of 220 to 550.
+- **Tests:** `test_full_send_buffer_is_a_backlog_of_its_local_port[True]`, and
+  `test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term`, which no longer excuses another term.
