@@ -205,6 +205,25 @@ def test_week_whose_working_days_are_all_closed_is_closed(tmp_path, history_days
     np.testing.assert_allclose(read_column(dataset, 0, 3), [[1, 0, 4 / 5]])
 
 
+@pytest.mark.parametrize(
+    ("weekend_id_count", "target", "expected"), [(1, 1, 0), (12, 0, 0), (4, 1, 2 / 7)]
+)
+def test_weekend_counts_for_a_closed_week_by_its_nonzero_rows(
+    tmp_path, weekend_id_count, target, expected
+):
+    history = [
+        (f"lane-{index}", get_date(day), 1 if day % 7 < 5 else target)
+        for day in range(70)
+        for index in range(12 if day % 7 < 5 else weekend_id_count)
+    ]
+    rows, data = (
+        [(get_date(day), 0) for day in range(7, 12)],
+        {"frequency": "week", "duplicates": "sum"},
+    )
+    dataset = join_table(tmp_path, rows, ("ds", "x"), history, **CLOSURES | data)
+    np.testing.assert_allclose(read_column(dataset, 0, 3), [[1, expected, 1]] * 12)
+
+
 def test_day_whose_opening_hours_are_all_closed_is_closed(tmp_path):
     times = [datetime(2024, 1, 1) + d * DAY + h * HOUR for d in range(30) for h in range(8, 18)]
     rows, data = (

@@ -14,3 +14,6 @@
 - **Regressions of the first fix,** from an independent test of it: a week closed from Monday to Friday was 2/7 open, a
   date in a table with some hours closed only its first hour, month ends labelled one day, and six-hourly rows were refused
   across a change of the clock. Each has a test in the same file.
+- **A later independent test** showed that one lane with weekend parcels still opened that week, because dates were counted and
+  not rows. The pointer of a dataset of sums now counts the nonzero rows of each hour of the week. A dataset of an earlier
+  release has that count once 20 days have been appended. Test: `test_weekend_counts_for_a_closed_week_by_its_nonzero_rows`.

@@ -19,7 +19,11 @@ from gradcode.dataset.blocks import Planes
 from gradcode.dataset.manifest import DATASET_FORMAT_VERSION, POINTER_FILE, Pointer
 from gradcode.dataset.reader import Dataset, Panel
 from gradcode.errors import InputError
-from gradcode.ingest.dataset_times import load_time_converter, read_time_summary
+from gradcode.ingest.dataset_times import (
+    load_time_converter,
+    read_time_summary,
+    read_weekly_profile,
+)
 from gradcode.ingest.dataset_writer import WritePlan
 from gradcode.ingest.prepare import PrepareOptions, convert_dataset
 from gradcode.ingest.row_sources import DatasetSource
@@ -152,5 +156,6 @@ def truncate_dataset(
     # Covariate tables need the UTC offsets of the rows, which only a pointer may have.
     time_summary = tuple(write_chunks(location, read_time_summary(dataset)))
     pointer = Pointer(DATASET_FORMAT_VERSION, truncated.digest, time_summary)
+    pointer = replace(pointer, weekly_profile=read_weekly_profile(dataset))
     write_file(location, POINTER_FILE, json.encode(pointer))
     return truncated

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from gradcode.calendars.closing_times import ClosingTimes
 from gradcode.calendars.frequency import Frequency, IntegerArray
+from gradcode.calendars.weekly_profile import WeeklyProfile
 from gradcode.common.hashing import Buffer
 from gradcode.dataset.blocks import PlaneLayout
 from gradcode.dataset.groups import NO_END, Page
@@ -111,6 +112,7 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     # By static column, if any has some: its decimals as written (tables/label_spellings.py).
     static_spellings: tuple[tuple[str, ...], ...] = ()
     day_bounds: tuple[str, ...] = ()  # The chunks of calendars/day_bounds.py, from release 0.4.1.
+    weekly_profile: WeeklyProfile | None = None  # Of the tables that release 0.4.1 has summed.
 
 
 class PanelHeader(Struct, frozen=True):

@@ -27,7 +27,7 @@ from gradcode.dataset.reader import Dataset
 from gradcode.errors import InputError
 from gradcode.ingest.covariate_selectors import check_file_selectors, check_partition_selectors
 from gradcode.ingest.covariate_times import ColumnRules, TableTimes
-from gradcode.ingest.dataset_times import load_time_converter
+from gradcode.ingest.dataset_times import load_time_converter, read_weekly_profile
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.redaction import redact_text
@@ -261,7 +261,8 @@ def _write_columns(
     _check_repeated_times(table, rows, manifest)
     empty_column, label_keys = _match_labels(table, rows.labels.to_pylist(), dataset)
     _report_matches(table, rows, label_keys[rows.label_codes], requires_match)
-    times = TableTimes(rows.timestamps, converter, manifest.config.frequency is not None)
+    is_declared, profile = manifest.config.frequency is not None, read_weekly_profile(dataset)
+    times = TableTimes(rows.timestamps, converter, is_declared, profile)
     time_ranks = np.unique(times.times, return_inverse=True)[1]
     # The resolution does not depend on which series are forecast, so unmatched labels get keys too.
     all_keys = np.where(label_keys < 0, -1 - np.arange(len(label_keys)), label_keys)

@@ -14,10 +14,12 @@ from gradcode.calendars.substeps import (
 )
 from gradcode.calendars.time_converter import TimeConverter
 from gradcode.calendars.timestamps import convert_to_instants
+from gradcode.calendars.weekly_profile import WeeklyProfile
 
 MAX_SUBSTEP_COUNT = 96  # In a day, or in a shorter time step.
 WEEKEND = (2, 3)  # In days since a Thursday.
 MIN_ACTIVE_FRACTION = 0.25  # Of the history's dates for the busiest weekday or hour of the day.
+MIN_ROW_FRACTION = 0.1  # Of its nonzero rows. Among many series, some have a row on every date.
 
 
 class ColumnRules(Struct, frozen=True):
@@ -51,9 +53,10 @@ def _expand_ranges(starts: IntegerArray, counts: IntegerArray) -> CellIndices:
     return CellIndices(rows, np.arange(len(rows)) + (starts + counts - counts.cumsum())[rows])
 
 
-def _find_rare_phases(phases: IntegerArray, phase_count: int) -> np.ndarray:
-    counts = np.bincount(phases % phase_count, minlength=phase_count)
-    return np.asarray(counts < MIN_ACTIVE_FRACTION * counts.max())
+def _find_rare_phases(phases: IntegerArray, row_counts: IntegerArray) -> np.ndarray:
+    counts = np.bincount(phases % len(row_counts), minlength=len(row_counts))
+    has_few_rows = row_counts < MIN_ROW_FRACTION * row_counts.max()
+    return np.asarray(has_few_rows | (counts < MIN_ACTIVE_FRACTION * counts.max()))
 
 
 class TableTimes:
@@ -62,7 +65,14 @@ class TableTimes:
     is_declared tells whether data.frequency has set the periods.
     """
 
-    def __init__(self, timestamps: IntegerArray, converter: TimeConverter, is_declared: bool):
+    def __init__(
+        self,
+        timestamps: IntegerArray,
+        converter: TimeConverter,
+        is_declared: bool,
+        profile: WeeklyProfile,
+    ):
+        self._row_counts = profile.get_row_counts()
         self._timestamps, self._converter, self._is_declared = timestamps, converter, is_declared
         self._frequency = frequency = converter.frequency
         self._max_length = get_max_period_length(frequency)
@@ -113,13 +123,14 @@ class TableTimes:
         hours, days = np.arange(WEEK // HOUR), np.unique(self._step_times[codes] // DAY)
         is_idle = np.zeros(len(hours), bool)
         if self._is_long and self._has_finer_history:
-            is_idle = _find_rare_phases(np.unique(self._history_times // DAY), 7)[hours // 24]
+            history_days = np.unique(self._history_times // DAY)
+            is_idle = _find_rare_phases(history_days, self._row_counts.sum(axis=1))[hours // 24]
         elif self._is_long and not np.isin(days % 7, WEEKEND).any():
             has_working_week = (days[4:] - days[:-4] == 4).any()  # The history shows no weekdays.
             is_idle = np.isin(hours // 24, WEEKEND) & has_working_week
         elif self._has_days and self._is_declared and not self._is_long and resolution < DAY:
             times = self._converter.convert_timestamps(self._converter.history_timestamps)
-            is_rare = _find_rare_phases(np.unique(times // HOUR), 24)
+            is_rare = _find_rare_phases(np.unique(times // HOUR), self._row_counts.sum(axis=0))
             is_idle = is_rare[hours % 24] & (np.count_nonzero(~is_rare) > 2)  # Not one time a day.
         return tuple(hours[is_idle].tolist())
 

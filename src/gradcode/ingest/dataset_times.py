@@ -10,6 +10,7 @@ from gradcode.calendars.frequency import DAY
 from gradcode.calendars.time_converter import TimeConverter
 from gradcode.calendars.timestamps import compute_time_indices, decode_time_summary, pack_timestamps
 from gradcode.calendars.trailing_dates import check_trailing_dates
+from gradcode.calendars.weekly_profile import WeeklyProfile
 from gradcode.dataset.reader import Dataset, read_pointer
 from gradcode.errors import InputError
 from gradcode.ingest.omitted_zeros import SAMPLE_PANEL_COUNT, SAMPLE_STEP_COUNT
@@ -25,6 +26,11 @@ def read_time_summary(dataset: Dataset) -> bytes:
         return read_chunks(open_blob_reader(location), list(pointer.time_summary))
     scanner = TableScanner(DatasetSource(dataset), dataset.manifest.config, 0)
     return scanner.scan_table((), Part()).time_summary
+
+
+def read_weekly_profile(dataset: Dataset) -> WeeklyProfile:
+    pointer = read_pointer(dataset.pointer_location) if dataset.pointer_location else None
+    return (pointer.weekly_profile if pointer else None) or WeeklyProfile()
 
 
 def load_time_converter(dataset: Dataset) -> TimeConverter:

@@ -47,6 +47,7 @@ from gradcode.calendars.trailing_dates import (
     check_trailing_dates,
     estimate_daily_row_count,
 )
+from gradcode.calendars.weekly_profile import merge_weekly_profiles
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
@@ -645,6 +646,8 @@ class Preparation:
             for index, column in enumerate(self._list_earlier_columns())
         ]
         encoding = self.config.encoding if is_key_set(self.config, "encoding", ()) else None
+        profiles = [self.old_pointer.weekly_profile] if self.base else []
+        profiles += [summary.weekly_profile] if summary.splits else []
         pointer = Pointer(
             DATASET_FORMAT_VERSION,
             dataset.digest,
@@ -672,6 +675,7 @@ class Preparation:
             records_time_format=self.base is None or self.old_pointer.records_time_format,
             static_spellings=self._static_spellings,
             day_bounds=self._write_day_bounds(summary),
+            weekly_profile=merge_weekly_profiles(profiles),
             night_file_lists=self._night_file_lists,
             daily_row_count=self.old_pointer.daily_row_count
             if self.base

@@ -23,6 +23,11 @@ from gradcode.calendars.timestamps import (
     round_timestamps,
 )
 from gradcode.calendars.trailing_dates import depends_on_last_date
+from gradcode.calendars.weekly_profile import (
+    WeeklyProfile,
+    compute_weekly_profile,
+    merge_weekly_profiles,
+)
 from gradcode.common.limits import name_shared_memory_in_errors
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts
 from gradcode.dataset.groups import NO_START, get_mean_group_size
@@ -78,6 +83,7 @@ class TableSummary(Struct, frozen=True):
     closing_times: ClosingTimes = ClosingTimes()  # With sums of a data.frequency.
     static_spellings: list[Spellings] = []  # By column.
     day_bounds: list[int] = []  # If has_long_sums.
+    weekly_profile: WeeklyProfile | None = None  # With sums of a data.frequency.
 
     @property
     def row_count(self) -> int:
@@ -103,6 +109,7 @@ class _SplitResult(Struct):
     daily_target_counts: list[dict[int, int]] = []
     closing_times: list[ClosingTimes] = []
     day_bounds: list[int] = []
+    weekly_profile: WeeklyProfile | None = None
 
     def is_valid_under(self, conventions: Conventions) -> bool:
         pairs = (pair for items in self.evidence for pair in zip(items, conventions, strict=False))
@@ -233,6 +240,9 @@ class TableScanner:
         result.target_ranges.append(find_target_range(chunk.timestamps[has_target]))
         if self._config.duplicates == "sum" and (name := self._config.frequency):
             result.closing_times.append(find_closing_times(chunk.timestamps[has_target], name))
+            counts = np.bincount(chunk.time_codes, np.abs(chunk.values[0]) > 0, len(has_target))
+            profile = compute_weekly_profile(get_clock_times(chunk.timestamps), counts)
+            result.weekly_profile = merge_weekly_profiles([result.weekly_profile, profile])
         if has_long_sums(self._config):
             result.day_bounds += find_day_bounds(chunk.timestamps[has_target]).tolist()
         if depends_on_last_date(self._config):
@@ -330,6 +340,7 @@ class TableScanner:
             closing,
             spellings,
             _merge_day_bounds(result.day_bounds for result in results),
+            merge_weekly_profiles(result.weekly_profile for result in results),
         )
 
 
@@ -370,6 +381,7 @@ def merge_table_summaries(summaries: Sequence[TableSummary]) -> TableSummary:
             map(merge_spellings, zip(*(part.static_spellings for part in summaries), strict=True))
         ),
         _merge_day_bounds(part.day_bounds for part in summaries),
+        merge_weekly_profiles(part.weekly_profile for part in summaries),
     )
 
 
