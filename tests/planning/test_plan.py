@@ -251,7 +251,6 @@ def test_memory_of_1000_workers_covers_the_measured_relay_and_leader(run_plan):
     assert resources["relay_memory_bytes"] >= 326e6 and resources["leader_memory_bytes"] >= 687e6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only parameter vectors are counted")
 def test_memory_of_a_worker_includes_the_activations_of_its_shard(run_plan):
     options = "--workers 16 --set coding.shards=2 --set training.batch_size={} --json"
     small, large = (run_plan(options.format(size))["resources"] for size in (512, 65_536))

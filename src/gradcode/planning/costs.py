@@ -53,6 +53,10 @@ class Costs(Struct, frozen=True, forbid_unknown_fields=True):
     site_sum_bytes: float = 1.2
     state_bytes: float = 12  # Weights, two optimizer moments and error feedback.
 
+    # Bytes for each sample of the forecaster's shard: of its window, and for each hidden unit.
+    sample_bytes: float = 4000
+    hidden_unit_bytes: float = 11
+
     # Bytes that a worker sends per step besides its coded message.
     control_bytes: float = 1500
     summary_bytes_per_parameter: float = 12 / 65536  # Per shard: a fingerprint and an energy.

@@ -1,7 +1,7 @@
 """The memory and disk space that each role needs."""
 
 import shutil
-from math import ceil
+from math import ceil, sqrt
 from pathlib import Path
 
 from msgspec import Struct
@@ -21,6 +21,7 @@ from gradcode.protocol.messages import MAX_UNSAVED_STEPS
 from gradcode.protocol.worker.packed_shards import MAX_UNPACKED_BYTES
 from gradcode.protocol.worker.versions import VECTOR_COUNT
 from gradcode.schema.job import JobSpec
+from gradcode.tasks.forecaster.network import choose_block_count
 from gradcode.training.optimizer import count_resident_vectors
 
 PACKED_SHARD_BYTES = 0.35  # Per parameter.
@@ -54,6 +55,18 @@ def _estimate_worker_bytes(spec: JobSpec, work: Workload) -> float:
     return max(vector_count * 4 * parameter_count + gradient_bytes + stream_bytes, join_test_bytes)
 
 
+def _estimate_activation_bytes(spec: JobSpec, costs: Costs) -> float:
+    """Return the memory of one shard's passes. Each coordinator computes the join test's shard."""
+    if spec.config.model.factory:
+        return 0
+    parameter_count = spec.inputs.parameter_count
+    # Each block has two square matrices.
+    hidden_unit_count = sqrt(parameter_count * choose_block_count(parameter_count) / 2)
+    return spec.get_sample_count(0) * (
+        costs.sample_bytes + costs.hidden_unit_bytes * hidden_unit_count
+    )
+
+
 def estimate_resources(
     spec: JobSpec, fleet: Fleet, work: Workload, steps: int, costs: Costs = COSTS
 ) -> Resources:
@@ -63,7 +76,8 @@ def estimate_resources(
     reference_count = spec.group_count if config.compression.reference == "diana" else 0
     state_bytes = (costs.state_bytes + 4 * reference_count) * parameter_count
     framework_bytes = costs.torch_base_bytes if config.model.factory else 0
-    worker_bytes = _estimate_worker_bytes(spec, work)
+    activation_bytes = _estimate_activation_bytes(spec, costs)
+    worker_bytes = _estimate_worker_bytes(spec, work) + activation_bytes
 
     # Whoever decodes the messages keeps them until their step is verified.
     part_bytes = MAX_UNSAVED_STEPS * work.sender_count * work.message_bytes
@@ -78,7 +92,7 @@ def estimate_resources(
         relay_bytes += costs.relay_bytes_per_worker * fleet.worker_count / work.relay_set_count
     # Every coordinator builds each candidate and its payload, and keeps the recent updates.
     base_bytes = costs.coordinator_base_bytes + framework_bytes + retained_bytes
-    base_bytes += MAX_UNSAVED_STEPS * payload_bytes
+    base_bytes += MAX_UNSAVED_STEPS * payload_bytes + activation_bytes
     base_bytes += max(1, work.sum_count / work.owner_count) * sum_bytes
     weight_bytes = 4 * parameter_count
     moment_bytes = int(costs.state_bytes * parameter_count) - weight_bytes
@@ -120,7 +134,7 @@ def check_resources(
         raise InputError(
             f"--workers {worker_count} with {spec.inputs.parameter_count:,} parameters needs about "
             f"{format_bytes(memory_bytes)} of memory, but {format_bytes(available_bytes)} is "
-            "available; lower --workers or the size of the model"
+            "available; lower --workers, training.batch_size or the size of the model"
         )
     directory = directory.absolute()
     existing_directory = next(path for path in (directory, *directory.parents) if path.exists())

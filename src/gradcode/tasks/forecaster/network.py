@@ -61,6 +61,10 @@ class Architecture(Struct, frozen=True):
         return has_series_values or self.series_count <= MAX_INDEXED_SERIES_COUNT
 
 
+def choose_block_count(parameters: int) -> int:
+    return 1 if parameters < 100_000 else 2 if parameters < 20_000_000 else 4
+
+
 def choose_architecture(
     features: FeatureSpec,
     series_count: int,
@@ -75,7 +79,7 @@ def choose_architecture(
         embedding_width = 0
     embedding_width = 1 << embedding_width.bit_length() >> 1
     budget = parameters - series_count * embedding_width
-    block_count = 1 if parameters < 100_000 else 2 if parameters < 20_000_000 else 4
+    block_count = choose_block_count(parameters)
     outer_width = features.feature_count + embedding_width + features.horizon * len(quantiles)
 
     def round_width(width: float) -> int:
