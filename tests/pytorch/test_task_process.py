@@ -298,6 +298,18 @@ def test_factory_that_ends_its_process_fails_the_load(tmp_path):
 
 
 @pytest.mark.long
+def test_failed_load_ends_its_process(tmp_path):
+    """A standby repeats the load, and each error's traceback references the task."""
+    write_files(tmp_path, {"model.py": COMMAND_MODEL, "scale": "1", "command": ""})
+    spec = prepare_job(tmp_path, "create", {"directory": str(tmp_path)}, file=tmp_path / "model.py")
+    (tmp_path / "scale").unlink()
+    with pytest.raises(GradcodeError) as failure:
+        load_job(spec, open_input_reader(spec.inputs))
+    wait_until(lambda: not psutil.pid_exists(int((tmp_path / "pid").read_text())))
+    assert "scale" in str(failure.value)
+
+
+@pytest.mark.long
 def test_blocked_recomputation_ends_with_the_job_and_lets_the_validation_run(job, tmp_path):
     command = f"Path({str(tmp_path / 'started')!r}).touch(); time.sleep(250)"
     with ThreadPoolExecutor(1) as executor:

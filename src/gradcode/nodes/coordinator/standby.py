@@ -13,7 +13,7 @@ import time
 import traceback
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -48,6 +48,7 @@ from gradcode.storage.entry import Entry
 from gradcode.storage.messages import MAX_WARNING_LENGTH
 from gradcode.storage.replica import Replica
 from gradcode.tasks.registry import create_task, list_blobs
+from gradcode.tasks.task_process import ProcessTask
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.chain import (
     Checkpoint,
@@ -116,17 +117,21 @@ def load_job(
             probe_blobs[digest] = data
         return data
 
-    try:
-        task = create_task(spec, read_and_record)
-        resources = OffloadingJobResources(spec, task, read_blob, device)
-        checkpoint = create_checkpoint(resources.numerics, resources.task, record_gradient)
-    except GradcodeError:
-        raise
-    except Exception as error:
-        raise GradcodeError(f"shard 0 of version 1: {traceback.format_exc()}") from error
-    scales = resources.numerics.get_scales(checkpoint.state, None)
-    on_progress(LoadProgress(uploaded_digests, scales.tobytes()))
-    probe = compute_probe(resources, checkpoint.state.weights, scales, gradient_digest)
+    with ExitStack() as on_failure:
+        try:
+            task = create_task(spec, read_and_record)
+            if isinstance(task, ProcessTask):  # A traceback would keep its process alive.
+                on_failure.callback(task.close)
+            resources = OffloadingJobResources(spec, task, read_blob, device)
+            checkpoint = create_checkpoint(resources.numerics, resources.task, record_gradient)
+        except GradcodeError:
+            raise
+        except Exception as error:
+            raise GradcodeError(f"shard 0 of version 1: {traceback.format_exc()}") from error
+        scales = resources.numerics.get_scales(checkpoint.state, None)
+        on_progress(LoadProgress(uploaded_digests, scales.tobytes()))
+        probe = compute_probe(resources, checkpoint.state.weights, scales, gradient_digest)
+        on_failure.pop_all()
     is_recording = False
     resources.extend_timeout(time.monotonic() - started_at)
     return LoadedJob(
