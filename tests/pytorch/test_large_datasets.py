@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 from collections import Counter
+from functools import partial
 from importlib.util import find_spec
 
 import numpy as np
@@ -17,7 +18,7 @@ from safetensors.torch import load_file
 from torch_jobs import load_task, prepare_job, train_job
 
 from gradcode import Client
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.job_file import load_job_config
 from gradcode.nodes.local_cluster import LocalCluster
 from gradcode.stores import blobs
@@ -244,6 +245,19 @@ def test_read_ignores_the_etag_of_an_earlier_listing(store):
     filesystem, path = blobs.open_location("s3://bucket/0.parquet")
     filesystem.dircache["bucket"] = [filesystem.info(path) | {"ETag": '"of the first upload"'}]
     assert count_rows(reader) == 500
+
+
+def test_outage_of_an_http_server_is_no_missing_file(tmp_path):
+    with serve_directory(write_rows(tmp_path, [100], 500)) as server:
+        reader = ParquetDataset(url := f"{server.url}/0.parquet").reader
+        server.outage_status = 503
+        for read in (partial(count_rows, reader), partial(ParquetDataset, url)):
+            with pytest.raises(StoreUnavailable, match="503"):
+                read()
+        server.outage_status = None
+        assert count_rows(reader) == 500
+        with pytest.raises(FileNotFoundError):
+            ParquetDataset(f"{server.url}/1.parquet")
 
 
 def test_columns_become_tensors_or_lists(tmp_path):

@@ -4,6 +4,7 @@ import io
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from http import HTTPStatus
 from itertools import takewhile
 from os import PathLike, fspath
 from pathlib import Path
@@ -36,6 +37,7 @@ DECODED_ROW_COUNT = 16_384  # At a time, so that no whole row group is decoded i
 FOOTER_THREAD_COUNT = 16
 SCAN_BLOCK_BYTES = 32 << 20
 MAGIC = b"PAR1"
+ABSENT_STATUSES = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
 TAG_KEYS = ("ETag", "etag", "mtime", "Last-Modified")  # Of fsspec's info, by preference.
 
 Result = TypeVar("Result")
@@ -54,7 +56,14 @@ def _call_file_store(file: TableFile, operation: Callable[[Any], Result]) -> Res
     def run_operation(filesystem: Any, _: str) -> Result:
         filesystem.invalidate_cache(file.path)  # s3fs sends the ETag of a listing with each read.
         with convert_to_os_error(file.name):
-            return operation(filesystem)
+            try:
+                return operation(filesystem)
+            except FileNotFoundError as error:
+                # fsspec raises this from any failure of an HTTP request for a file's size.
+                cause = error.__cause__ if is_http_url(file.location) else None
+                if cause is None or getattr(cause, "status", None) in ABSENT_STATUSES:
+                    raise
+                raise cause from None
 
     with convert_to_store_error(file.name):
         return call_store(file.location, "", run_operation)
