@@ -206,6 +206,17 @@ def test_week_whose_working_days_are_all_closed_is_closed(tmp_path, history_days
 
 
 @pytest.mark.parametrize(
+    ("days", "expected"),
+    [([7, 8, 9, 10, 11, 15, 27], [0, 4 / 5]), ([*range(7, 14), 15], [0, 6 / 7])],
+)
+def test_holiday_on_a_sunday_does_not_open_the_weekend_of_a_shutdown(tmp_path, days, expected):
+    dataset = join_weeks(
+        tmp_path, [(get_date(day), 0) for day in days], range(0, 140, 7), **CLOSURES
+    )
+    np.testing.assert_allclose(read_column(dataset, 1, 3), [expected])
+
+
+@pytest.mark.parametrize(
     ("weekend_id_count", "target", "expected"), [(1, 1, 0), (12, 0, 0), (4, 1, 2 / 7)]
 )
 def test_weekend_counts_for_a_closed_week_by_its_nonzero_rows(

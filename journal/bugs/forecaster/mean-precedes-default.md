@@ -17,3 +17,5 @@
 - **A later independent test** showed that one lane with weekend parcels still opened that week, because dates were counted and
   not rows. The pointer of a dataset of sums now counts the nonzero rows of each hour of the week. A dataset of an earlier
   release has that count once 20 days have been appended. Test: `test_weekend_counts_for_a_closed_week_by_its_nonzero_rows`.
+  For a history of one row a week, so did any holiday on a weekend, which is now ignored:
+  `test_holiday_on_a_sunday_does_not_open_the_weekend_of_a_shutdown`.

@@ -17,7 +17,7 @@ from gradcode.calendars.timestamps import convert_to_instants
 from gradcode.calendars.weekly_profile import WeeklyProfile
 
 MAX_SUBSTEP_COUNT = 96  # In a day, or in a shorter time step.
-WEEKEND = (2, 3)  # In days since a Thursday.
+WEEKEND, MONDAY = (2, 3), 4  # In days since a Thursday.
 MIN_ACTIVE_FRACTION = 0.25  # Of the history's dates for the busiest weekday or hour of the day.
 MIN_ROW_FRACTION = 0.1  # Of its nonzero rows. Among many series, some have a row on every date.
 
@@ -118,15 +118,20 @@ class TableTimes:
         periods = np.unique(self._frequency.compute_periods(self._history_times))
         return self._is_declared and len(days) > len(periods)
 
-    def _list_idle_hours(self, codes: IntegerArray, resolution: int) -> tuple[int, ...]:
+    def _list_idle_hours(
+        self, codes: IntegerArray, is_closure: np.ndarray, resolution: int
+    ) -> tuple[int, ...]:
         """Return TableColumn.idle_hours, from the times at which the history has rows."""
-        hours, days = np.arange(WEEK // HOUR), np.unique(self._step_times[codes] // DAY)
+        hours, row_days = np.arange(WEEK // HOUR), self._step_times[codes] // DAY
         is_idle = np.zeros(len(hours), bool)
         if self._is_long and self._has_finer_history:
             history_days = np.unique(self._history_times // DAY)
             is_idle = _find_rare_phases(history_days, self._row_counts.sum(axis=1))[hours // 24]
-        elif self._is_long and not np.isin(days % 7, WEEKEND).any():
-            has_working_week = (days[4:] - days[:-4] == 4).any()  # The history shows no weekdays.
+        elif self._is_long and not np.isin(row_days[~is_closure] % 7, WEEKEND).any():
+            # The history shows no weekdays. A holiday on a weekend does not show them either.
+            mondays = np.unique(row_days[row_days % 7 == MONDAY])
+            is_listed = np.isin(mondays[:, None] + np.arange(7), row_days)
+            has_working_week = (is_listed[:, :5].all(axis=1) & ~is_listed[:, 6]).any()
             is_idle = np.isin(hours // 24, WEEKEND) & has_working_week
         elif self._has_days and self._is_declared and not self._is_long and resolution < DAY:
             times = self._converter.convert_timestamps(self._converter.history_timestamps)
@@ -216,7 +221,9 @@ class TableTimes:
             is_date = self._has_days & (offsets % DAY == 0) & is_last
             is_date &= rules.default != "previous"
             cells = _expand_ranges(starts, np.where(is_date, self._unit // resolution, 1))
-            idle_hours = self._list_idle_hours(codes, resolution)
+            idle_hours = self._list_idle_hours(
+                codes, rules.is_open_column & (values == 0), resolution
+            )
             return cells._replace(substep_count=substep_count, idle_hours=idle_hours)
         frequency, covers_days = self._frequency, self._are_dates and self._max_length < DAY
         if rules.default != "previous" or not frequency.slots or (counts.all() and not covers_days):
