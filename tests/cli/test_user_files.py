@@ -189,7 +189,10 @@ def volume(tmp_path, monkeypatch):
     return directory.parent
 
 
-def test_export_to_a_mount_point_replaces_the_earlier_one(volume):
+@pytest.mark.parametrize("is_bind_mount", [False, True])
+def test_export_to_a_mount_point_replaces_the_earlier_one(volume, monkeypatch, is_bind_mount):
+    if is_bind_mount:  # It has the device number of its parent.
+        monkeypatch.setattr("os.path.ismount", lambda path: False)
     write_export(volume, {DESCRIPTION_FILE: "1", "code/old.py": "1"})
     write_files(volume, {"forecast.csv": "user"})
     write_export(volume, {DESCRIPTION_FILE: "2", "package/new.py": "2"})
@@ -200,6 +203,7 @@ def test_export_to_a_mount_point_replaces_the_earlier_one(volume):
     with pytest.raises(InputError, match="not a part of the earlier export"):
         write_export(volume, {DESCRIPTION_FILE: "3", "forecast.csv": "3"})
     assert read_files(volume).items() >= files.items()
+    assert list(volume.parent.iterdir()) == [volume]
 
 
 @pytest.mark.parametrize("move_count", range(3))

@@ -9,4 +9,4 @@
   first; the new ones move in, the provenance first and the description last. `lost+found` does not count as content.
 - **Test:** the two tests of a mount point in `tests/cli/test_user_files.py`.
 - **Cost:** In such a directory, an interruption during the moves leaves neither model until the command is repeated.
-  A bind mount from the parent's own file system is not detected, and still exits 1.
+  A bind mount from the parent's own file system shows only when the exchange fails, so its export is written twice.

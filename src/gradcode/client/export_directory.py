@@ -1,5 +1,6 @@
 """Replaces the files of an export, and keeps every other file in its directory."""
 
+import errno
 import glob
 import logging
 import os
@@ -11,7 +12,12 @@ from pathlib import Path
 
 import msgspec
 
-from gradcode.common.atomic_files import create_parents, replace_directory, sync_directory
+from gradcode.common.atomic_files import (
+    create_parents,
+    open_atomically,
+    replace_directory,
+    sync_directory,
+)
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.files import lock_directory
 from gradcode.storage.run_directory import create_output_directory
@@ -159,6 +165,16 @@ def _replace_export_in_place(directory: Path) -> Iterator[Path]:
             shutil.rmtree(work_directory)
 
 
+def _copy_export_in_place(source_directory: Path, directory: Path) -> None:
+    with _replace_export_in_place(directory) as work_directory:
+        for name in list_files(source_directory):
+            with (
+                (source_directory / name).open("rb") as source,
+                open_atomically(work_directory / name) as target,
+            ):
+                shutil.copyfileobj(source, target)
+
+
 def replace_export(directory: Path) -> AbstractContextManager[Path]:
     """Yield an empty directory whose files then replace the export in directory.
 
@@ -190,7 +206,12 @@ def _exchange_export(directory: Path) -> Iterator[Path]:
         yield work_directory
         check_export_directory(directory)
         _check_conflicts(directory, work_directory)
-        replace_directory(work_directory, directory)
+        try:
+            replace_directory(work_directory, directory)
+        except OSError as error:  # A bind mount, or a directory in a lower layer of overlayfs.
+            if error.errno not in (errno.EBUSY, errno.EXDEV):
+                raise
+            _copy_export_in_place(work_directory, directory)
     finally:
         if work_directory.exists() and work_directory.stat().st_ino == inode:
             shutil.rmtree(work_directory)
