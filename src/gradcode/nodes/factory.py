@@ -1,6 +1,5 @@
 """Construction of a node from its options, for the node commands and the local cluster."""
 
-import resource
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -41,8 +40,6 @@ def run_role(
             f"{credentials_directory} holds the credentials of {identity.name}, whose role is "
             f"{identity.role}, not {role}"
         )
-    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     configure_logging(identity.name)
     if (relay_options := options.get("relay")) is not None:
         # Without fleet names, only a fault that names this relay selects it.

@@ -5,6 +5,7 @@ import ctypes
 import gc
 import logging
 import os
+import resource
 import signal
 import sys
 import time
@@ -75,6 +76,8 @@ def configure_allocator() -> None:
 
 def run_node(node: Node) -> None:
     """Run node until SIGTERM or SIGINT. Its connections then close, which is a clean leave."""
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     configure_allocator()
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     gc.freeze()
