@@ -318,7 +318,6 @@ def test_job_list_omits_a_version_whose_payload_every_replica_has_lost(
         assert Client(tmp_path).read_weights(version).size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z4: a listing reads no payload")
 def test_job_list_omits_a_version_whose_payload_is_corrupt_on_every_replica(replicas, tmp_path):
     (digest,) = OfflineLog(replicas).read_entries("job")[0].blobs
     for replica in replicas:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from gradcode.errors import GradcodeError, InputError
+from gradcode.schema.position import LogPosition
 from gradcode.storage.commit_count import COMMIT_COUNT_SUFFIX, read_commit_count
 from gradcode.storage.database import DATABASE_FILE, DatabaseReader, ReplicaState, decode_row
 from gradcode.storage.decisions import MAJORITY
@@ -172,12 +173,38 @@ class OfflineLog:
         tables = [_read_database(path, DatabaseReader.read_streams) for path in self._directories]
         return sorted({stream for table in tables for stream in table or ()})
 
+    def _find_unreadable_blobs(self) -> set[str]:
+        """No scrubber runs on stopped replicas, so this reads one copy of each entry's blobs."""
+        digests = set[str]()
+        for directory in self._directories:
+            with suppress(UnreadableLog):
+                references = _read_database(directory, DatabaseReader.list_references)
+                digests.update(digest for digest, _, _ in references or ())
+        for digest in list(digests):
+            with suppress(KeyError, OSError):
+                self.read_blob(digest)
+                digests.remove(digest)
+        return digests
+
+    def describe_lost_entry(self, position: LogPosition) -> str:
+        """Like PositionTracker's, for a history without a recovery by accept_data_loss."""
+        histories = set[tuple[str, ...]]()
+        for directory in self._directories:
+            with suppress(UnreadableLog):
+                if state := _read_database(directory, _StateReader.read_state):
+                    histories.add((state.history,))
+        for name, (index, _) in position.entries.items():
+            last_index = self.read_stream(name, includes_unsaved=True).last_index
+            if position.recovery_ids in histories and last_index < index:
+                return f"entry {index} of {name!r} was saved, but the logs end at {last_index}"
+        return ""
+
     def measure_streams(self) -> dict[str, StreamUsage]:
         """Return the usage on the readable replica that has the most entries, merged with all."""
-        tables = []
+        tables, corrupt_digests = [], self._find_unreadable_blobs()
         for directory in self._directories:
             with suppress(sqlite3.Error):
-                tables.append(inspect_streams(directory))
+                tables.append(inspect_streams(directory, corrupt_digests))
         tables.sort(key=lambda table: -sum(usage.last_index for usage in table.values()))
         return merge_peer_usages(tables[0], tables[1:]) if tables else {}
 
