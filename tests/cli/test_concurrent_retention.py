@@ -54,7 +54,7 @@ def test_trial_export_that_blocks_does_not_stop_retention(job_file, tmp_path, mo
 def create_retention(directory, jobs, usages):
     """Return a Retention for jobs, which two later jobs follow, and its mock of a replica."""
     replica = AsyncMock(set_retention_rules=Mock(), get_local_head=lambda _: None)
-    replica.get_unused_bytes = lambda: 10**12
+    replica.get_unused_bytes, replica.set_max_entry_bytes = lambda: 10**12, Mock()
     replica.read_head.side_effect = lambda stream: Mock(index=3) if stream in usages else None
     manager, jobs = retention.Retention(replica, directory), [*jobs, *map(create_job, "yz")]
     manager._index.jobs = {job.spec.job_id: job for job in jobs}

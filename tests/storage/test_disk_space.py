@@ -2,20 +2,28 @@
 
 import asyncio
 import shutil
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 from storage.replica_cluster import ALL, STREAM, create_payload, wait_until
 from storage.test_retention_policy import create_job
 
-from gradcode.jobs.retention import find_first_kept_index
+from gradcode.jobs.retention import estimate_payload_bytes, find_first_kept_index
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.files import sum_file_sizes
 from gradcode.storage.replica import LeadershipLost
 from gradcode.storage.rules import RetentionRules
-from gradcode.storage.space import MIN_FREE_BYTES, DiskFull, DiskSpace
+from gradcode.storage.space import (
+    MIN_FREE_BYTES,
+    RESERVE_FILE,
+    RESERVE_FILE_BYTES,
+    DiskFull,
+    DiskSpace,
+)
 
 long = pytest.mark.long
 pytestmark = pytest.mark.usefixtures("disable_scrubber")
@@ -129,6 +137,51 @@ async def test_committed_entry_is_recorded_although_its_holder_is_gone(cluster, 
     await cluster.stop(1)
     assert await cluster[0].read_head(STREAM) == cluster.saved[-1]
     await cluster.check_saved_entries(2)
+
+
+@long
+async def test_reserve_holds_the_payload_of_a_large_model(cluster, monkeypatch):
+    """Another program takes the last free byte of the only follower that is left."""
+    leadership, directory = await cluster.bootstrap(1), cluster.get_data_directory(2)
+    job = create_job(STREAM, state="running")
+    inputs = replace(job.spec.inputs, regions=(replace(job.spec.inputs.regions[0], size=10**8),))
+    spec = replace(job.spec, inputs=inputs)
+    await write_control(leadership, job=replace(job, spec=spec))
+    await cluster[2].wait_for_entry(CONTROL_STREAM, 1)
+    await Retention(cluster[2], directory).apply_policy()
+    await wait_until(lambda: cluster[2]._service.membership.ledger.has_quorum)
+    await cluster[2]._bridge.run(cluster[2]._service._resize_reserve())
+
+    def measure_files():
+        return sum_file_sizes([directory / RESERVE_FILE, *directory.glob("blobs/*")])
+
+    def measure_disk_usage(path):
+        return SimpleNamespace(free=capacity - measure_files() if path == directory else 10**11)
+
+    capacity = measure_files()
+    monkeypatch.setattr(shutil, "disk_usage", measure_disk_usage)
+    payload = bytes(int(estimate_payload_bytes(spec)))
+    assert len(payload) > RESERVE_FILE_BYTES
+    stop_holder, write_entry = partial(cluster.stop, 1), cluster[0]._service._writer.write_entry
+    loop = asyncio.get_running_loop()
+
+    async def write_entry_without_holder(*arguments):
+        await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(stop_holder(), loop))
+        return await write_entry(*arguments)
+
+    cluster[0]._service._writer.write_entry = write_entry_without_holder
+    entry = await asyncio.wait_for(leadership.append(STREAM, b"", [payload]), 60)
+    assert cluster[2].get_local_head(STREAM) == entry
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="freed space belongs to any writer")
+def test_reserve_outlasts_a_program_that_keeps_writing(tmp_path, monkeypatch):
+    (tmp_path / RESERVE_FILE).parent.mkdir()
+    (space := DiskSpace(tmp_path, lambda: True)).resize_reserve(may_grow=True)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    for _ in range(40):  # Ten seconds.
+        space.resize_reserve(may_grow=True)
+    assert space.get_unused_bytes() > 0
 
 
 @long

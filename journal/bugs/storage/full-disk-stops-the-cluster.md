@@ -1,4 +1,4 @@
-# A full disk blocked the commands that free it
+# A full disk blocked the commands that free it (open in part)
 
 - **Found by:** an independent test of storage.
 - **How it showed:** a coordinator that a job had filled stayed `recovering` after `jobs --delete`, and could not
@@ -19,7 +19,13 @@
     without its second log file.
   - A replica acknowledges a staged blob only if the entries that it lacks fit too. An independent test found that
     the leader still counted on such a replica, so `stop` hung. One that cannot catch up now reports no available space.
+  - A follower whose disk filled between the staging and the recording of a payload above 48 MiB could not record it.
+    If its peer was full or down too, no read of the job and no takeover completed. The reserve now grows with the
+    running job's largest entry.
 - **Test:** `tests/storage/test_disk_space.py`; `tests/cli/test_full_disks.py` fills one, two and three file systems.
 - **Cost:** 96 MiB of each disk, within the 500 MB that `submit` already required, and a few `statvfs` calls for each
-  blob. A program that keeps writing takes the reserve too. If two disks fill between the staging and the recording
-  of a payload above about 48 MiB that no single follower holds, that job cannot be read until there is space.
+  blob. A job whose payload or best weights exceed 48 MiB reserves the excess too, and `submit` counts it.
+- **Open:** a program that keeps writing takes each step of the reserve before etcd or SQLite does, and then the space
+  of the etcd member. No saved version is lost, but commands fail until that program's files shrink. Releasing later
+  would only shorten the race: neither etcd's database nor SQLite can grow into blocks that another file holds.
+  `test_reserve_outlasts_a_program_that_keeps_writing` is the expected failure.

@@ -15,9 +15,11 @@ from gradcode.storage.copier import RESERVED_BYTES
 from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.entry import Entry
 from gradcode.storage.retention import StreamUsage
+from gradcode.storage.space import compute_extra_reserve
 
 STATE_BYTES_PER_PARAMETER = 12  # Weights, two optimizer moments and error feedback.
 PAYLOAD_EXTRA_BITS = -0.5  # Measured, per parameter, beyond the bits of a symbol.
+PAYLOAD_MARGIN = 1.25  # Of one payload over the estimate of their mean size.
 MAX_SNAPSHOT_COUNT = 3  # Two snapshots are kept while a third is written.
 
 
@@ -62,6 +64,13 @@ def estimate_payload_bytes(spec: JobSpec) -> float:
     group_bits = log2(spec.code.prime) + PAYLOAD_EXTRA_BITS
     total_bits = group_bits + log2(sqrt(spec.group_count))
     return spec.inputs.parameter_count * (total_bits + _count_references(spec) * group_bits) / 8
+
+
+def estimate_max_entry_bytes(spec: JobSpec) -> int:
+    """Return a bound on the blobs of one entry: a version's payload, or the best weights."""
+    has_best_weights = bool(spec.config.training.validation_interval)
+    weights_bytes = 4 * spec.inputs.parameter_count * has_best_weights
+    return max(int(PAYLOAD_MARGIN * estimate_payload_bytes(spec)), weights_bytes)
 
 
 def estimate_snapshot_bytes(spec: JobSpec) -> int:
@@ -115,6 +124,7 @@ def estimate_required_bytes(
         snapshot_count = _count_added_snapshots(storage, usage, snapshot_count)
     return int(
         RESERVED_BYTES
+        + compute_extra_reserve(estimate_max_entry_bytes(spec))
         + _count_required_payloads(spec, step_count) * estimate_payload_bytes(spec)
         + snapshot_count * estimate_snapshot_bytes(spec)
     )

@@ -276,6 +276,10 @@ class Replica:
         """See DiskSpace.get_unused_bytes."""
         return self._get_service().store.space.get_unused_bytes()
 
+    def set_max_entry_bytes(self, size: int) -> None:
+        """Reserve disk space for the blobs of one entry of this size."""
+        self._get_service().store.space.max_entry_bytes = size
+
     def set_warning(self, warning: str) -> None:
         """Set CoordinatorStatus.warning of this coordinator."""
         self._get_service().membership.warning = warning

@@ -30,6 +30,13 @@ RESERVE_STEP_BYTES = 16 << 20
 MIN_UNALLOCATED_BYTES = 4 << 20
 MIN_NEW_MEMBER_BYTES = ETCD_LOG_BYTES + 2 * RESERVE_STEP_BYTES
 RECENT_REFUSAL_S = 10.0
+# A write with uses_reserve fits the blobs of an entry of this size. A larger one adds its excess.
+BASE_ENTRY_BYTES = RESERVE_FILE_BYTES - HARD_MIN_FREE_BYTES
+
+
+def compute_extra_reserve(max_entry_bytes: int) -> int:
+    """Return the bytes by which such entries raise RESERVE_FILE_BYTES and MIN_FREE_BYTES."""
+    return max(max_entry_bytes - BASE_ENTRY_BYTES, 0)
 
 
 class DiskFull(OSError):
@@ -47,6 +54,8 @@ class DiskSpace:
 
     def __init__(self, data_directory: Path, has_member: Callable[[], bool]) -> None:
         """has_member returns whether the files of an etcd member are allocated."""
+        # Of the blobs of one entry. A committed one must be recorded even on a full disk.
+        self.max_entry_bytes: int | None = None  # None until the application has read its job.
         self._refused_at = -math.inf  # When a blob last did not fit.
         self._directory = data_directory
         self._reserve_path = data_directory / RESERVE_FILE
@@ -57,6 +66,9 @@ class DiskSpace:
 
     def _get_reserve_bytes(self) -> int:
         return sum_file_sizes([self._reserve_path])
+
+    def _get_extra_bytes(self) -> int:
+        return compute_extra_reserve(self.max_entry_bytes or 0)
 
     def _get_free_bytes(self) -> int:
         return shutil.disk_usage(self._directory).free
@@ -73,6 +85,7 @@ class DiskSpace:
             min_bytes = HARD_MIN_FREE_BYTES if uses_reserve else MIN_FREE_BYTES
         else:
             min_bytes = MIN_NEW_MEMBER_BYTES if uses_reserve else MIN_FREE_BYTES + ETCD_BYTES
+        min_bytes += 0 if uses_reserve else self._get_extra_bytes()
         return self.get_unused_bytes() - self._pending_bytes - min_bytes
 
     def check_space(self, size: int, uses_reserve: bool = False) -> None:
@@ -146,11 +159,15 @@ class DiskSpace:
 
     def _grow_reserve(self, kept_bytes: int) -> None:
         with self._reserve_lock:
-            if (size := self._get_reserve_bytes()) >= RESERVE_FILE_BYTES:
+            is_known = self.max_entry_bytes is not None
+            size, max_size = self._get_reserve_bytes(), RESERVE_FILE_BYTES + self._get_extra_bytes()
+            if size > max_size and is_known:
+                os.truncate(self._reserve_path, max_size)
+            if size >= max_size:
                 return
             spare_bytes = self._get_free_bytes() - self._pending_bytes - kept_bytes
             if spare_bytes >= RESERVE_STEP_BYTES:
                 self._reserve_path.touch(0o600)
                 with self._reserve_path.open("r+b") as file:
-                    added_bytes = min(spare_bytes, RESERVE_FILE_BYTES - size)
+                    added_bytes = min(spare_bytes, max_size - size)
                     os.posix_fallocate(file.fileno(), size, added_bytes)

@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from gradcode.common.atomic_files import write_atomically
-from gradcode.common.hashing import compute_object_digest
+from gradcode.common.hashing import Buffer, compute_object_digest
 from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.catalog import JobIndex
@@ -32,6 +32,7 @@ from gradcode.jobs.reader import (
 )
 from gradcode.jobs.retention import (
     check_disk_space,
+    estimate_max_entry_bytes,
     find_first_kept_index,
     find_min_use_time,
     list_reclaimable_jobs,
@@ -52,7 +53,7 @@ from gradcode.storage.retention import (
     merge_peer_usages,
 )
 from gradcode.storage.rules import RetentionRules
-from gradcode.stores.blobs import open_input_reader
+from gradcode.stores.blobs import has_remote_dataset, open_blob_reader, open_input_reader
 from gradcode.tasks.registry import list_blobs
 from gradcode.training.chain import encode_checkpoint
 from gradcode.training.numerics import Numerics
@@ -129,13 +130,20 @@ class Retention:
 
     async def check_inputs_are_stored(self, spec: JobSpec) -> None:
         """Raise InputError if an input of spec has been deleted since its upload."""
-        if not await self._replica.mark_pins_used([spec.inputs.manifest]):
-            return  # The inputs are at their locations, or the load of the job reports the cause.
-        try:
-            lists = await asyncio.to_thread(list_blobs, spec.inputs, self._open_reader(spec))
-        except (GradcodeError, ValueError):
-            return  # The load of the job reports the cause.
-        digests = set(spec.inputs.export_archive).union(*lists)
+        inputs, read_input = spec.inputs, self._open_reader(spec)
+        if not await self._replica.mark_pins_used([inputs.manifest]):
+            with suppress(OSError):
+                await asyncio.to_thread(open_blob_reader(inputs.location), inputs.manifest)
+                return  # The inputs were not uploaded.
+        digests = {inputs.manifest, *inputs.export_archive}
+
+        def read_blob(digest: str) -> Buffer:
+            if not has_remote_dataset(inputs):  # A queued job outlasts the outage of a store.
+                digests.add(digest)
+            return read_input(digest)
+
+        with suppress(GradcodeError, ValueError):  # The load of the job reports another cause.
+            digests.update(*await asyncio.to_thread(list_blobs, inputs, read_blob))
         for digest in digests.difference(await self._replica.mark_pins_used(digests)):
             if not await self._is_input_readable(spec, digest):
                 raise InputError(
@@ -145,15 +153,18 @@ class Retention:
 
     async def _is_input_readable(self, spec: JobSpec, digest: str) -> bool:
         with suppress(OSError):
-            await asyncio.to_thread(open_input_reader(spec.inputs), digest)
+            await asyncio.to_thread(open_blob_reader(spec.inputs.location), digest)
             return True
         try:
             await self._replica.read_blob(digest)
-        except Unavailable:
-            raise
-        except KeyError:
+            return True
+        except KeyError as error:
+            with suppress(OSError):  # The dataset's store is asked last, because it may hang.
+                await asyncio.to_thread(open_input_reader(spec.inputs), digest)
+                return True
+            if isinstance(error, Unavailable):
+                raise
             return False
-        return True
 
     async def check_version_is_kept(self, job_id: str, version: int) -> None:
         usage = (await self._measure_all_replicas()).get(job_id, StreamUsage())
@@ -183,6 +194,9 @@ class Retention:
         await self._read_local_control()
         control, jobs = self._index.control, self._index.list_undeleted_jobs()
         current, deleted_ids = control.job, control.deleted_job_ids
+        is_writing = current and (not current.has_ended or current.needs_verdict)
+        entry_bytes = estimate_max_entry_bytes(current.spec) if current and is_writing else 0
+        self._replica.set_max_entry_bytes(entry_bytes)
         usages = await self._measure_streams()
         plan = plan_retention(jobs, current, usages, self._replica.get_unused_bytes())
         for job_id in usages.keys() & deleted_ids:
