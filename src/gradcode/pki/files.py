@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from gradcode.common.atomic_files import open_atomically, write_atomically
+from gradcode.common.atomic_files import open_atomically
 from gradcode.errors import InputError
 from gradcode.pki.credentials import CLUSTER_FILE
 from gradcode.schema.cluster import ClusterConfig
@@ -49,24 +49,30 @@ def lock_directory(path: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def write_credentials_file(path: Path, data: bytes, mode: int | None = None) -> None:
+    """If root writes it, the file belongs to its directory's owner, whose service reads it."""
+    with open_atomically(path) as file:
+        if mode is not None:
+            os.fchmod(file.fileno(), mode)
+        if os.geteuid() == 0 and (status := path.parent.stat()).st_uid:
+            os.fchown(file.fileno(), status.st_uid, status.st_gid)
+        file.write(data)
+
+
 def write_key(path: Path, key: PrivateKey) -> None:
     """Write key with mode 0600, into a directory with mode 0700."""
     create_private_directory(path.parent)
-    with open_atomically(path) as file:
-        os.fchmod(file.fileno(), 0o600)
-        file.write(
-            key.private_bytes(
-                serialization.Encoding.PEM,
-                serialization.PrivateFormat.PKCS8,
-                serialization.NoEncryption(),
-            )
-        )
+    data = key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    write_credentials_file(path, data, 0o600)
 
 
 def write_pem(path: Path, *items: x509.Certificate | x509.CertificateRevocationList) -> None:
     encoding = serialization.Encoding.PEM
-    write_atomically(path, b"".join(item.public_bytes(encoding) for item in items))
+    write_credentials_file(path, b"".join(item.public_bytes(encoding) for item in items))
 
 
 def write_cluster_config(directory: Path, cluster: ClusterConfig) -> None:
-    write_atomically(directory / CLUSTER_FILE, tomli_w.dumps(msgspec.to_builtins(cluster)).encode())
+    text = tomli_w.dumps(msgspec.to_builtins(cluster))
+    write_credentials_file(directory / CLUSTER_FILE, text.encode())

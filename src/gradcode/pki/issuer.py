@@ -13,9 +13,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from gradcode.common.atomic_files import write_atomically
 from gradcode.pki.credentials import CA_FILE, CERTIFICATE_FILE, KEY_FILE
-from gradcode.pki.files import PrivateKey, write_key, write_pem
+from gradcode.pki.files import PrivateKey, write_credentials_file, write_key, write_pem
 
 PublicKey = Ed25519PublicKey | ec.EllipticCurvePublicKey
 
@@ -145,7 +144,7 @@ class Issuer:
         self.write_ca_file(directory)
 
     def write_ca_file(self, directory: Path) -> None:
-        write_atomically(directory / self._ca_path.name, self._ca_path.read_bytes())
+        write_credentials_file(directory / self._ca_path.name, self._ca_path.read_bytes())
 
     def merge_revocation_list(self, ca_file: bytes) -> None:
         """Add the serial numbers that another copy of the CA file lists, if this key signed it."""
