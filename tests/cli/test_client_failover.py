@@ -4,6 +4,7 @@ import ssl
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -34,10 +35,12 @@ def addresses(tmp_path):
 
 @contextmanager
 def serve_blob(credentials_directory, port, on_request=lambda: None, ping_status=None):
+    first_ping = iter([HTTPStatus.OK])  # It precedes the client's first request.
+
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            if ping_status and self.path == "/v1/ping":
-                return self.send_error(ping_status)
+            if self.path == "/v1/ping" and (status := ping_status or next(first_ping, None)):
+                return self.send_error(status)
             on_request()
             with suppress(ConnectionError, ssl.SSLError):
                 self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Length: 4\r\n\r\ndata")

@@ -1,37 +1,17 @@
 """Open bugs of revocations and tokens, and a dependency without security updates."""
 
-import shutil
 import time
 from contextlib import suppress
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from transport.endpoints import Recorder, connect_locally, listen_locally, run_on_uvloop
 
 from gradcode.enrollment.issuer import Grant, create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
 from gradcode.errors import InputError
 from gradcode.pki.authority import Authority
-from gradcode.pki.credentials import Credentials
-from gradcode.pki.replacement import replace_coordinator
 from gradcode.schema.config import CodingConfig
 from gradcode.storage.etcd_binary import PINNED_VERSION
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only ca.pem has the revocation"
-)
-@run_on_uvloop
-async def test_handshake_with_an_old_ca_file_refuses_a_replaced_coordinator(credentials, tmp_path):
-    old = {
-        name: Credentials.load(shutil.copytree(tmp_path / "cluster" / name, tmp_path / name))
-        for name in ("coordinator", "relay")
-    }
-    authority = Authority.load(tmp_path / "cluster")
-    replace_coordinator(authority, authority.cluster.coordinators[0])
-    async with await listen_locally(old["coordinator"], Recorder()) as listener:
-        with pytest.raises(OSError):
-            (await connect_locally(old["relay"], listener.port)).close()
 
 
 @pytest.mark.xfail(strict=True, reason="conda-forge has no later build")

@@ -5,7 +5,6 @@ import contextlib
 from collections import Counter
 from unittest.mock import Mock
 
-import pytest
 from msgspec.structs import replace
 from transport.coordinator_sessions import create_sessions
 from transport.endpoints import HOST, LIMITS, Recorder, run_on_uvloop
@@ -63,12 +62,11 @@ async def test_relay_disconnects_a_key_that_the_cluster_has_replaced(credentials
         await wait_until(lambda: not sessions.by_name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the leader reports a denial")
 @run_on_uvloop
 async def test_relay_without_a_leader_serves_no_cached_blob(credentials, monkeypatch):
     """The worker may have been revoked since the relay's last Denylist."""
     monkeypatch.setattr(node, "CoordinatorLinks", links := Mock())
-    links.return_value.leader.is_connected = False
+    links.return_value.has_leader = False
     relay, recorder = node.Relay(credentials["relay"], listen_host=HOST), Recorder()
     task = asyncio.create_task(relay.run())
     await wait_until(lambda: links.called)

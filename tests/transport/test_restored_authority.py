@@ -175,7 +175,8 @@ def test_withdraw_with_bad_input_changes_nothing(credentials, foreign_credential
 def test_merge_with_a_coordinator_of_an_earlier_release_names_the_cause(
     credentials, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(HttpsServer, "send_request", lambda *_: (Mock(status=404), b"Not Found"))
+    response = Mock(status=404, getheader=lambda *_: "")
+    monkeypatch.setattr(HttpsServer, "send_request", lambda *_: (response, b"Not Found"))
     with pytest.raises(GradcodeError, match="earlier release"):
         AuthorityClient(Authority.load(tmp_path / "cluster")).merge_revocations()
 

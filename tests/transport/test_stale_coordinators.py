@@ -18,7 +18,7 @@ from gradcode.nodes.links import CoordinatorLinks, Link
 from gradcode.nodes.ports import reserve_ports
 from gradcode.pki.authority import create_cluster
 from gradcode.pki.credentials import Credentials
-from gradcode.protocol.messages import Denylist, Dismissal, Hello, JobOffer
+from gradcode.protocol.messages import Denylist, Dismissal, Heartbeat, Hello, JobOffer
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.schema.position import LogPosition
 from gradcode.schema.records import ControlState, Exclusion
@@ -110,6 +110,23 @@ def test_node_follows_a_restored_cluster_with_a_lower_term(deliver_frames):
     old, restored = JobOffer(9), JobOffer(2)
     assert deliver_frames(("a", old), ("b", restored)) == [old]
     assert deliver_frames(("a", old), ("a", None), ("b", restored)) == [old, restored]
+
+
+def test_node_has_no_leader_after_the_end_of_its_term_or_connection(monkeypatch):
+    async def list_states(*frames):
+        credentials, connection, states = Mock(), Mock(is_closed=False), []
+        credentials.cluster.coordinators = [CoordinatorAddress("a", "a", "h", *range(6))]
+        links = CoordinatorLinks(credentials, Hello(1), Mock(), ())
+        links.links["a"].handle_open(connection)
+        for message in frames:
+            links.links["a"].handle_frame(connection, message, b"", 0)
+            states.append(links.has_leader)
+        connection.is_closed = True
+        return [*states, links.has_leader]
+
+    monkeypatch.setattr(Link, "_maintain", AsyncMock())
+    frames = [Heartbeat(True), JobOffer(1), Heartbeat(), Heartbeat(True), JobOffer(3)]
+    assert asyncio.run(list_states(*frames)) == [False, True, True, False, True, False]
 
 
 def test_relay_uses_the_denylist_of_each_new_leader(deliver_frames):

@@ -16,11 +16,18 @@
   - The retries of the wait raised the high-water mark above the current directories, which then counted as old. The
     mark now stands still while a disk is incomplete, and is reset while a position is lost.
   - After `--bootstrap`, the earlier history counted as a later one. A position now keeps the ids that it replaced.
+- **New credentials, as on Kubernetes:** running workers and relays outlive such a restore. A coordinator's heartbeat
+  carries its signed position, and a node returns the last one of each coordinator in its `Hello`. The leader uses a
+  node only after the log is known to have those, so the check cannot lose a race with a step. A liar can omit a
+  position or repeat an old one, which the log has. It cannot forge one, and a replaced coordinator's key signs none.
 - **Rejected by reasoning:** a durable copy of the high-water mark. It counts one replica's writes, so the
   credentials of one coordinator or of an operator could not reveal a restore of all three. Waiting for an operator
   after every reboot would cover the rest, but ends unattended recovery.
-- **Test:** `tests/storage/test_positions.py`, `tests/cli/test_restored_cluster.py`.
+- **Test:** `tests/storage/test_positions.py`, `tests/cli/test_restored_cluster.py`,
+  `tests/transport/test_node_positions.py`.
 - **Cost:** up to four atomic writes a second in each coordinator's credentials directory, one header on each
-  request, and a wait for `--accept-data-loss` after a file-level restore too. If only an operator has the position,
-  the restored cluster runs, and can save a version again, until that operator's first request. That stays open:
-  such coordinators see the same bytes as after a reboot, which must need no operator.
+  request, and a wait for `--accept-data-loss` after a file-level restore too. Each coordinator signs one position a
+  second, and an idle session's heartbeat is about 1 kB larger while a job runs.
+- **What has no fix:** if every worker is new too, and only an operator has the position, the restored cluster runs
+  until that operator's first request. Every running process then sees the same bytes as after a reboot, which must
+  need no operator. `test_restore_with_new_credentials_saves_nothing_before_an_operator_calls` is the expected failure.

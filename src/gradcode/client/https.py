@@ -34,8 +34,9 @@ class HttpsServer:
         server_name: str,
         ping_path: str = "",
     ) -> None:
+        self.revoked_serials: set[int] = set()  # In addition to the list in context.
         self._ping_path = ping_path
-        self._endpoint, self._context, self._server_name = endpoint, context, server_name
+        self.endpoint, self._context, self._server_name = endpoint, context, server_name
         self._idle_connections: deque[HTTPConnection] = deque()
         self._response_time = 0.0
         weakref.finalize(self, _close_connections, self._idle_connections)
@@ -59,8 +60,8 @@ class HttpsServer:
         return self._exchange(self._open_connection(), method, path, body, timeout, headers)
 
     def _open_connection(self) -> HTTPConnection:
-        connection = HTTPConnection(*self._endpoint)
-        with socket.create_connection(self._endpoint, CONNECT_TIMEOUT_SECONDS) as tcp_socket:
+        connection = HTTPConnection(*self.endpoint)
+        with socket.create_connection(self.endpoint, CONNECT_TIMEOUT_SECONDS) as tcp_socket:
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # A host that has rebooted answers pings, and resets this connection only if probed.
             tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -95,6 +96,11 @@ class HttpsServer:
         timeout: float,
         headers: Mapping[str, str] | None,
     ) -> tuple[HTTPResponse, bytes]:
+        assert isinstance(connection.sock, ssl.SSLSocket)
+        certificate = connection.sock.getpeercert() if self.revoked_serials else None
+        if certificate and int(str(certificate["serialNumber"]), 16) in self.revoked_serials:
+            connection.close()
+            raise PermissionError("its key is revoked; copy the current ca.pem and cluster.toml")
         has_response, is_done = threading.Event(), threading.Event()
         if self._ping_path and timeout > MAX_FAILED_PING_COUNT * PING_INTERVAL_SECONDS:
             arguments = (connection.sock, has_response, is_done)

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from gradcode.client.https import HttpsServer
+from gradcode.client.server_trust import ServerTrust
 from gradcode.common.hashing import Buffer, compute_digest
 from gradcode.errors import GradcodeError, InputError, StoreUnavailable
 from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE, Credentials
@@ -64,6 +65,8 @@ class RemoteCluster:
             )
             for address in self.credentials.cluster.coordinators
         }
+        ca_file = (self.credentials.directory / CA_FILE).read_bytes()
+        self._trust = ServerTrust(self._servers, ca_file, PING_PATH)
 
     def has_outdated_credentials(self) -> bool:
         return _read_cluster_files(self.credentials.directory) not in (None, self._cluster_files)
@@ -152,6 +155,11 @@ class RemoteCluster:
         timeout: float = READ_TIMEOUT_SECONDS,
     ) -> bytes:
         """Return the response's body. Raise KeyError if the resource does not exist."""
+        if results := self._trust.refresh_lists():
+            for result in results:
+                if result.status == HTTPStatus.FORBIDDEN:
+                    raise GradcodeError(result.cause)
+            raise _create_outage_error([result.cause for result in results])
         pending = {address.name: address for address in self.credentials.cluster.coordinators}
         name, causes, position = self._preferred_name, [], self._position_file.refresh_position()
         headers = {POSITION_HEADER: encode_position(position)} if position else {}
@@ -173,7 +181,11 @@ class RemoteCluster:
             _raise_unless_transient(response.status, message)
             causes.append(f"{address.name}: {message}")
             name = response.getheader(LEADER_HEADER, "")
-        raise ClusterUnavailable(f"the cluster is unavailable ({'; '.join(sorted(causes))})")
+        raise _create_outage_error(causes)
+
+
+def _create_outage_error(causes: list[str]) -> ClusterUnavailable:
+    return ClusterUnavailable(f"the cluster is unavailable ({'; '.join(sorted(causes))})")
 
 
 def _raise_unless_transient(status: int, message: str) -> None:

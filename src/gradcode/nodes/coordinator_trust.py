@@ -1,4 +1,4 @@
-"""Protects a worker whose ca.pem is from before a replacement against the replaced key."""
+"""Protects a node whose ca.pem is from before a replacement against the replaced key."""
 
 import logging
 from dataclasses import dataclass, field
@@ -6,11 +6,12 @@ from dataclasses import dataclass, field
 from gradcode.common.hashing import Buffer
 from gradcode.pki.credentials import CA_FILE, Credentials
 from gradcode.pki.issuer import list_signed_serials
-from gradcode.protocol.messages import Dismissal, JobOffer, Message, RelayDirectory, RevocationList
+from gradcode.protocol.messages import Dismissal, Heartbeat, Message, RevocationList
 from gradcode.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 Frame = tuple[str, Message, Buffer]  # With the coordinator's name.
+MAX_HELD_MESSAGE_COUNT = 256  # Beyond it, the connection is replaced, which repeats the state.
 
 
 @dataclass
@@ -18,7 +19,7 @@ class Peer:
     connection: Connection
     has_sent_list: bool = False
     is_trusted: bool = False
-    held_messages: dict[type[Message], Message] = field(default_factory=dict)
+    held_messages: list[Message] = field(default_factory=list)
 
 
 class CoordinatorTrust:
@@ -35,7 +36,7 @@ class CoordinatorTrust:
     def filter_frame(
         self, connection: Connection, message: Message, payload: Buffer
     ) -> list[Frame]:
-        """Return the frames, of any coordinator, that the worker may handle now."""
+        """Return the frames, of any coordinator, that the node may handle now."""
         name = connection.peer.name
         if name not in self._peers or self._peers[name].connection is not connection:
             self._peers[name] = Peer(connection)
@@ -50,8 +51,10 @@ class CoordinatorTrust:
             return self._release_frames()
         if peer.is_trusted or isinstance(message, Dismissal):  # A denied node gets no list.
             return [(name, message, payload)]
-        if isinstance(message, JobOffer | RelayDirectory):  # Nothing else precedes the join test.
-            peer.held_messages[type(message)] = message
+        if len(peer.held_messages) >= MAX_HELD_MESSAGE_COUNT:
+            connection.close()
+        elif not (len(payload) or isinstance(message, Heartbeat)):  # A payload can be requested.
+            peer.held_messages.append(message)
         return []
 
     def _close_revoked_connections(self) -> None:
@@ -69,6 +72,6 @@ class CoordinatorTrust:
         }
         frames: list[Frame] = []
         for name, peer in peers.items() if len(peers) >= self._majority_count else ():
-            frames += [(name, message, b"") for message in peer.held_messages.values()]
-            peer.is_trusted, peer.held_messages = True, {}
+            frames += [(name, message, b"") for message in peer.held_messages]
+            peer.is_trusted, peer.held_messages = True, []
         return frames

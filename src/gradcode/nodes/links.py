@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from gradcode.common.hashing import Buffer
 from gradcode.nodes.allowances import Allowances
 from gradcode.nodes.coordinator_trust import CoordinatorTrust
@@ -24,6 +26,7 @@ from gradcode.protocol.messages import (
     RelayAddress,
     SpanRequest,
 )
+from gradcode.schema.position import SignedPosition
 from gradcode.transport.connection import Connection, FrameLimits, connect
 from gradcode.transport.handshake import connect_socket, perform_handshake
 from gradcode.transport.openssl import get_certificate_context
@@ -91,7 +94,7 @@ class Link:
         self.public_key = public_key
         self.is_down = False  # The last connection or connection attempt has failed.
         self._handle_frame = handle_frame
-        self._hello, self._role = hello, credentials.identity.role
+        self.hello, self._role = hello, credentials.identity.role
         self._connection: Connection | None = None
         self._pending: list[tuple[Message, Buffer]] = []  # Sent during the first handshake.
         self._silent_seconds = 0.0
@@ -120,7 +123,7 @@ class Link:
         self._connection, self.is_down, self._silent_seconds = connection, False, 0.0
         if connection.peer.role == "coordinator" == self._role:
             connection.stream_count = PEER_STREAM_COUNT
-        connection.send(self._hello)
+        connection.send(self.hello)
         for message, payload in self._pending:
             connection.send(message, payload, message)
         self._pending = []
@@ -245,6 +248,8 @@ class CoordinatorLinks(LinkSet):
         self._denylists: dict[str, Denylist] = {}  # The latest one of each coordinator.
         self._refusals: dict[str, str] = {}  # The last logged reason of each follower.
         self._dismissing_names: set[str] = set()  # Their last frame was a dismissal.
+        self._positions: dict[str, SignedPosition] = {}  # The latest one of each coordinator.
+        self._is_leader_deposed = False
         self.links = {
             address.name: Link(
                 credentials,
@@ -258,6 +263,11 @@ class CoordinatorLinks(LinkSet):
             for address in credentials.cluster.coordinators
             if address.name != credentials.identity.name
         }
+
+    @property
+    def has_leader(self) -> bool:
+        """Whether the last leader is still connected, and has not reported its term's end."""
+        return self._is_leader_connected() and not self._is_leader_deposed
 
     def send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
         if link := self.leader if name == LEADER else self.links.get(name):
@@ -285,7 +295,7 @@ class CoordinatorLinks(LinkSet):
             self._dismissing_names.discard(name)
         if isinstance(message, JobOffer | Dismissal) and self._is_current_term(message.term):
             self.leader, self._term = link, message.term
-            self._leader_connections = link.list_connections()
+            self._leader_connections, self._is_leader_deposed = link.list_connections(), False
             if denylist := self._denylists.get(name):
                 self._handle_frame(LEADER, denylist, b"")
         elif isinstance(message, Dismissal):
@@ -295,9 +305,21 @@ class CoordinatorLinks(LinkSet):
             return
         elif isinstance(message, Denylist):
             self._denylists[name] = message
+        elif isinstance(message, Heartbeat):
+            self._handle_heartbeat(link, message)
         if link is self.leader or isinstance(message, self._pass_types):
             self._handle_frame(LEADER if link is self.leader else name, message, payload)
 
+    def _handle_heartbeat(self, sender: Link, heartbeat: Heartbeat) -> None:
+        if sender is self.leader:
+            self._is_leader_deposed = heartbeat.is_follower
+        if heartbeat.position:
+            self._positions[sender.name] = heartbeat.position
+            for link in self.links.values():
+                link.hello = replace(link.hello, positions=tuple(self._positions.values()))
+
     def _is_current_term(self, term: int) -> bool:
-        has_leader = any(not connection.is_closed for connection in self._leader_connections)
-        return term > 0 and (term >= self._term or not has_leader)
+        return term > 0 and (term >= self._term or not self._is_leader_connected())
+
+    def _is_leader_connected(self) -> bool:
+        return any(not connection.is_closed for connection in self._leader_connections)

@@ -37,8 +37,14 @@ class RecordVerifier:
         self._keys_by_certificate = {b"": root_key}
 
     def is_valid(self, record: RevocationRecord) -> bool:
-        key = self._find_signer_key(record.certificate)
-        return bool(key and verify_signature(key, record.signature, _encode_statement(record)))
+        return self.verify_statement(
+            record.certificate, record.signature, _encode_statement(record)
+        )
+
+    def verify_statement(self, certificate: bytes, signature: bytes, statement: bytes) -> bool:
+        """certificate is a coordinator's, as DER, or empty for the authority."""
+        key = self._find_signer_key(certificate)
+        return bool(key and verify_signature(key, signature, statement))
 
     def check_records(self, records: Iterable[RevocationRecord]) -> None:
         for record in records:

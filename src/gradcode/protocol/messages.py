@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from gradcode.schema.job import JobSpec
+from gradcode.schema.position import SignedPosition
 from gradcode.schema.revocations import RevocationRecord
 from gradcode.schema.trace import Time
 
@@ -31,14 +32,18 @@ class Hello(Message, frozen=True):
     host: str = ""  # Relays only. The certificate's host replaces the source address.
     port: int = 0  # With a worker's credentials, a port makes the session that of its relay.
     release: str = ""  # The digest of the source code. A worker's is in its Probe instead.
+    positions: tuple[SignedPosition, ...] = ()  # To a coordinator: the last one from each of them.
 
 
 class Heartbeat(Message, frozen=True):
-    pass
+    """Only a coordinator sets the fields."""
+
+    is_follower: bool = False
+    position: SignedPosition | None = None  # If it has changed since the previous heartbeat.
 
 
 class RevocationList(Message, frozen=True):
-    """A coordinator's first frame to a worker."""
+    """A coordinator's first frame to a worker or a relay."""
 
     ca_file: bytes  # Its ca.pem, with the signed list of replaced coordinators' certificates.
 

@@ -27,6 +27,14 @@ class LogPosition(msgspec.Struct, frozen=True):
         return self.entries.get(stream, (0, ""))[0]
 
 
+class SignedPosition(msgspec.Struct, frozen=True, array_like=True):
+    """A coordinator's position, which untrusted nodes hold and cannot forge."""
+
+    text: str  # From encode_position.
+    certificate: bytes  # The coordinator's, as DER.
+    signature: bytes
+
+
 def merge_positions(known: LogPosition | None, new: LogPosition) -> LogPosition:
     """Return the later entry of each stream. The later control entry selects the streams."""
     if known is None:

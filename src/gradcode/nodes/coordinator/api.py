@@ -1,6 +1,7 @@
 """The coordinators' HTTPS API for operators. docs/formats.md lists the routes."""
 
 import asyncio
+import base64
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -21,8 +22,8 @@ from gradcode.jobs.validation import read_best_weights, read_validations
 from gradcode.nodes.coordinator.authorization import PING_PATH, Authorizer, get_request_identity
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.position import list_position_streams
-from gradcode.pki.credentials import AUTHORITY_NAME
-from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
+from gradcode.pki.credentials import AUTHORITY_NAME, CA_FILE
+from gradcode.schema.ledger import CA_FILE_HEADER, DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
 from gradcode.schema.position import POSITION_HEADER, encode_position
 from gradcode.schema.records import JobRecord
 from gradcode.schema.revocations import RevocationRecord
@@ -120,6 +121,13 @@ class OperatorApi:
             ]
         )
         application.on_response_prepare.append(self._add_position)
+        ca_file = (self._coordinator.credentials.directory / CA_FILE).read_bytes()
+
+        async def add_ca_file(request: web.Request, response: web.StreamResponse) -> None:
+            if request.path == PING_PATH:
+                response.headers[CA_FILE_HEADER] = base64.b64encode(ca_file).decode()
+
+        application.on_response_prepare.append(add_ca_file)
         return application
 
     async def _add_position(self, request: web.Request, response: web.StreamResponse) -> None:

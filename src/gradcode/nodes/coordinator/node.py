@@ -294,6 +294,7 @@ class Coordinator:
                 tasks.create_task(self._sessions.run()).add_done_callback(
                     lambda _: listener.close()
                 )
+                tasks.create_task(self._sessions.check_positions())
                 tasks.create_task(self.standby.run(self._is_validator))
                 tasks.create_task(self._send_reports())
                 tasks.create_task(self._follow_revocations())

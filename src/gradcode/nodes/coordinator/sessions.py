@@ -18,6 +18,7 @@ from gradcode.errors import GradcodeError
 from gradcode.nodes.allowances import Allowances
 from gradcode.nodes.coordinator.denials import UNMERGED, Denial, list_aliases
 from gradcode.nodes.coordinator.node_authorization import NodeAuthorizer
+from gradcode.nodes.coordinator.position import PositionSigner, list_position_streams
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.nodes.coordinator.span_collector import SpanCollector
 from gradcode.nodes.links import (
@@ -49,6 +50,7 @@ from gradcode.protocol.messages import (
     SpanReply,
     SumOrder,
 )
+from gradcode.schema.position import LogPosition, SignedPosition
 from gradcode.schema.records import ControlState
 from gradcode.storage.replica import Replica
 from gradcode.transport.connection import AccessControl, Connection, FrameLimits
@@ -74,6 +76,7 @@ HEARTBEATS_PER_REPLY = 3  # A link waits for MAX_SILENT_SECONDS.
 IDLE_SECONDS = 2.8  # A more recent frame replaces a heartbeat.
 UNREACHABLE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 MAX_CONNECTIONS_WITHOUT_HELLO = 4  # For each identity.
+POSITION_RETRY_SECONDS = 0.1
 
 
 @dataclass(eq=False)
@@ -87,6 +90,9 @@ class Session:
     # Each with NodeAuthorizer.started_read_count at its arrival.
     requested_digests: deque[tuple[str, int]] = field(default_factory=deque)
     blob_task: asyncio.Task[None] | None = None
+    sent_position: SignedPosition | None = None
+    # From its Hello. The leader does not use the node until the log is known to have them.
+    unchecked_positions: dict[str, LogPosition] = field(default_factory=dict)
 
     @property
     def name(self) -> str:
@@ -129,6 +135,7 @@ class Sessions(Network):
         self._waiting_names: set[str] = set()  # They get a session once the authority has merged.
         self._relay_checks: dict[Connection, asyncio.Task[None]] = {}
         self._unreachable_names: set[str] = set()  # Each is logged once.
+        self._has_unchecked_positions = asyncio.Event()
         self._enforced_inputs: tuple[object, ...] = ()
         self._recorded_order: Message | None = None
         self.by_name: dict[str, Session] = {}
@@ -151,6 +158,10 @@ class Sessions(Network):
     @cached_property
     def _revocation_list(self) -> RevocationList:
         return RevocationList((self._credentials.directory / CA_FILE).read_bytes())
+
+    @cached_property
+    def _position_signer(self) -> PositionSigner:
+        return PositionSigner(self._credentials)
 
     def send_frame(self, name: str, message: Message, payload: Buffer = b"") -> None:
         if isinstance(message, SumOrder):
@@ -216,14 +227,41 @@ class Sessions(Network):
                 if index % CHECKS_PER_HEARTBEAT == 0:
                     self._check_denials()
                     self._allowances.remove_idle_names(time.monotonic())
-                    idle_since = asyncio.get_running_loop().time() - IDLE_SECONDS
-                    phase = index // CHECKS_PER_HEARTBEAT % HEARTBEATS_PER_REPLY
-                    for session in list(self.by_name.values())[phase::HEARTBEATS_PER_REPLY]:
-                        if session.connection.control_sent_at < idle_since:
-                            session.connection.send(Heartbeat())
+                    self._send_heartbeats(index // CHECKS_PER_HEARTBEAT % HEARTBEATS_PER_REPLY)
         finally:
             for connection in chain(self._connections.values(), *self._new_connections.values()):
                 connection.close()
+
+    def _send_heartbeats(self, phase: int) -> None:
+        idle_since, signed = asyncio.get_running_loop().time() - IDLE_SECONDS, None
+        if self._replica.is_ready:
+            position = self._replica.get_position(list_position_streams(self._get_control()))
+            signed = self._position_signer.sign_position(position)
+        for session in list(self.by_name.values())[phase::HEARTBEATS_PER_REPLY]:
+            if (connection := session.connection).control_sent_at < idle_since:
+                is_due = connection.peer.role != "coordinator" and not session.unchecked_positions
+                new_position = signed if is_due and signed != session.sent_position else None
+                session.sent_position = new_position or session.sent_position
+                connection.send(Heartbeat(not self.leader_term, new_position))
+
+    async def check_positions(self) -> None:
+        """Let each node join once the log has its positions. A lost one stops the replicas."""
+        while await self._has_unchecked_positions.wait():
+            try:
+                await self._replica.wait_until_ready()
+                self._has_unchecked_positions.clear()
+                sessions = [item for item in self.by_name.values() if item.unchecked_positions]
+                positions = {k: v for item in sessions for k, v in item.unchecked_positions.items()}
+                for position in positions.values():
+                    await self._replica.check_position(position)
+            except (GradcodeError, OSError):
+                self._has_unchecked_positions.set()
+                await asyncio.sleep(POSITION_RETRY_SECONDS)
+                continue
+            for session in sessions:
+                session.unchecked_positions = {}
+                if self.handler and self.by_name.get(session.name) is session:
+                    self.handler.handle_join(session)
 
     def enforce_denials(self) -> None:
         """End the sessions of excluded and revoked nodes, here and at the relays."""
@@ -345,7 +383,7 @@ class Sessions(Network):
     def _admit_node(self, connection: Connection, hello: Hello) -> None:
         if not self._check_admission(connection):
             return
-        if (peer := connection.peer).role == "worker":
+        if (peer := connection.peer).role != "coordinator":
             connection.send(self._revocation_list)
         # Other nodes dial this host, so only the certificate can replace the source address.
         host = peer.host if hello.host == peer.host else connection.remote_host
@@ -378,7 +416,11 @@ class Sessions(Network):
 
     def _add_session(self, session: Session) -> None:
         self.by_name[session.name] = session
-        if self.handler:
+        if positions := self._hellos[session.name].positions:
+            session.unchecked_positions = self._position_signer.select_valid_positions(positions)
+        if session.unchecked_positions:
+            self._has_unchecked_positions.set()
+        elif self.handler:
             self.handler.handle_join(session)
 
     def _remove_session(self, name: str) -> None:

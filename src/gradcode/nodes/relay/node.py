@@ -11,6 +11,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.common.parallel import get_core_count
 from gradcode.errors import GradcodeError
 from gradcode.nodes.allowances import Allowances
+from gradcode.nodes.coordinator_trust import CoordinatorTrust
 from gradcode.nodes.joining import JoiningMeter
 from gradcode.nodes.links import CoordinatorLinks, RelayLinks, cancel_frames, charge_frame
 from gradcode.nodes.probe import RELEASE_DIGEST
@@ -86,7 +87,11 @@ class Relay(Network):
         self._roots = RelayLinks(credentials, hello, self._handle_root_frame)
         pass_types = (UpdateSlice, UpdateOffer, CopyRequest, Blob, ReplacedKeys)
         self._coordinators = CoordinatorLinks(
-            credentials, hello, self._handle_coordinator_frame, pass_types
+            credentials,
+            hello,
+            self._handle_coordinator_frame,
+            pass_types,
+            trust=CoordinatorTrust(credentials),
         )
         try:
             while not self.environment.failure.done():
@@ -186,6 +191,8 @@ class Relay(Network):
         return random.SystemRandom().choice(names) if names else None
 
     def _send_blob(self, worker: str, header: Blob, data: Buffer, is_joining: bool) -> None:
+        if not self._coordinators.has_leader:  # It would not learn of the worker's revocation.
+            header, data = Blob(header.digest, found=False), b""
         if is_joining and worker in self._clients:
             self._joining_meter.record_blob(header, data)
         if self._core:
