@@ -22,3 +22,15 @@ def test_saves_resume_with_the_clean_digests(tmp_path, monkeypatch, request, see
         with partial_faults.apply_fault(job.cluster, name, fault):
             assert job.wait_for_more_versions(10).leader != name
         job.finish()
+
+
+def test_leader_that_loses_a_tenth_of_its_packets_is_replaced(tmp_path, monkeypatch, request):
+    monkeypatch.setenv("PYTHONPATH", str(request.path.parents[1]), prepend=":")
+    fault = partial_faults.Fault("leader", "loss", ("saddr",), loss_percent=10)
+    with ExitStack() as stack:
+        job = partial_faults.start_job(tmp_path, stack)
+        name = partial_faults.select_victim(job, fault)
+        with partial_faults.apply_fault(job.cluster, name, fault):
+            job.wait_until(lambda status: status.leader != name)
+            job.wait_for_more_versions()
+        job.finish()
