@@ -4,7 +4,7 @@ import asyncio
 import base64
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -121,14 +121,17 @@ class OperatorApi:
             ]
         )
         application.on_response_prepare.append(self._add_position)
-        ca_file = (self._coordinator.credentials.directory / CA_FILE).read_bytes()
-
-        async def add_ca_file(request: web.Request, response: web.StreamResponse) -> None:
-            if request.path == PING_PATH:
-                response.headers[CA_FILE_HEADER] = base64.b64encode(ca_file).decode()
-
-        application.on_response_prepare.append(add_ca_file)
+        application.on_response_prepare.append(self._add_ca_file)
         return application
+
+    @cached_property
+    def _encoded_ca_file(self) -> str:
+        data = (self._coordinator.credentials.directory / CA_FILE).read_bytes()
+        return base64.b64encode(data).decode()
+
+    async def _add_ca_file(self, request: web.Request, response: web.StreamResponse) -> None:
+        if request.path == PING_PATH:
+            response.headers[CA_FILE_HEADER] = self._encoded_ca_file
 
     async def _add_position(self, request: web.Request, response: web.StreamResponse) -> None:
         if response.status == web.HTTPOk.status_code:
