@@ -142,6 +142,22 @@ def test_new_file_stops_training_but_not_the_export(tmp_path):
         task.load_batch(1, 0)
 
 
+@pytest.mark.parametrize("change", ["other_type", "partial_file", "no_directory"])
+def test_unusable_files_stop_training_but_not_the_export(tmp_path, change):
+    spec = prepare_datasets(tmp_path, "DataLoader(rows, 32, shuffle=True), rows")
+    if change == "other_type":
+        pyarrow.parquet.write_table(pa.table({"x": [1], "y": [1]}), tmp_path / "rows/3.parquet")
+    elif change == "partial_file":
+        (tmp_path / "rows/3.parquet").write_bytes(b"PAR1" + bytes(100))
+    else:
+        shutil.rmtree(tmp_path / "rows")
+    task = load_task(spec)
+    task.export(weights := task.create_weights(), tmp_path / "export")
+    assert load_file(tmp_path / "export/model.safetensors")["bias"] == weights[2]
+    with pytest.raises((InputError, FileNotFoundError), match="rows"):
+        task.load_batch(1, 0)
+
+
 def swap_labels(path):
     """Rewrite the file with the same sizes and statistics, and so with the same footer."""
     table, digest = pyarrow.parquet.read_table(path), ParquetDataset(path).reader.digest

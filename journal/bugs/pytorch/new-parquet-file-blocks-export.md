@@ -6,3 +6,6 @@
 - **Fix:** the read of a training batch compares them, as it does the number of samples. A node's load reads one.
 - **Test:** `test_new_file_stops_training_but_not_the_export` in `tests/pytorch/test_large_datasets.py`.
 - **Cost:** none.
+- **Second fix:** an independent test showed that a new file with another column type still blocked the export, as did a partial file or
+  a removed directory. A job's model process now keeps such an error until it loads a batch
+  (`test_unusable_files_stop_training_but_not_the_export`).

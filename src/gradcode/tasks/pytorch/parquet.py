@@ -4,6 +4,7 @@ import io
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from contextvars import ContextVar
 from http import HTTPStatus
 from itertools import takewhile
 from os import PathLike, fspath
@@ -41,6 +42,17 @@ ABSENT_STATUSES = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
 TAG_KEYS = ("ETag", "etag", "mtime", "Last-Modified")  # Of fsspec's info, by preference.
 
 Result = TypeVar("Result")
+_deferred_errors: ContextVar[list[Exception] | None] = ContextVar("deferred errors", default=None)
+
+
+@contextmanager
+def defer_file_errors() -> Iterator[list[Exception]]:
+    """Collect the errors of new ParquetDatasets' files, which an export does not read."""
+    token = _deferred_errors.set(errors := list[Exception]())
+    try:
+        yield errors
+    finally:
+        _deferred_errors.reset(token)
 
 
 class _RowGroup(NamedTuple):
@@ -143,10 +155,25 @@ class ParquetDataset:
         columns: Sequence[str] | None = None,
         transform: Callable[[dict[str, Any]], Any] | None = None,
     ) -> None:
-        self.transform, self.reader = transform, RowGroupReader(fspath(location), columns)
+        self.transform = transform
+        self._reader: RowGroupReader | Exception
+        try:
+            self._reader = RowGroupReader(fspath(location), columns)
+        except (InputError, FileNotFoundError, pa.ArrowInvalid) as error:
+            if (errors := _deferred_errors.get()) is None:
+                raise
+            errors.append(error)
+            self._reader = error
+
+    @property
+    def reader(self) -> "RowGroupReader":
+        if isinstance(self._reader, Exception):
+            raise self._reader
+        return self._reader
 
     def __len__(self) -> int:
-        return self.reader.row_count
+        """A DataLoader needs a positive length, also after a deferred error."""
+        return 1 if isinstance(self._reader, Exception) else self._reader.row_count
 
     def __getitem__(self, index: int) -> Any:
         raise InputError(

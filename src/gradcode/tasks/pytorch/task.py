@@ -54,6 +54,7 @@ from gradcode.tasks.pytorch.numerics import (
     compute_reproducibly,
     is_audited_release,
 )
+from gradcode.tasks.pytorch.parquet import defer_file_errors
 from gradcode.tasks.pytorch.passes import (
     Batch,
     PassRunner,
@@ -127,17 +128,19 @@ class TorchTask:
             self._training_policy.overrides = dict.fromkeys(LOSS_OPERATORS, run_loss)
         self._last_gradient = threading.local()
         self._validation_policy = OperatorPolicy(spec.revision)  # No worker signs its results.
-        function = self._factory.load_function(self._factory_policy)
-        self._training = call_factory(
-            function,
-            arguments,
-            history,
-            spec.config.seed,
-            self._factory_policy,
-            manifest.configured_steps,
-        )
+        with defer_file_errors() as self._file_errors:
+            function = self._factory.load_function(self._factory_policy)
+            self._training = call_factory(
+                function,
+                arguments,
+                history,
+                spec.config.seed,
+                self._factory_policy,
+                manifest.configured_steps,
+            )
         self._source, self._validation_source = open_batch_sources(self._training, spec.revision)
-        self._dataset_files = self._source.describe_files()  # An export may have other files.
+        # An export may have other files.
+        self._dataset_files = {} if self._file_errors else self._source.describe_files()
         if manifest.file_versions and self._dataset_files == manifest.dataset_files:
             self._source.dataset.reader.expect_file_versions(manifest.file_versions)
         self._model = FlatModel(self._training, spec.revision)
@@ -201,6 +204,8 @@ class TorchTask:
 
     def load_batch(self, version: int, shard: int) -> Batch:
         spec, config, dataset = self._spec, self._spec.config, self._training.dataset
+        for error in self._file_errors:
+            raise error
         if self._manifest.sample_count not in (None, self._sample_count):
             raise GradcodeError(
                 f"the dataset of {self._factory} has {self._sample_count} samples on this "
