@@ -4,6 +4,7 @@ import re
 import runpy
 import textwrap
 from importlib.util import find_spec
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -336,7 +337,7 @@ def test_rate_that_a_step_sets_is_refused(tmp_path, optimizer):
 def test_rate_that_on_train_start_sets_is_applied(tmp_path):
     module = "def on_train_start(self): self.optimizers().param_groups[0]['lr'] = 0.5"
     train_job(prepare_module(tmp_path, module=module), tmp_path / "model")
-    assert read_state_dict(tmp_path / "model")["bias"].item() == pytest.approx(5, rel=0.03)
+    assert read_state_dict(tmp_path / "model")["bias"].item() == pytest.approx(5, rel=0.03, abs=0)
 
 
 ANNEALING_MODULE = """
@@ -404,7 +405,7 @@ def test_data_module_from_datasets_trains_and_validates(tmp_path):
     datasets = "[torch.utils.data.Subset([torch.tensor(x)], [0] * 64) for x in (2.0, 3.0)]"
     result = f"module, lightning.LightningDataModule.from_datasets(*{datasets}, batch_size=8)"
     task, weights = train_job(prepare_module(tmp_path, result=result), tmp_path / "model")
-    assert weights[0] == pytest.approx(2, rel=0.03)
+    assert weights[0] == pytest.approx(2, rel=0.03, abs=0)
     assert task.evaluate(weights)["validation_loss"] == pytest.approx(-3 * weights[0])
 
 
@@ -450,29 +451,36 @@ def test_forecast_uses_the_batch_hooks_and_predict_step(tmp_path, methods):
 SCHEDULED_MODULE = """
     def configure_optimizers(self):
         optimizer = torch.optim.SGD([self.bias], lr=0.01)
-        scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: {factor})
-        return [optimizer], [dict(scheduler=scheduler, interval="{interval}")]
+        scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: {factor})
+        return [optimizer], [dict(scheduler=scheduler, {options})]
 """
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("interval", ["step", "epoch"])
-@pytest.mark.parametrize("factor", ["self.global_step + 1", "3**self.current_epoch"])
-def test_scheduler_reads_the_counters_of_a_trainer(tmp_path, factor, interval):
+@pytest.mark.parametrize(
+    ("factor", "options"),
+    [
+        *product(["self.global_step + 1", "3**self.current_epoch"], ["interval='step'", ""]),
+        ("2**step", "interval='step', frequency=2"),
+        ("2**step", "frequency=2"),
+        ("1e-6 * 0.5**step", "interval='step'"),
+    ],
+)
+def test_scheduler_reads_the_counters_of_a_trainer(tmp_path, factor, options):
     import lightning
 
     parts = {
-        "module": SCHEDULED_MODULE.format(factor=factor, interval=interval),
+        "module": SCHEDULED_MODULE.format(factor=factor, options=options),
         "result": "module, DataLoader(SAMPLES, 22)",
     }
     actual = train_job(prepare_module(tmp_path, **parts), tmp_path / "export")[1][0]
     module, loader = runpy.run_path(str(tmp_path / "model.py"))["create_model"]()
     lightning.Trainer(max_steps=10, barebones=True).fit(module, loader)
-    assert actual == pytest.approx(module.bias.item(), rel=0.03)
+    assert actual == pytest.approx(module.bias.item(), rel=0.03, abs=0)
 
 
 def test_uncalled_hook_that_changes_an_input_of_the_scheduler_is_refused():
-    module = SCHEDULED_MODULE.format(factor="self.rate_scale", interval="step")
+    module = SCHEDULED_MODULE.format(factor="self.rate_scale", options="")
     module += "    rate_scale = 1\n    def on_train_epoch_end(self): self.rate_scale *= 0.5"
     with pytest.raises(InputError, match=r"may change the training with `self\.rate_scale"):
         check_hooks(module=module)
@@ -485,3 +493,55 @@ def test_validation_loss_applies_the_batch_hooks_once():
         def validation_step(self, batch): self.log("val_mae", 1.0)
     """
     assert check_hooks(module=module).loss.eval()(torch.tensor([100.0])) == 10
+
+
+@pytest.mark.parametrize(
+    ("statement", "expression"),
+    [
+        ("self.criterion = self.apply_factor", "self.criterion(batch)"),
+        ("self.criterion = lambda values: self.factor * values", "self.criterion(batch)"),
+        ("self.criterion = functools.partial(Module.apply_factor, self)", "self.criterion(batch)"),
+        ("self.layer.register_forward_hook(self.apply_factor)", "self.layer(batch)"),
+        ("pass", "getattr(self, 'factor', 1) * batch"),
+    ],
+)
+def test_uncalled_hook_that_changes_an_indirectly_read_attribute_is_refused(statement, expression):
+    module = f"""
+        def __init__(self): super().__init__(); import functools; {statement}
+        def apply_factor(self, *arguments): return self.factor * arguments[-1]
+        def training_step(self, batch): return {expression}.mean()
+        def on_train_epoch_end(self): self.factor = 2
+    """
+    with pytest.raises(InputError, match=r"may change the training with `self\.factor"):
+        check_hooks(module=module)
+
+
+FILTERING_MODULE = """
+    def forward(self, past): return self.layer(past)
+    def training_step(self, batch): return (self(batch[0]) - batch[1]).abs().mean() + self.bias
+    def on_after_batch_transfer(self, batch, _):
+        past, targets = batch
+        is_kept = {}
+        return 2 * past[is_kept], targets[is_kept]
+"""
+
+
+def prepare_filtering_module(directory, condition):
+    history = write_history(directory / "history.csv", "abcd", absent_fraction=0)
+    parts = {"result": "module, history.create_windows(14)", "parameters": "history"}
+    return prepare_module(directory, history, module=FILTERING_MODULE.format(condition), **parts)
+
+
+def test_hook_that_drops_absent_targets_keeps_every_forecast(tmp_path):
+    mask, wapes = "~targets.isnan().any(1)", []
+    for condition in (mask, f"slice(None) if self.trainer.predicting else {mask}"):
+        task = load_task(prepare_filtering_module(tmp_path, condition))
+        wapes.append(task.evaluate(task.create_weights())["validation_wape"])
+    assert wapes[0] == wapes[1]
+
+
+def test_hook_that_drops_windows_of_a_forecast_is_refused(tmp_path):
+    with pytest.raises(InputError, match="must keep all windows"):
+        prepare_filtering_module(
+            tmp_path, "~targets.isnan().any(1) & (torch.arange(len(past)) > 0)"
+        )

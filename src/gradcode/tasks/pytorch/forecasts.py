@@ -46,6 +46,12 @@ def predict_batch(
         with compute_reproducibly(0, policy), torch.no_grad():
             outputs = loss.predict_outputs([*inputs, torch.full_like(targets, torch.nan)])
             forecast = compute_forecasts(training, outputs, batch)
+        has_horizon = getattr(outputs, "shape", ())[1:] == targets.shape[1:]
+        if forecast is None and has_horizon and len(outputs) < len(targets):
+            raise InputError(
+                f"a forecast has {len(outputs)} rows for {len(targets)} windows; a batch hook must "
+                "keep all windows while self.trainer.predicting is true"
+            )
         if forecast is None and "predict_step" in loss.called_steps:
             raise InputError(
                 f"predict_step must return a tensor of shape {list(targets.shape)}; to forecast "

@@ -1,7 +1,6 @@
 """What a PyTorch model factory receives and returns. Users import it from gradcode.torch."""
 
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -52,8 +51,8 @@ class StepLoss(torch.nn.Module):
         """Return an optimizer or None, and each scheduler with the steps between its calls."""
         raise NotImplementedError
 
-    def expose_step_count(self, step_count: int) -> AbstractContextManager[None]:
-        """Let a scheduler that is called after step_count steps read that number in the model."""
+    def advance_scheduler(self, scheduler: Any, period: int, step_count: int) -> None:
+        """Call scheduler if it is due after step_count steps. It may read that in the model."""
         raise NotImplementedError
 
 

@@ -18,6 +18,7 @@ from torch.utils.data import DataLoader
 
 from gradcode.errors import InputError
 from gradcode.schema.job_rules import JobRules
+from gradcode.tasks.pytorch.batches import list_tensors
 from gradcode.tasks.pytorch.interface import StepLoss, Training, WindowDataset
 
 PACKAGES = ("lightning.pytorch", "pytorch_lightning")
@@ -85,13 +86,13 @@ class TrainerStub:
         return self.state.stage == "validate"
 
     @property
-    def num_training_batches(self) -> int:
+    def loader_length(self) -> int | None:
         loader = self.train_dataloader
-        return (
-            len(loader)
-            if loader is not None and hasattr(loader.dataset, "__len__")
-            else DEFAULT_EPOCH_LENGTH
-        )
+        return len(loader) if loader is not None and hasattr(loader.dataset, "__len__") else None
+
+    @property
+    def num_training_batches(self) -> int:
+        return DEFAULT_EPOCH_LENGTH if (length := self.loader_length) is None else length
 
     @property
     def current_epoch(self) -> int:
@@ -116,6 +117,10 @@ class TrainerStub:
 def _read_loss(result: Any) -> torch.Tensor | None:
     loss = result.get("loss") if isinstance(result, Mapping) else result
     return loss if isinstance(loss, torch.Tensor) and loss.numel() == 1 else None
+
+
+def _count_first_values(batch: Any) -> int:
+    return sum(tensor.numel() for tensor in list_tensors(batch)[:1])
 
 
 def _count_inputs(batch: Sequence[Any], probe_batch: Sequence[Any]) -> int:
@@ -152,6 +157,7 @@ class LightningLoss(StepLoss):
         self.monitored_name: str | None = None  # By ReduceLROnPlateau.
         self.configured_steps = 0  # The trainer's max_steps in start_training.
         self._configuration: tuple[Any, list[tuple[Any, int]]] = None, []
+        self._step_schedulers: list[Any] = []  # Those whose interval is "step".
         self._optimizers: list[Any] = []  # Those whose options the module can reach.
         self.register_buffer("global_step", torch.zeros((), dtype=torch.int64))
         self.package = str(find_package(module))
@@ -237,13 +243,20 @@ class LightningLoss(StepLoss):
 
     def predict_outputs(self, batch: list[torch.Tensor]) -> Any:
         """Return the module's outputs for the windows (*inputs, targets), as Trainer.predict."""
+        *inputs, targets = batch
+
+        def apply_hooks(value: float) -> Any:
+            items = [*(item.clone() for item in inputs), torch.full_like(targets, value)]
+            with torch.random.fork_rng(devices=[]):
+                return self.apply_batch_hooks("predict", items)
+
+        result, probe_result = apply_hooks(nan), apply_hooks(1)
+        if _count_first_values(result) < _count_first_values(probe_result):
+            result, probe_result = probe_result, apply_hooks(2)  # A hook drops absent targets.
         if "predict_step" in self.called_steps:
-            return self.call_step("predict", "predict_step", batch)
-        probe_batch = [*(item.clone() for item in batch[:-1]), torch.ones_like(batch[-1])]
-        with torch.random.fork_rng(devices=[]):
-            probe_result = self.apply_batch_hooks("predict", probe_batch)
-        input_count = len(batch) - 1  # The hooks may resize the list.
-        result = self.apply_batch_hooks("predict", batch)
+            with self._refuse_option_changes("predict_step"):
+                return self._call_method("predict", "predict_step", result)
+        input_count = len(inputs)
         if isinstance(result, list | tuple) and len(result) != input_count + 1:
             input_count = _count_inputs(result, probe_result)
         if not isinstance(result, list | tuple) or not input_count:
@@ -276,13 +289,15 @@ class LightningLoss(StepLoss):
             self._optimizers += self.trainer.optimizers
             self.trainer.optimizers = stub_optimizers
 
-    @contextmanager
-    def expose_step_count(self, step_count: int) -> Iterator[None]:
+    def advance_scheduler(self, scheduler: Any, period: int, step_count: int) -> None:
         trainer, original = self.trainer, self.trainer.global_step
         if self.runs_all_hooks:
             trainer.global_step, trainer.is_step_finished = step_count, True
+            if period > 1 and scheduler in self._step_schedulers and trainer.loader_length:
+                step_count = (step_count - 1) % trainer.loader_length + 1  # Within the epoch.
         try:
-            yield
+            if step_count % period == 0:
+                scheduler.step()
         finally:
             trainer.global_step, trainer.is_step_finished = original, False
 
@@ -317,6 +332,7 @@ class LightningLoss(StepLoss):
             if is_plateau:
                 self.monitored_name = config["monitor"]
             is_by_step = config.get("interval") == "step"
+            self._step_schedulers += [config["scheduler"]] * is_by_step
             period = 1 if is_by_step else self.trainer.num_training_batches
             pairs.append((config["scheduler"], period * config.get("frequency", 1)))
         return optimizers[0], pairs

@@ -122,7 +122,9 @@ def check_lightning_hooks(training: Training) -> None:
         return
     # What only validation_step reads affects no weight, unless a scheduler monitors it.
     readers = [name for name in PASS_METHODS if name != "validation_step" or loss.monitored_name]
-    functions = _iterate_schedule_functions([training.scheduler, *loss.list_schedulers()])
+    functions = [*_iterate_schedule_functions([training.scheduler, *loss.list_schedulers()])]
+    for item in loss.module.modules():
+        functions += [*item._forward_pre_hooks.values(), *item._forward_hooks.values()]
     owners = [loss.module, loss.trainer.datamodule]
     read_attributes = list_read_attributes(owners, readers, functions)
     read_attributes |= _list_submodule_aliases(loss.module)

@@ -6,7 +6,6 @@ Neither object runs during training (journal/design/pytorch-optimizer.md).
 import warnings
 from bisect import bisect_left
 from collections.abc import Mapping
-from contextlib import nullcontext
 from itertools import zip_longest
 from math import inf, isclose
 from typing import Any
@@ -24,7 +23,7 @@ from gradcode.tasks.pytorch.interface import StepLoss, Training
 # A schedule is recorded past training.steps, up to both limits, so that a resume can raise that.
 MIN_SCHEDULE_LENGTH = 20_000
 MIN_SCHEDULE_PAIR_COUNT = 256
-# Of the piecewise linear rate: relative to the rate, plus relative to the initial rate.
+# Of the piecewise linear rate: relative to it, plus relative to the initial rate or a lower peak.
 RELATIVE_TOLERANCE, ABSOLUTE_TOLERANCE = 1e-3, 1e-6
 OPTIMIZER_KEYS = (
     "optimizer",
@@ -141,14 +140,13 @@ def _record_schedules(
     groups = optimizer.param_groups
     schedules: list[list[tuple[float, float]]] = [[] for _ in groups]
     constants = [_list_constants(group) for group in groups]
-    loss = training.loss
-    expose_step_count = loss.expose_step_count if isinstance(loss, StepLoss) else nullcontext
     for index in range(max(steps, MIN_SCHEDULE_LENGTH) if schedulers else 1):
         try:
-            for scheduler, period in schedulers:
-                if index and index % period == 0:
-                    with expose_step_count(index):
-                        scheduler.step()
+            for scheduler, period in schedulers if index else ():
+                if isinstance(training.loss, StepLoss):
+                    training.loss.advance_scheduler(scheduler, period, index)
+                else:
+                    scheduler.step()
             values = [(float(group["lr"]), _get_momentum(group)) for group in groups]
             if not all(0 <= rate < inf and 0 <= momentum < 1 for rate, momentum in values):
                 raise ValueError(f"the rates and momenta are {values}")
@@ -165,10 +163,15 @@ def _record_schedules(
     return schedules
 
 
+def _compute_absolute_tolerance(factors: list[float], steps: int) -> float:
+    return ABSOLUTE_TOLERANCE * min(max(factors[:steps]), 1)
+
+
 def _fit_schedule(factors: list[float], steps: int) -> tuple[tuple[int, float], ...]:
     """Return few (version, factor) pairs whose interpolation is within the tolerances."""
     # Rounding hides the last bits of the C library's cos and pow, so any machine can resume.
     factors = [float(f"{round(factor, 12):.6g}") for factor in factors]
+    tolerance = _compute_absolute_tolerance(factors, steps)
     while len(factors) > 1 and factors[-1] == factors[-2]:
         factors.pop()
     corners, min_slope, max_slope = [0], -inf, inf
@@ -177,7 +180,7 @@ def _fit_schedule(factors: list[float], steps: int) -> tuple[tuple[int, float], 
         if not min_slope <= slope <= max_slope:
             corners.append(index - 1)
             slope, min_slope, max_slope = factors[index] - factors[index - 1], -inf, inf
-        margin = (RELATIVE_TOLERANCE * factors[index] + ABSOLUTE_TOLERANCE) / (index - corners[-1])
+        margin = (RELATIVE_TOLERANCE * factors[index] + tolerance) / (index - corners[-1])
         min_slope, max_slope = max(min_slope, slope - margin), min(max_slope, slope + margin)
     corners = sorted({*corners, len(factors) - 1})
     count = max(MIN_SCHEDULE_PAIR_COUNT, bisect_left(corners, steps - 1) + 1)
@@ -240,14 +243,12 @@ def check_stored_schedules(
                 (complements, stored.momentum_schedule or [(1, complements[0])]),
             ]:
                 last_version, last_value = pairs[-1]
+                tolerance = _compute_absolute_tolerance(values, stored_steps)
                 last_valid_steps += [
                     index
                     for index in range(max(last_version, stored_steps), min(steps, len(values)))
                     if not isclose(
-                        values[index],
-                        last_value,
-                        rel_tol=RELATIVE_TOLERANCE,
-                        abs_tol=ABSOLUTE_TOLERANCE,
+                        values[index], last_value, rel_tol=RELATIVE_TOLERANCE, abs_tol=tolerance
                     )
                 ]
     if (limit := min(last_valid_steps)) < steps:

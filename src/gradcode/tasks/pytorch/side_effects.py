@@ -10,7 +10,7 @@ import itertools
 import linecache
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from numbers import Number
 from pathlib import PurePath
 from types import FunctionType
@@ -128,6 +128,9 @@ def _iterate_read_names(node: ast.AST) -> Iterator[str]:
         case ast.Call(ast.Attribute(receiver, "append" | "extend"), arguments):
             receiver = _strip_subscripts(receiver)
             children = [*arguments, *ast.iter_child_nodes(receiver)]
+        case ast.Call(ast.Name("getattr" | "hasattr"), [receiver, ast.Constant(str(name)), *rest]):
+            yield name
+            children = [receiver, *rest]
         case ast.Subscript(receiver, index, ast.Store()):
             children = [index, *ast.iter_child_nodes(_strip_subscripts(receiver))]
         case _:
@@ -152,12 +155,16 @@ def list_read_attributes(
     owners: Iterable[Any], method_names: Iterable[str], functions: Iterable[Any]
 ) -> set[str]:
     """Return the attributes that the named methods and functions read, also through the user's."""
-    members = [item for owner in owners for x in type(owner).__mro__ for item in vars(x).items()]
+    holders = [
+        item for owner in owners if owner is not None for item in (owner, *type(owner).__mro__)
+    ]
+    members = [item for holder in holders for item in vars(holder).items()]
     names, visited = set(method_names), set[FunctionType]()
     pending = [*functions, *(member for name, member in members if name in names)]
     while pending:
         member = pending.pop()
-        function = _unwrap_function(getattr(member, "fget", member))
+        member = member.func if isinstance(member, partial) else member
+        function = _unwrap_function(member.fget if isinstance(member, property) else member)
         if function and function not in visited and (definition := find_definition(function)):
             visited.add(function)
             new_names = set(_iterate_read_names(definition)) - names
