@@ -139,7 +139,10 @@ def test_non_finite_gradient(pair, value):
 
 def test_overflow(pair):
     pair.scales[1] /= 1e6
-    assert pair.compare_shards().overflow_segments == (1,)
+    assert (actual := pair.compare_shards()).overflow_segments == (1,)
+    expected = pair.cpu.compute_shard(pair.weights, 1, 0, pair.scales)
+    values = [item.partial_shard.gather_segments(pair.layout, [0]) for item in (actual, expected)]
+    assert np.array_equal(*values)
 
 
 def test_segments_and_parts_of_a_shard_with_a_wide_segment(pair):

@@ -19,8 +19,9 @@ from protocol.test_evidence import LIAR, LIE_VERSION, lift_exclusion, start_lie
 from protocol.test_streaming import enable_streaming
 from simulation.cluster import Simulation
 
+from gradcode.common.hashing import compute_short_digest
 from gradcode.protocol.health.probation import Offense
-from gradcode.protocol.messages import LEADER, Accusation, Attestation, Part, Progress
+from gradcode.protocol.messages import LEADER, Accusation, Attestation, Part, Progress, SignedPart
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import Lie, RelayFault
 
@@ -155,9 +156,6 @@ def test_relay_that_reports_a_liar_in_an_overflowing_attempt_keeps_its_duty(monk
     assert [name for name in offenses if Offense.FALSE_ACCUSATION in offenses[name]] == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an overflow leaves no slice to compare"
-)
 def test_streamed_part_of_an_overflowing_attempt_is_judged(monkeypatch):
     simulation, _, _ = start_lie_in_overflowing_attempt(monkeypatch)
     step, core = run_until_planned(simulation, 2), simulation.clients[LIAR].core
@@ -165,3 +163,21 @@ def test_streamed_part_of_an_overflowing_attempt_is_judged(monkeypatch):
     core.find_lie = lambda other: find_lie(other) if other.plan.step_id == step.step_id else None
     hold_attestations(simulation.clients[LIAR])
     assert get_excluded_names(finish_simulation(simulation)) == {LIAR}
+
+
+@pytest.mark.parametrize("amplitude", [1.0, 40.0], ids=["narrow", "wide"])
+def test_relay_that_accuses_right_parts_of_an_overflowing_attempt_loses_its_duty(
+    monkeypatch, amplitude
+):
+    enable_streaming(monkeypatch)
+    amplitudes = {(2, 0): 1e6} | {(2, segment): amplitude for segment in range(1, 8)}
+    simulation = Simulation(replace(WITH_RELAYS, segment_count=8, amplitudes=amplitudes))
+    step_id = run_until_planned(simulation, 2).step_id
+    frames, offenses = record_frames(simulation), record_offenses(simulation)
+    simulation.run_until(lambda: select_frames(frames, Part))
+    sender, relay, header, payload = select_frames(frames, Part)[0]
+    assert header.step_id == step_id
+    entry = (SignedPart(sender, header, compute_short_digest(payload)),)
+    simulation.clients[relay].send(LEADER, Accusation(step_id, (entry,)))
+    assert get_excluded_names(finish_simulation(simulation)) == set()
+    assert offenses == {relay: [Offense.FALSE_ACCUSATION]}

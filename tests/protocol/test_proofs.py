@@ -1,5 +1,8 @@
 """check_proof accepts a signed false statement, and nothing else."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 from msgspec.structs import replace as replace_fields
 from protocol.protocol_fixtures import ONE_GROUP, create_identity
@@ -123,6 +126,26 @@ def test_an_overflow_contradicts_an_attestation_and_confirms_its_report(truth):
     truth.results[0] = ShardFailure("overflow", "")
     assert check_statement(create_attestation(truth), truth) == SIGNER.name
     assert check_statement(create_error_report(truth), truth) is None
+
+
+@pytest.mark.parametrize(
+    ("failure", "expected"),
+    [(ShardFailure("overflow", "", (0,)), SIGNER.name), (ShardFailure("non_finite", ""), None)],
+)
+def test_part_of_a_failed_segment_is_false_only_after_an_overflow(truth, failure, expected):
+    statement = create_part(truth, is_true=True)
+    truth.results[0] = failure
+    assert check_statement(statement, truth) == expected
+
+
+def test_result_digest_of_an_overflowing_shard_covers_its_other_segments():
+    simulation = Simulation(replace(ONE_GROUP, segment_count=2))
+    job, weights, digests = simulation.job, simulation.initial.state.weights, []
+    for factors in ((1e-6, 1), (1e-7, 1), (1e-6, 2)):
+        result = job.compute_shard(weights, 1, 0, simulation.probe_scales * np.float32(factors))
+        assert result.overflow_segments == (0,)
+        digests.append(Recomputation(job, None, {0: result}).compute_result_digest(0))
+    assert digests[0] == digests[1] != digests[2]
 
 
 @pytest.mark.parametrize("kind", ["error", "unavailable"])

@@ -28,9 +28,9 @@ from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.health.relay_faults import RelayFaults
 from gradcode.protocol.leader import routes
 from gradcode.protocol.leader.fleet import Fleet
-from gradcode.protocol.messages import Part, WrongTerms
+from gradcode.protocol.messages import LEADER, Accusation, Part, WrongTerms
 from gradcode.schema.config import CompressionConfig
-from gradcode.testing.faults import RelayFault
+from gradcode.testing.faults import Lie, RelayFault
 
 
 def create_lying_relays(trace):
@@ -82,6 +82,24 @@ def test_an_exclusion_limits_only_the_probation_of_a_relay_that_has_missed_a_tra
     for policy in (fleet.policy, create_fleet(notes, 1.0).policy):
         assert policy.find_probation("relay-0", 1e6) is None
         assert policy.find_probation("relay-1", 1e6).ends_at == inf
+
+
+def test_relay_whose_trace_is_late_keeps_its_duty_if_the_liar_is_excluded_meanwhile(monkeypatch):
+    monkeypatch.setattr("gradcode.protocol.leader.correction.get_trace_timeout", lambda _: 2.0)
+    lie = Lie(step=1, workers=("worker-0",), target="message")
+    schedule = replace(ONE_GROUP, relay_count=1, behaviors=(lie,), liar_compute_factor=0.5)
+    simulation = Simulation(schedule)
+    relay, accusations = simulation.clients["relay-0"], []
+    relay.filters.append(lambda m: isinstance(m, Accusation) and not accusations.append(m))
+    simulation.run_until(lambda: any(m.traced_lane is not None for m in accusations))
+    offenses = record_offenses(simulation)
+    reply = next(message for message in accusations if message.traced_lane is not None)
+    relay.filters.clear()
+    relay.send(LEADER, Accusation(reply.step_id, reply.entries))  # As a parity error.
+    simulation.run_until(lambda: simulation.storage.control.exclusions)
+    assert relay.name not in offenses
+    finish_simulation(simulation)
+    assert offenses[relay.name] == [Offense.LATE_TRACE]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow relay resembles late senders")

@@ -1,6 +1,6 @@
 """Randomized Hadamard rotation and rounding with antithetic dither."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache, partial
 from itertools import pairwise
 from math import sqrt
@@ -45,12 +45,13 @@ MAX_IDLE_BYTES = 128 << 20  # A leader releases more: all the shards that it has
 class QuantizationOverflow(Exception):
     """A quantized value in each of these segments would exceed Quantizer.value_limit.
 
-    Or the segment's scale is below the floor of Quantizer.check_rounding_floor.
+    Or the segment's scale is below the floor of Quantizer.check_rounding_floor. Then nothing has
+    been quantized, and partial_shard is None. Otherwise it has the values of the other segments.
     """
 
-    def __init__(self, segments: list[int]) -> None:
+    def __init__(self, segments: list[int], partial_shard: QuantizedShard | None = None) -> None:
         super().__init__(segments)
-        self.segments = segments
+        self.segments, self.partial_shard = segments, partial_shard
 
 
 class NonFiniteGradient(Exception):
@@ -138,12 +139,14 @@ class Quantizer:
         if (is_below := scales[: self.layout.segment_count].astype(np.float64) < floor).any():
             raise QuantizationOverflow(np.flatnonzero(is_below).tolist())
 
-    def check_peaks(self, peaks: FloatArray, shard: int) -> None:
+    def check_peaks(
+        self, peaks: FloatArray, shard: int, get_partial_shard: Callable[[], QuantizedShard]
+    ) -> None:
         """peaks has each segment's largest magnitude before rounding, or NaN if not finite."""
         if np.isnan(peaks).any():
             raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
         if (overflows := peaks > self.value_limit - 1).any():
-            raise QuantizationOverflow(np.flatnonzero(overflows).tolist())
+            raise QuantizationOverflow(np.flatnonzero(overflows).tolist(), get_partial_shard())
 
     def derive_dither_seed(self, version: int, shard: int) -> int:
         """Two shards share a seed. The odd one negates its dither."""
@@ -214,6 +217,7 @@ class Quantizer:
 
         def find_wide_segments(start: int, stop: int) -> list[int]:
             is_wide = (peaks[start:stop] > MAX_INT8_PEAK) & (result.stored_values.itemsize == 1)
+            is_wide &= peaks[start:stop] <= self.value_limit - 1
             return cast(list[int], (start + np.flatnonzero(is_wide)).tolist())
 
         def quantize_wide_segments(indexes: Sequence[int]) -> None:
@@ -234,11 +238,17 @@ class Quantizer:
                         quantize_wide_segments(wide_indexes)
                     stream.on_slice(result, index)
 
+        def complete_partial_shard() -> QuantizedShard:
+            indexes = find_wide_segments(0, layout.segment_count)
+            if indexes := [index for index in indexes if index not in wide_segments]:
+                quantize_wide_segments(indexes)
+            return result
+
         if stream:
             run_chunks([partial(quantize_slices, stream, run) for run in _list_runs(stream.slices)])
         else:
             quantize_all(values)
-        self.check_peaks(peaks, shard)
+        self.check_peaks(peaks, shard, complete_partial_shard)
         if stream or not (wide_indexes := find_wide_segments(0, layout.segment_count)):
             return result
         # Without a stream, a shard never takes more than two bytes a value.

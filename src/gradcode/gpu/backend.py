@@ -132,7 +132,8 @@ class CudaBackend(ComputeBackend):
         magnitudes = magnitude_bits.astype(np.uint32).view(np.float32)
         with np.errstate(over="ignore", invalid="ignore"):
             peaks = np.where(np.isfinite(magnitudes), magnitudes * factors, np.nan)
-        numerics.check_peaks(peaks, shard)
         is_narrow = (peaks <= MAX_INT8_PEAK) & (choose_storage_type(numerics.spec) == np.int8)
         energies = square_sums.astype(np.float32)
-        return DeviceShard(self._read_stream, self._table, self._values, energies, is_narrow)
+        result = DeviceShard(self._read_stream, self._table, self._values, energies, is_narrow)
+        numerics.check_peaks(peaks, shard, lambda: QuantizedShard(result.stored_values, energies))
+        return result

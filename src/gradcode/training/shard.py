@@ -4,11 +4,11 @@ import threading
 import traceback
 from collections.abc import Callable
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from gradcode.common.spans import measure_span
-from gradcode.compression.quantized_shard import SliceStream
+from gradcode.compression.quantized_shard import QuantizedShard, SliceStream
 from gradcode.errors import DeviceError, find_store_error
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
@@ -34,6 +34,8 @@ class ShardFailure:
     kind: Literal["overflow", "non_finite", "unavailable", "error"]
     detail: str
     overflow_segments: tuple[int, ...] = ()
+    # QuantizationOverflow.partial_shard, of which a worker may have streamed slices.
+    partial_shard: QuantizedShard | None = field(default=None, compare=False, repr=False)
 
 
 class JobResources:
@@ -105,7 +107,8 @@ class JobResources:
             return self.backend.compute_shard(request)
         except QuantizationOverflow as overflow:
             segments = tuple(int(segment) for segment in overflow.segments)
-            return ShardFailure("overflow", "a quantized value exceeds 16 bits", segments)
+            detail = "a quantized value exceeds 16 bits"
+            return ShardFailure("overflow", detail, segments, overflow.partial_shard)
         except NonFiniteGradient:
             return ShardFailure("non_finite", "the gradient is not finite")
         except DeviceError:

@@ -75,9 +75,12 @@ class ColludingWorker(WorkerCore):
                 forged.quantized if n == plot.shard else shards[n - bundle.start] for n in bundle
             ]
             part = encode_part(self.job.spec, self.job.layout, shown, order.point, segments)
-        if bytes(part) != bytes(true_part):
+        results = [coalition.compute_shard(plot, n) for n in bundle]
+        failures = [result for result in results if isinstance(result, ShardFailure)]
+        if failures or bytes(part) != bytes(true_part):
             self._record_lie()
-            if all(isinstance(coalition.compute_shard(plot, n), ShardResult) for n in bundle):
+            has_overflow = any(set(item.overflow_segments) & set(segments) for item in failures)
+            if has_overflow or not failures:
                 self.false_payloads.add(compute_short_digest(part))
         return part
 

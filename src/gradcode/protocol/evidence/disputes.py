@@ -18,8 +18,7 @@ from gradcode.protocol.evidence.proofs import (
 )
 from gradcode.protocol.evidence.recomputer import Recomputer, Results, WeightSource
 from gradcode.protocol.messages import LEADER, Bounds, StepContext
-from gradcode.training.shard import JobResources, ShardFailure
-from gradcode.verification.check import KEY_SIZE
+from gradcode.training.shard import JobResources
 
 NOTE_KEY = "disputes-2"  # The suffix is the format.
 MAX_NOTE_BYTES = 3 << 20
@@ -51,8 +50,7 @@ class Verdict:
     irreproducible_shard: int | None = None  # The leader's two computations of it differ.
     # By the key of each attestation: the result of Recomputation.get_summary_digest.
     true_digests: Mapping[bytes, bytes | None] | None = None
-    # A shard has no quantized gradient, so the parts that were streamed for it cannot be checked.
-    has_failed_shard: bool = False
+    decides_parts: bool = True  # See Recomputation. Otherwise no accusation is refuted.
 
 
 class Disputes:
@@ -207,17 +205,16 @@ class Disputes:
             ) not in (None, saved_summary[1])
 
         def judge_statements() -> Verdict:
-            second, key = Recomputation(self._job, case.context, repeated), bytes(KEY_SIZE)
+            second = Recomputation(self._job, case.context, repeated)
             for shard in results if repeated is not results else ():
-                digests = {item.get_summary_digest(key, shard) for item in (truth, second)}
+                digests = {item.compute_result_digest(shard) for item in (truth, second)}
                 if len(digests - {None}) > 1:
                     return Verdict(case.context, dispute, [], contradicts_save(second), shard)
             proofs = [Proof(case.context, statement) for statement in statements]
             accepted = [proof for proof in proofs if check_proof(proof, truth)]
             keys = {item.key for item in statements if isinstance(item, AttestedShard)}
             true_digests = {key: truth.get_summary_digest(key, dispute.shards[0]) for key in keys}
-            has_failure = any(isinstance(result, ShardFailure) for result in results.values())
-            fields = (contradicts_save(truth), None, true_digests, has_failure)
+            fields = (contradicts_save(truth), None, true_digests, truth.decides_parts)
             return Verdict(case.context, dispute, accepted, *fields)
 
         is_current = partial(_is_unchanged, dispute, len(statements), saved_summary)

@@ -17,7 +17,9 @@ from gradcode.protocol.statements import (
     encode_error_statement,
     encode_part_statement,
 )
+from gradcode.training.numerics import QuantizedShard
 from gradcode.training.shard import JobResources, ShardFailure, ShardResult
+from gradcode.verification.check import KEY_SIZE
 from gradcode.verification.summary import summarize_shard
 
 EVIDENCE_FORMAT = 3
@@ -87,6 +89,30 @@ class Recomputation:
                 self._digests[key, shard] = b"" if result.kind in PROVABLE_ERROR_KINDS else None
         return self._digests[key, shard]
 
+    @property
+    def decides_parts(self) -> bool:
+        """Whether the results determine every part that an honest worker can sign."""
+        return all(
+            isinstance(r, ShardResult) or r.kind == "overflow" for r in self.results.values()
+        )
+
+    def find_values(self, shard: int, segments: range) -> QuantizedShard | None:
+        """Return the shard's integers, or None if no honest worker has those of segments."""
+        if isinstance(result := self.results[shard], ShardResult):
+            return result.quantized
+        has_overflow = any(index in segments for index in result.overflow_segments)
+        return None if has_overflow else result.partial_shard
+
+    def compute_result_digest(self, shard: int) -> bytes | None:
+        """Return a digest of all that a statement about shard is compared with, if it is known."""
+        result, layout = self.results[shard], self.job.layout
+        if isinstance(result, ShardResult) or result.partial_shard is None:
+            return self.get_summary_digest(bytes(KEY_SIZE), shard)
+        segments = sorted(set(range(layout.segment_count)).difference(result.overflow_segments))
+        gather = result.partial_shard.gather_segments
+        digests = (compute_short_digest(gather(layout, [index]).tobytes()) for index in segments)
+        return compute_short_digest(b"".join(digests))
+
 
 def get_disputed_shards(statement: Statement) -> Bounds:
     if isinstance(statement, SentPart):
@@ -143,11 +169,12 @@ def check_proof(proof: Proof, truth: Recomputation) -> str | None:
 
 def _is_part_false(statement: SentPart, truth: Recomputation) -> bool:
     job, part, header = truth.job, statement.part, statement.part.header
-    results = [truth.results[shard] for shard in range(*header.bundle)]
-    shards = [result.quantized for result in results if isinstance(result, ShardResult)]
-    if len(shards) < len(results) or not is_header_valid(job.layout, header):
+    if not (truth.decides_parts and is_header_valid(job.layout, header)):
         return False
     spec, layout, segments = job.spec, job.layout, range(*header.segments)
+    values = [truth.find_values(shard, segments) for shard in range(*header.bundle)]
+    if len(shards := [item for item in values if item is not None]) < len(values):
+        return True
     payload: Buffer
     if isinstance(statement, SentResiduePart) and has_packed_parts(spec):
         total = add_shards(layout, shards, segments)

@@ -523,7 +523,7 @@ class LeaderCore:
             if accused := pipeline.find_step(step_id) or pipeline.retired.get(step_id):
                 accused.accusations.handle_conviction(dispute.shards)
         while dispute.accusers and not verdict.proofs:
-            if (name := dispute.accusers.pop()) != LEADER and not verdict.has_failed_shard:
+            if (name := dispute.accusers.pop()) != LEADER and verdict.decides_parts:
                 self.fleet.penalize(name, Offense.FALSE_ACCUSATION, now)
         if is_invalid and is_saved:
             message = (

@@ -268,6 +268,7 @@ class Correction:
         if (relay, lane) in self._replies:
             return Offense.WRONG_SUM
         has_suspects = any(reply for key, reply in self._replies.items() if key[1] == lane)
+        has_suspects |= self._attempt.fleet.excluded_at >= self._attempt.started_at
         return Offense.LATE_TRACE if has_suspects else Offense.UNTRACED_SUM
 
     def _finish(self) -> None:

@@ -71,6 +71,7 @@ class Fleet:
         self.merge_policy = ProbationPolicy()  # A relay on its probation only stops merging.
         self._wrong_checksum_counts: Counter[str] = Counter()  # Of attempts, by worker.
         self.owner_shares = OwnerShares()
+        self.excluded_at = -inf  # The time of the last exclusion.
         self.joining_bytes = 0  # Reported since the last save.
         self._add_event = add_event
         self.has_store = False  # The workers read the dataset themselves.
@@ -176,6 +177,7 @@ class Fleet:
 
     def record_exclusion(self, now: float) -> None:
         """Limit the probation of the relays that may have added the excluded worker's parts."""
+        self.excluded_at = now
         for name in self._relay_faults.remove_untraced_relays():
             self.policy.clear_penalties(name)
             self.penalize(name, Offense.LATE_TRACE, now)

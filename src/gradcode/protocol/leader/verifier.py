@@ -144,6 +144,7 @@ class Verifier:
 
     def release_summaries(self) -> None:
         """Keep only what a late attestation is compared with."""
+        self.failure = None  # It holds a partial shard.
         for item in self._rounds.values():
             item.comparison = item.fingerprints = None
             item.check.release_summaries()
