@@ -65,6 +65,29 @@ def test_ten_colluders_leave_the_clean_digest_and_are_all_excluded(
     job.finish(colluders)
 
 
+@long
+def test_two_colluders_in_each_of_six_groups_forge_nothing_after_a_merge(start_job):
+    """They start once they are the only workers, and so have eleven signers for each shard."""
+    attack = {"placement": "each_group", "count": 2, "step": 24, "strategy": "assigned"}
+    settings = {"coding.group_size": 8, "coding.shards": 12}
+    job, colluders = start_attack(start_job, attack, workers=48, settings=settings)
+    job.wait_for_version(2)
+    for name in set(job.cluster.names("worker")) - colluders:
+        job.cluster.kill(name)
+
+    def is_merged(status):
+        return {node.group for node in status.nodes if node.name in colluders} == {0} and status
+
+    assert len(colluders) == 12 and job.wait_until(is_merged).saved_version < attack["step"]
+    job.wait_until(lambda status: job.get_excluded() or status.saved_version > attack["step"] + 1)
+    assert job.get_excluded()
+    for _ in range(4):
+        job.cluster.add_worker()
+    job.wait_for_exclusions(colluders)
+    job.wait_for_more_versions()
+    job.finish(colluders)
+
+
 def is_forgery_saved(job, colluders, min_excluded_count=0):
     def is_attack_over(status):
         is_fleet_excluded = len(job.cluster.names("worker")) - len(job.get_excluded()) < 3

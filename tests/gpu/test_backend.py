@@ -139,7 +139,8 @@ def test_non_finite_gradient(pair, value):
 
 def test_overflow(pair):
     pair.scales[1] /= 1e6
-    assert (actual := pair.compare_shards()).overflow_segments == (1,)
+    actual = pair.compare_shards()
+    assert actual.overflow_segments == (1,)
     expected = pair.cpu.compute_shard(pair.weights, 1, 0, pair.scales)
     values = [item.partial_shard.gather_segments(pair.layout, [0]) for item in (actual, expected)]
     assert np.array_equal(*values)

@@ -21,7 +21,7 @@ from gradcode.storage.entry import LeadershipLost
 
 async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover(cluster):
     leadership = await cluster.bootstrap(entry_count=0)
-    state = ControlState(create_job("a"), groups={"worker-0": 3})
+    state = ControlState(create_job("a"), groups={"worker-0": 3}, home_groups={"worker-0": 5})
     await leadership.append(CONTROL_STREAM, msgspec.msgpack.encode(state))  # As 0.2.0 did.
     log = ControlLog(cluster[0], leadership)
     assert await log.read_state() == state

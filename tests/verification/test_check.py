@@ -24,8 +24,9 @@ def add_attestations(check, names, summary, shard=0):
         check.add_signature(name, shard, check.add_summary(summary))
 
 
-def create_check(names="", summary=TRUE):
-    check = Check(SPEC, KEY, [set(MEMBERS), set(OTHERS)])
+def create_check(names="", summary=TRUE, home_group_count=1):
+    home_groups = {name: index % home_group_count for index, name in enumerate(MEMBERS + OTHERS)}
+    check = Check(SPEC, KEY, [set(MEMBERS), set(OTHERS)], home_groups)
     add_attestations(check, names, summary)
     return check
 
@@ -40,6 +41,13 @@ def test_a_shard_is_verified_by_its_eleventh_signer(names):
 
 def test_no_number_of_other_workers_replaces_the_members_of_the_group():
     assert not create_check("ab" + OTHERS).verified
+
+
+def test_two_signers_from_each_home_group_do_not_verify_a_shard():
+    check = create_check(MEMBERS, home_group_count=8)
+    assert not check.verified
+    add_attestations(check, "A", TRUE)
+    assert list(check.verified) == [0]
 
 
 def test_a_shard_is_not_verified_without_the_content_of_its_summary():

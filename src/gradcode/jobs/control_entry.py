@@ -33,7 +33,7 @@ def replace_denials(state: ControlState, denials: Denials, digest: str = "") -> 
 
 def encode_control_state(state: ControlState) -> tuple[bytes, bytes | None]:
     """Return the entry's body, and the blob that it names, if any. The groups are in neither."""
-    state, blob = replace(state, groups={}), msgpack.encode(get_denials(state))
+    state, blob = replace(state, groups={}, home_groups={}), msgpack.encode(get_denials(state))
     if len(blob) <= MAX_INLINE_BYTES:
         return msgpack.encode(state), None
     return msgpack.encode(replace_denials(state, Denials(), compute_digest(blob))), blob

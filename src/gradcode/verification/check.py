@@ -6,7 +6,7 @@ coordinator's recomputation overrides every statement.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
 
 from gradcode.common.hashing import compute_short_digest
 from gradcode.schema.job import JobSpec
@@ -16,10 +16,16 @@ KEY_SIZE = 32
 
 
 class Check:
-    def __init__(self, spec: JobSpec, key: bytes, members_by_group: Sequence[Set[str]]) -> None:
+    def __init__(
+        self,
+        spec: JobSpec,
+        key: bytes,
+        members_by_group: Sequence[Set[str]],
+        home_groups: Mapping[str, int],
+    ) -> None:
         self.key = key
         self._spec = spec
-        self._members_by_group = members_by_group
+        self._members_by_group, self._home_groups = members_by_group, home_groups
         self.verified: dict[int, bytes] = {}  # The digest of each verified shard's summary.
         self.conflicts: set[int] = set()
         self.recomputed: set[int] = set()
@@ -44,7 +50,7 @@ class Check:
         groups = self._members_by_group
         members = groups[self._spec.find_serving_group(shard, len(groups))]
         if digest in self._summaries and is_shard_verified(
-            self._spec.config.coding, signers, members
+            self._spec.config.coding, signers, members, self._home_groups
         ):
             self.verified.setdefault(shard, digest)
         self._detect_conflict(shard)

@@ -25,6 +25,7 @@ DELAYED_TYPES = (
     *("CopyOffer", "CopyRequest"),
 )
 MAX_CRASH_COUNT = 3
+FIRST_REGROUPING_SEED = 2_000_000  # From this seed on, the placement is "each_group".
 
 
 @dataclass(frozen=True)
@@ -42,7 +43,11 @@ class Attack:
     colluder_count: int = 10
     # The adversary picks its workers after it has seen the first placement. "team" starts with the
     # team of shard 0 and goes on with its group; "spread" takes that team and one of each other.
-    placement: Literal["team", "spread", "random"] = "team"
+    # "each_group" takes coding.max_liars of every group, whatever colluder_count is.
+    placement: Literal["team", "spread", "random", "each_group"] = "team"
+    # At the first save: the share of each group's honest workers that leaves for good.
+    departed_shares: tuple[float, ...] = ()
+    arrival_count: int = 0  # Of honest workers, which join at the fourth save.
     first_version: int = 1  # The coalition follows the protocol in earlier ones.
     delay_rules: tuple[DelayRule, ...] = ()
     delay_seconds: float = 5.0  # Of a frame that a tactic delays.
@@ -97,6 +102,33 @@ def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
 
 def draw_attack(seed: int, colluder_count: int = 10, max_colluders: int = 10) -> Attack:
     """The two counts do not change any other draw."""
+    attack = _draw_coalition(seed, colluder_count, max_colluders)
+    return _add_regrouping(attack, Random(-seed)) if seed >= FIRST_REGROUPING_SEED else attack
+
+
+def _add_regrouping(attack: Attack, random: Random) -> Attack:
+    """Put max_liars colluders in each of six or more groups, which are then merged or refilled."""
+    group_count, first_version = random.choice((6, 6, 7, 9)), random.randint(1, 7)
+    share, lost_count = random.choice((0, 0.3, 0.7, 0.9)), random.choice((0, 1, 2, 3))
+    schedule = replace(
+        attack.schedule,
+        group_count=group_count,
+        group_size=random.choice((8, 10)),
+        shards_per_group=2,
+        step_count=first_version + 1,
+        audit_thread_count=random.choice((1, 4)),
+    )
+    return replace(
+        attack,
+        schedule=schedule,
+        placement="each_group",
+        first_version=first_version,
+        departed_shares=(1,) * lost_count + (share,) * (group_count - lost_count),
+        arrival_count=random.choice((0, 0, 10, 30)),
+    )
+
+
+def _draw_coalition(seed: int, colluder_count: int, max_colluders: int) -> Attack:
     random = Random(seed)
     schedule = draw_schedule(seed, random, max_colluders)
     name = random.choice(list(ATTACKS))

@@ -44,6 +44,8 @@ class ForgerySimulation(Simulation):
         self.colluder_names = self.coalition.worker_names
         self._attack_random = Random(attack.schedule.seed)
         self._attempt_count = 0
+        self._departing_names: list[str] = []
+        self._arrival_count = attack.arrival_count
         self._cut_until: dict[str, float] = {}  # The frames from and to these nodes are delayed.
         self._rules = {rule.message_type: rule for rule in attack.delay_rules}
         # Of its own nodes, by message type, so that a rare type is repeated as often as any other.
@@ -76,6 +78,7 @@ class ForgerySimulation(Simulation):
             self.clock.call_later(0, self._corrupt_workers)
         elif phase == "save":
             self._trigger_oldest_step("save")
+            self.clock.call_later(0, partial(self._change_fleet, version))
             if self.attack.withholds_forever:  # Then each version has the time of a whole job.
                 self._faults_end_at = max(self._faults_end_at, self.clock.now)
 
@@ -140,13 +143,29 @@ class ForgerySimulation(Simulation):
         names += self._attack_random.sample(
             self.schedule.worker_names, len(self.schedule.worker_names)
         )
-        self.colluder_names += list(dict.fromkeys(names))[: self.attack.colluder_count]
+        names = list(dict.fromkeys(names))[: self.attack.colluder_count]
+        groups = [[member.name for member in group] for group in placement.groups]
+        if self.attack.placement == "each_group":
+            count = self.schedule.coding.max_liars
+            names = [name for group in groups for name in self._attack_random.sample(group, count)]
+        self.colluder_names += names
+        for group, share in zip(groups, self.attack.departed_shares, strict=False):
+            honest_names = list(filter(self._is_honest, group))
+            self._departing_names += honest_names[: round(share * len(honest_names))]
         for name in self.colluder_names:
             worker, relay = self.clients[name], self.clients.get(name + HOSTED_RELAY_SUFFIX)
             corrupt_worker(worker, worker.core, self.coalition)
             worker.obeys_dismissal = not self.attack.replayed_frame_count
             if relay and relay.core:
                 corrupt_relay(relay.core, self.coalition)
+
+    def _change_fleet(self, version: int) -> None:
+        if names := tuple(self._departing_names):
+            self._departing_names = []
+            self.inject_fault(Fault("leave", 0, "plan", names))
+        while version > 3 and self._arrival_count:
+            self._arrival_count -= 1
+            self.add_worker()
 
     def _is_honest(self, name: str) -> bool:
         return name not in self.colluder_names

@@ -18,6 +18,7 @@ VALIDATION_NOTE_KEY = "control/validation"
 class GroupsNote(msgspec.Struct, frozen=True):
     job_id: str | None
     groups: dict[str, int]
+    home_groups: dict[str, int] = {}
 
 
 class ValidationNote(msgspec.Struct, frozen=True):
@@ -56,7 +57,7 @@ class ControlLog:
         if data := notes.get(GROUPS_NOTE_KEY):
             note = msgspec.msgpack.decode(data, type=GroupsNote)
             if note.job_id == _get_job_id(state):
-                return replace(state, groups=note.groups)
+                return replace(state, groups=note.groups, home_groups=note.home_groups)
         return state  # Releases up to 0.2.0 stored the groups in the entry.
 
     async def write_state(self, state: ControlState, blobs: list[bytes]) -> None:
@@ -72,7 +73,7 @@ class ControlLog:
         self._written_state = state
 
     async def _write_groups_and_entry(self, state: ControlState, blobs: list[bytes]) -> None:
-        note = GroupsNote(_get_job_id(state), state.groups)
+        note = GroupsNote(_get_job_id(state), state.groups, state.home_groups)
         body, blob = encode_control_state(state)
         if blob and blob != self._written_blob:
             blobs = [*blobs, blob]

@@ -6,6 +6,7 @@ from collections.abc import Sequence, Set
 from gradcode.common.hashing import derive_seed
 from gradcode.protocol.leader.fleet import Member, find_majority_site
 from gradcode.schema.job import JobSpec
+from gradcode.verification.rule import is_count_sufficient
 
 # A group is refilled only below this fraction of the mean size, so a reconnection moves no worker.
 REFILL_FRACTION = 0.8
@@ -67,6 +68,24 @@ def assign_groups(
         redrawn = _update_groups({}, present, usable, group_count, holder_count, seed)
         if _count_remote_members(redrawn, usable) < excess_count:
             return result | redrawn
+    return result
+
+
+def assign_home_groups(
+    spec: JobSpec, home_groups: dict[str, int], groups: dict[str, int]
+) -> dict[str, int]:
+    """Return home_groups with the workers of groups that have none. No worker's changes.
+
+    They start once the groups can have more liars than the signer count tolerates. Of the workers
+    that groups has dropped, only the earliest are forgotten.
+    """
+    group_count = max(groups.values(), default=0) + 1
+    if not home_groups and is_count_sufficient(spec.config.coding, group_count):
+        return home_groups
+    result = home_groups | {key: group for key, group in groups.items() if key not in home_groups}
+    absent_keys = [key for key in result if key not in groups]
+    for key in absent_keys[: -max(len(groups), MIN_ABSENT_COUNT)]:
+        del result[key]
     return result
 
 

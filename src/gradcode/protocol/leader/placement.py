@@ -56,6 +56,7 @@ class Placement:
     lanes: list[Lane]
     slice_count: int
     owners: list[str]
+    home_groups: dict[str, int]  # By the name of each member of groups.
 
     def list_bundles(self) -> list[Bundle]:
         return [bundle for lane in self.lanes for bundle in lane.bundles]
@@ -139,11 +140,15 @@ def place_step(
     spec: JobSpec,
     fleet: Fleet,
     groups: list[list[Member]],
+    home_groups: Mapping[str, int],
     max_slice_count: int,
     owners: list[str],
     now: float,
 ) -> Placement:
-    """owners are the leader and the followers that hold a recent state."""
+    """home_groups is by Member.group_key, or empty if the fleet has none yet.
+
+    owners are the leader and the followers that hold a recent state.
+    """
     is_diana = spec.config.compression.reference == "diana"
     lanes: dict[object, Lane] = {}
     for group, members in enumerate(groups):
@@ -162,7 +167,8 @@ def place_step(
     )
     if not shares_slices(spec, len(lanes)):
         owners = owners[:1]
-    return Placement(groups, list(lanes.values()), slice_count, owners)
+    homes = {m.name: home_groups[m.group_key] if home_groups else 0 for m in chain(*groups)}
+    return Placement(groups, list(lanes.values()), slice_count, owners, homes)
 
 
 def shares_slices(spec: JobSpec, lane_count: int) -> bool:

@@ -6,7 +6,7 @@ from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.protocol.leader.attempt import Attempt, Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.fleet import Member
-from gradcode.protocol.leader.grouping import assign_groups, choose_group_count
+from gradcode.protocol.leader.grouping import assign_groups, assign_home_groups, choose_group_count
 from gradcode.protocol.leader.placement import (
     SPARE_RELAY_COUNT,
     place_step,
@@ -25,6 +25,7 @@ from gradcode.protocol.messages import (
     UpdateManifest,
 )
 from gradcode.protocol.statements import compute_step_id
+from gradcode.verification.rule import is_shard_verified
 
 NONCE_SIZE = 16
 # A follower owns slices of version N if it holds N minus this: it then is building the parent.
@@ -74,8 +75,12 @@ class Planner:
             if not self._control.latest.groups:  # Those that still load keep the sites' shares.
                 workers = list(fleet.workers.values())
             groups = assign_groups(groups, workers, usable, *arguments)
-            if groups != self._control.latest.groups:
-                self._control.update(groups=groups)
+            latest = self._control.latest
+            # Releases up to 0.4.0 stored groups without home groups.
+            home_groups = latest.home_groups or assign_home_groups(spec, {}, latest.groups)
+            if groups != latest.groups or home_groups != latest.home_groups:
+                home_groups = assign_home_groups(spec, home_groups, groups)
+                self._control.update(groups=groups, home_groups=home_groups)
         return select_group_members(spec, fleet, self._control.latest.groups, count, now)
 
     def select_owners(self, parent: Parent, now: float) -> list[str]:
@@ -104,9 +109,8 @@ class Planner:
             for name in followers
         }
         chunk_count = len(self._optimizer.chunk_sizes)
-        placement = place_step(
-            self._spec, fleet, groups, chunk_count, self.select_owners(parent, now), now
-        )
+        home_groups, owners = self._control.latest.home_groups, self.select_owners(parent, now)
+        placement = place_step(self._spec, fleet, groups, home_groups, chunk_count, owners, now)
         self._send_rosters()
         for lane in placement.lanes:
             for site in lane.sites:
@@ -115,7 +119,8 @@ class Planner:
         timings = fleet.timings
         capacity = services.recomputer.count_shards(timings.step_seconds, timings.task_seconds)
         trusted = select_trusted_shards(self._spec, capacity)
-        if sum(map(len, groups)) < self._spec.config.coding.signer_count:
+        names = placement.home_groups.keys()  # Of all members.
+        if not is_shard_verified(self._spec.config.coding, names, names, placement.home_groups):
             trusted = set(range(self._spec.shard_count))
         earlier = (history.attempt_count, history.worker_bytes.copy())
         step = Step(Attempt(services, plan, placement, now, *earlier), parent.identity, trusted)

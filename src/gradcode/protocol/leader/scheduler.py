@@ -242,10 +242,14 @@ class Scheduler:
         result, sizes = [], Counter(map(step.groups.__getitem__, available))
         for shard in step.short:
             used = [step.groups[name] for name in step.assigned[shard] & available]
-            any_count, local_count = step.count_missing(shard)
+            any_count, local_count, home_count = step.count_missing(shard)
             group = step.find_group(shard)
             has_few = sizes[group] - used.count(group) < local_count
-            if has_few or len(available) - len(used) < any_count + local_count:
+            if home_count:
+                has_few |= (
+                    len((step.home_names[shard] & available) - step.assigned[shard]) < home_count
+                )
+            if has_few or len(available) - len(used) < any_count + max(local_count, home_count):
                 result.append(shard)
         return result
 
@@ -350,7 +354,7 @@ class Scheduler:
             if shard in step.short and step.may_audit(queue.name, shard):
                 del step.short[shard]
                 self._add_task(queue, step, shard, True, now)
-                if step.count_missing(shard) != (0, 0):
+                if any(step.count_missing(shard)):
                     step.short[shard] = None  # The next worker starts with another.
                 return True
         return False

@@ -1,11 +1,40 @@
 """Who computes each shard of one attempt, and how many signers each shard still lacks."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from gradcode.protocol.health.lateness import Cohort
 from gradcode.protocol.leader.placement import Placement
 from gradcode.schema.job import JobSpec
+from gradcode.verification.rule import is_count_sufficient
+
+
+def select_home_signers(spec: JobSpec, placement: Placement) -> dict[int, set[str]]:
+    """Return, by shard, the home group that supplies coding.max_liars + 1 of its signers.
+
+    A shard is omitted if its other signers must include as many of one home group.
+    """
+    coding, homes = spec.config.coding, placement.home_groups
+    members: defaultdict[int, set[str]] = defaultdict(set)
+    for name, home in homes.items():
+        members[home].add(name)
+    if is_count_sufficient(coding, len(members)):
+        return {}
+    spare_counts = {home: len(names) - coding.max_liars - 1 for home, names in members.items()}
+    usable_homes = [home for home, count in spare_counts.items() if count >= 0] or list(members)
+    is_mixed = [len({homes[member.name] for member in group}) > 1 for group in placement.groups]
+    loads, result = Counter[int](), dict[int, set[str]]()
+    for bundle in filter(lambda bundle: is_mixed[bundle.group], placement.list_bundles()):
+        # The team signs anyway, so its most common home group needs the fewest audits.
+        team_homes = (homes[member.name] for member in bundle.team)
+        counts = Counter(home for home in team_homes if spare_counts[home] >= coding.max_stragglers)
+        home = min(
+            counts or usable_homes,
+            key=lambda home: (-counts[home], (loads[home] + 1) / max(spare_counts[home] + 1, 1)),
+        )
+        loads[home] += len(bundle.shards)
+        result.update(dict.fromkeys(bundle.shards, members[home]))
+    return result
 
 
 class StepTasks:
@@ -21,6 +50,7 @@ class StepTasks:
         shards = range(spec.shard_count)
         members = [{member.name for member in group} for group in placement.groups]
         self._local_names = [members[self.find_group(shard)] for shard in shards]
+        self.home_names = select_home_signers(spec, placement)
         self.assigned: list[set[str]] = [set() for _ in shards]
         # Workers with shards. The report of a task may cross its cancellation, and is not repeated.
         self.withdrawn: set[tuple[str, int]] = set()
@@ -60,15 +90,19 @@ class StepTasks:
     def is_in_majority(self, name: str, shards: Iterable[int]) -> bool:
         return all(self.checksums[s].get(name, b"") == self.majority[s] for s in shards)
 
-    def count_missing(self, shard: int) -> tuple[int, int]:
-        """Return how many more signers the shard needs: from anywhere, and from its own group."""
+    def count_missing(self, shard: int) -> tuple[int, int, int]:
+        """Return how many more signers the shard needs: any, of its group, and of home_names."""
         if shard in self.settled:
-            return 0, 0
+            return 0, 0, 0
         names = self.counted[shard]
         if shard in self.outvoted or shard in self.conflicting:
             names = names.difference(self.outvoted.get(shard, ()), self.conflicting.get(shard, ()))
         local_count = max(self._local_count - len(names & self._local_names[shard]), 0)
-        return max(self._signer_count - len(names) - local_count, 0), local_count
+        home_count = 0
+        if shard in self.home_names:
+            home_count = max(self._local_count - len(names & self.home_names[shard]), 0)
+        any_count = max(self._signer_count - len(names) - local_count - home_count, 0)
+        return any_count, local_count, home_count
 
     def count_open_audits(self) -> int:
         """Return the missing signers of all shards, and keep only their shards in short."""
@@ -80,14 +114,20 @@ class StepTasks:
         """Return the active workers, or only those of the groups whose own signers are missing."""
         names: Iterable[str] = self.groups
         if not any(self.count_missing(shard)[0] for shard in self.short):
-            names = sorted(set().union(*(self._local_names[shard] for shard in self.short)))
+            groups = [self._local_names[shard] for shard in self.short]
+            groups += [self.home_names[shard] for shard in self.home_names.keys() & self.short]
+            names = sorted(set().union(*groups))
         return list(filter(self.active.__contains__, names))
 
     def may_audit(self, name: str, shard: int) -> bool:
         if name in self.assigned[shard]:
             return False
-        any_count, local_count = self.count_missing(shard)
-        return bool(any_count or (local_count and name in self._local_names[shard]))
+        any_count, local_count, home_count = self.count_missing(shard)
+        return bool(
+            any_count
+            or (local_count and name in self._local_names[shard])
+            or (home_count and name in self.home_names[shard])
+        )
 
     def discount(self, name: str, shard: int) -> None:
         self.counted[shard].discard(name)

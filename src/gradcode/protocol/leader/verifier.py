@@ -121,7 +121,8 @@ class Verifier:
         key, tasks = environment.random.randbytes(KEY_SIZE), attempt.tasks
         members = [{member.name for member in group} for group in attempt.placement.groups]
         awaited = [name for name in self._reported_shards if name in tasks.active]
-        current = KeyRound(Check(attempt.spec, key, members), awaited, environment.get_time())
+        check = Check(attempt.spec, key, members, attempt.placement.home_groups)
+        current = KeyRound(check, awaited, environment.get_time())
         self.round = self._rounds[key[:KEY_PREFIX_SIZE]] = current
         for group, names in enumerate(attempt.placement.groups):
             request = AttestationRequest(attempt.step_id, key, group, len(members))

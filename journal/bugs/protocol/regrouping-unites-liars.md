@@ -1,0 +1,23 @@
+# 8.4: two liars in every group forged a version once groups were merged, refilled or drawn again
+
+- **Found by:** reading the manual against the brief, and then the adversary's simulation.
+- **How it showed:** twelve colluders, two in each of six groups, followed the protocol until honest workers had left or joined.
+  After a merge, a refill or the draw of a seventh group, a version with a wrong gradient was saved. On real processes the
+  same followed the loss of every honest worker. Without a move, all twelve were excluded.
+- **Cause:** a shard needed eleven signers, three of them in its current group. A move put three colluders into one group, and
+  the other eight signers could be anywhere.
+- **Fix:** each worker keeps a home group, stored with the groups, and a shard also needs three signers of one home group.
+  The scheduler reserves those audits. The home group may be any, so a group that was refilled from many others still has one.
+  Home groups start with the sixth group: until then two liars in each are at most ten, which the count alone stops.
+- **Rejected:**
+  - *Three signers of one home group within the shard's group.* A refill takes about one worker from each donor, so after the
+    loss of a site the leader would recompute a third of the shards in every step.
+  - *A limit that may refer to the groups of any one moment.* Three signers must then have shared a group in every draw. A fleet
+    that grows to 30 groups has about 450 boundaries among 480 workers, so no three have. The other way is 61 signers.
+    So a fleet that grows from six groups to thirty at once tolerates 60 liars while its groups stay, and twelve through any move.
+- **Tests:** `protocol/test_liars_in_every_group.py`, `verification/test_check.py -k home`, `cluster/test_collusion.py -k six_groups`.
+  The adversary's seeds from 2,000,000 draw such attacks.
+- **Cost:** simulated with 192 workers and 48 shards, the step time was within 1.5% and the number of gradients equal, after
+  the loss of a group, of a site, or of 60% or 85% of the workers, and after churn with growth. If no home group has three
+  usable workers, the leader recomputes every shard. With `coding.audits = 0`, a shard of a mixed group can need up to two
+  more signers. The note `control/groups` doubles from six groups.
