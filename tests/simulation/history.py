@@ -22,6 +22,7 @@ from gradcode.protocol.messages import (
     Part,
     Plan,
     StepContext,
+    SumOrder,
     Trace,
 )
 from gradcode.schema.records import VersionRecord
@@ -56,7 +57,8 @@ class History:
         self._last_keys: dict[bytes, bytes] = {}  # By step_id.
         # By key prefix and shard: the senders of each digest that has reached a leader.
         self.signers: defaultdict[tuple[bytes, int], dict[bytes, set[str]]] = defaultdict(dict)
-        self.sent_bytes: Counter[tuple[Process, bytes]] = Counter()  # By worker and step_id.
+        self.sent_bytes: Counter[tuple[Process, int]] = Counter()  # By node and version.
+        self.relay_budgets: Counter[tuple[Process, int]] = Counter()  # The largest ordered.
 
     @property
     def trace_digest(self) -> str:
@@ -71,8 +73,13 @@ class History:
         self._trace_hash.update(prefix.encode() + header)
         if self.lines is not None:
             self.lines.append(f"{prefix} {describe_message(message)}")
-        if sender.identity.role == "worker" and (step_id := getattr(message, "step_id", None)):
-            self.sent_bytes[sender, step_id] += compute_wire_size(len(header), len(payload))
+        plan = self.plans.get(getattr(message, "step_id", b""))
+        version = plan.context.version if plan else getattr(message, "version", None)
+        if sender.identity.role != "coordinator" and version is not None:
+            self.sent_bytes[sender, version] += compute_wire_size(len(header), len(payload))
+        if isinstance(message, SumOrder):
+            key = receiver, message.version
+            self.relay_budgets[key] = max(self.relay_budgets[key], message.byte_budget)
         self.record_order(message)
 
     def record_order(self, message: Message) -> None:

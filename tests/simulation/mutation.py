@@ -73,6 +73,7 @@ def _create_unrequested_message(step_id: bytes, role: str, random: Random) -> Me
             messages.SyncRequest((digest,)),
             messages.Ready(step_id),
             messages.BudgetSpent(step_id, index),
+            messages.VersionBudgetSpent(index, index),
             messages.Progress(step_id, index, b"", (index,)),
             messages.ErrorReport(step_id, index, kind, "", b""),
             part,
@@ -83,7 +84,7 @@ def _create_unrequested_message(step_id: bytes, role: str, random: Random) -> Me
             messages.Term(step_id, index, 0, (0, 1)),
             messages.Backlog(step_id, 0, {index: {"worker-0": index}}),
             messages.Accusation(step_id, entries, random.choice((None, 0))),
-            messages.Usage(index),
+            messages.Usage(index, step_id, index << 20),
             messages.UpdateSlice(index),
         ),
     }

@@ -181,7 +181,9 @@ class WorkerProcess(ClientProcess):
                 self.fetcher.repeat_requests()
                 seconds = self.simulation.schedule.shard_seconds
                 fields = (self.simulation.spec.job_id, "probe", seconds, "simulated")
-                self.send(LEADER, Probe(*fields, weights_ids=self.core.store.list_known_ids()))
+                weights_ids = self.core.store.list_known_ids()
+                versions = self.core.list_spent_versions()
+                self.send(LEADER, Probe(*fields, weights_ids=weights_ids, spent_versions=versions))
         self._schedule_tick()
 
     def _schedule_tick(self) -> None:
@@ -251,7 +253,9 @@ class RelayProcess(ClientProcess):
                     self.core.forwarded_slices.handle_coordinator_blob(message, payload)
                 self.blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():
-                self.core = self.simulation.create_relay_core(self)
+                previous, self.core = self.core, self.simulation.create_relay_core(self)
+                if previous:
+                    self.core.inherit_budget(previous)
 
     def _select_worker(self, requester: str) -> str | None:
         names = [n for n in (self.core.public_keys if self.core else ()) if n in self.sessions]

@@ -133,10 +133,11 @@ def check_versions(simulation: Simulation) -> Iterator[str]:
 
 
 def _check_budget(simulation: Simulation) -> Iterator[str]:
-    for (worker, step_id), size in simulation.history.sent_bytes.items():
-        if size > simulation.spec.byte_budget and worker.name not in simulation.liar_names:
-            version = simulation.history.plans[step_id].context.version
-            yield f"P6: {worker.name} sent {size} bytes for version {version}"
+    for (node, version), size in simulation.history.sent_bytes.items():
+        budget = simulation.history.relay_budgets[node, version]
+        budget = simulation.spec.byte_budget if node.identity.role == "worker" else budget
+        if size > budget > 0 and node.name not in simulation.liar_names:
+            yield f"P6: {node.name} sent {size} bytes for version {version}"
 
 
 def _check_exclusions(simulation: Simulation) -> Iterator[str]:

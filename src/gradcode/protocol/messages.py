@@ -83,6 +83,7 @@ class Probe(Message, frozen=True):
     machine: dict[str, str] = {}  # JobResources.machine, which may differ from the leader's.
     weights_ids: tuple[str, ...] = ()  # The weights that the worker holds.
     spare_bytes: int = 0  # For further gradients, if it is faster than the other workers.
+    spent_versions: tuple[int, ...] = ()  # For which it has sent VersionBudgetSpent.
 
     @property
     def is_preliminary(self) -> bool:
@@ -274,6 +275,13 @@ class BudgetSpent(Message, frozen=True):
     sent_bytes: int  # For this step so far. A measurement only.
 
 
+class VersionBudgetSpent(Message, frozen=True):
+    """The worker has dropped a report, and sends nothing more in any attempt at version."""
+
+    version: int
+    sent_bytes: int  # In all attempts. A measurement only.
+
+
 class ErrorReport(Message, frozen=True):
     """The shard has no quantized gradient. Only "overflow" and "non_finite" can be lies."""
 
@@ -362,7 +370,7 @@ class SumOrder(Message, frozen=True):
     step_id: bytes
     version: int
     live_steps: tuple[bytes, ...]
-    byte_budget: int  # For everything that the relay sends until the next step's first order.
+    byte_budget: int  # For all that the relay sends in the attempts at version. 0 is no limit.
     lane: int
     bundles: tuple[Bounds, ...]
     banned_senders: tuple[str, ...]
@@ -417,9 +425,11 @@ class Accusation(Message, frozen=True):
 
 
 class Usage(Message, frozen=True):
-    """What the relay has sent since its previous report. A measurement only."""
+    """The reply to the first order of an attempt. It omits the traffic of joining."""
 
-    step_bytes: int  # Without the traffic of joining.
+    step_bytes: int  # Since the previous report. A measurement only.
+    step_id: bytes = b""
+    earlier_bytes: int = 0  # That the relay has sent in other attempts at this version.
 
 
 # Between coordinators, which trust each other
@@ -512,7 +522,7 @@ class Verified(Message, frozen=True):
 
 
 WorkerOrder = Plan | Assign | Encode | CancelEncode | AttestationRequest
-WorkerReport = Ready | Progress | BudgetSpent | ErrorReport | Attestation
+WorkerReport = Ready | Progress | BudgetSpent | VersionBudgetSpent | ErrorReport | Attestation
 RelayOrder = SumOrder | BacklogRequest | Trace | Roster
 RelayReport = Backlog | Accusation | Usage
 OwnerOrder = OwnerPlan | RouteOrder | TermCheck | Verified

@@ -28,6 +28,9 @@ CONTROL_BITS = 0.25
 # Framing does not shrink with the model, so a smaller model is budgeted as one of this size.
 MIN_BUDGETED_PARAMETERS = 262_144
 REGION_ALIGNMENT = 4096  # A message pads each region to a multiple of the least segment length.
+# Lower bounds of what a worker reports of a shard: always, and for each segment in its own group.
+MIN_SHARD_REPORT_BYTES, SUMMARY_BYTES, SUMMARY_BYTES_PER_SEGMENT = 104, 16, 12
+MAX_SEGMENT_LENGTH = 65_536
 CHECKED_VERSIONS = (4, 8, 16, 32, 64)  # Also each multiple of the last, and the job's last version.
 CHECKED_SHARD_FACTOR = 8  # The time of a shard of such a version, in ordinary shards, at most.
 
@@ -436,6 +439,25 @@ def resolve_precision(config: JobConfig, default: Precision) -> JobConfig:
     return replace(config, model=replace(config.model, precision=config.model.precision or default))
 
 
+def _check_report_budget(spec: JobSpec, worker_count: int) -> None:
+    """Raise InputError if a worker's reports of one attempt alone exceed its budget."""
+    coding, shard_count = spec.config.coding, spec.shard_count
+    own_count = shard_count * min(spec.contributor_count / worker_count, 1)
+    count = own_count
+    if not coding.trusted_audits:
+        count = max(count, shard_count * min(coding.signer_count / worker_count, 1))
+    segment_count = sum(-(-region.size // MAX_SEGMENT_LENGTH) for region in spec.inputs.regions)
+    size = count * MIN_SHARD_REPORT_BYTES
+    size += own_count * (SUMMARY_BYTES + SUMMARY_BYTES_PER_SEGMENT * segment_count)
+    if size > spec.byte_budget:
+        raise InputError(
+            f"compression.bit_budget = {spec.config.compression.bit_budget} is below the "
+            f"{8 * size / spec.budgeted_parameter_count:.2f} bits per parameter that each of "
+            f"{worker_count} workers needs to report its share of {shard_count} shards; raise it, "
+            "lower coding.shards or add workers"
+        )
+
+
 def create_job_spec(
     job_id: str, config: JobConfig, inputs: JobInputs, worker_count: int
 ) -> JobSpec:
@@ -472,4 +494,5 @@ def create_job_spec(
             f'compression.reference = "diana" needs {least_workers} workers for each of the '
             f"{group_count} groups of coding.shards = {coding.shards}, but there are {worker_count}"
         )
+    _check_report_budget(spec, worker_count)
     return spec

@@ -248,7 +248,9 @@ class Worker(Network):
     def _send_probe(self, probe: Probe) -> None:
         weights_ids = self._core.store.list_known_ids() if self._core else ()
         spare_bytes = int(SPARE_MEMORY_FRACTION * get_available_memory())
-        self.send_frame(LEADER, replace(probe, weights_ids=weights_ids, spare_bytes=spare_bytes))
+        probe = replace(probe, weights_ids=weights_ids, spare_bytes=spare_bytes)
+        versions = self._core.list_spent_versions() if self._core else ()
+        self.send_frame(LEADER, replace(probe, spent_versions=versions))
 
     def _report_failure(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled() and (error := task.exception()):

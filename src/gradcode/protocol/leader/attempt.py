@@ -40,6 +40,7 @@ class Attempt:
     started_at: float
     earlier_count: int  # The attempts at this version that may have preceded it.
     earlier_bytes: Counter[str]  # What each worker has sent in those.
+    earlier_relay_bytes: Counter[str]  # Likewise, as far as each relay has reported it.
     event_counts: Counter[str] = field(default_factory=Counter)
 
     def __post_init__(self) -> None:

@@ -59,6 +59,7 @@ from gradcode.protocol.messages import (
     Total,
     UpdateSlice,
     Usage,
+    VersionBudgetSpent,
     WrongTerms,
 )
 from gradcode.protocol.parts import IntegerArray
@@ -211,7 +212,8 @@ class LeaderCore:
         elif member := self.fleet.relays.get(name):
             if isinstance(message, Usage):
                 member.step_bytes = message.step_bytes
-                return
+                if not message.earlier_bytes:
+                    return
             self._handle_relay_message(name, message, payload)
         step_id = getattr(message, "step_id", None)
         if step_id is None or self._is_recent(step_id):  # Any other frame enables no action.
@@ -277,6 +279,18 @@ class LeaderCore:
             )
         elif isinstance(message, BudgetSpent | ErrorReport):
             self._handle_report(member, message)
+        elif isinstance(message, VersionBudgetSpent):
+            self._record_spent_version(member, message.version, message.sent_bytes)
+
+    def _record_spent_version(self, member: Member, version: int, size: int) -> None:
+        saved_version = self.pipeline.saved.state.version
+        if not saved_version < version <= saved_version + MAX_UNSAVED_STEPS:
+            return
+        versions = {n: count for n, count in member.spent_versions.items() if n > saved_version}
+        member.spent_versions = {version: min(max(size, 0), self._job.spec.byte_budget)} | versions
+        member.unacknowledged_since = None
+        for step in self.pipeline.steps:
+            step.remove_spent_workers([member])
 
     def _handle_report(
         self, member: Member, report: Ready | Progress | BudgetSpent | ErrorReport
@@ -324,7 +338,7 @@ class LeaderCore:
     def _handle_relay_message(self, name: str, message: Message, payload: Buffer) -> None:
         if isinstance(message, Term):
             self.pipeline.owner.handle_term(name, message, payload)
-        elif isinstance(message, Backlog | Accusation) and (
+        elif isinstance(message, Backlog | Accusation | Usage) and (
             step := self.pipeline.find_step(message.step_id)
         ):
             step.handle_relay_report(name, message)
@@ -433,6 +447,8 @@ class LeaderCore:
             if self._complete_offer != self._offer:
                 self._environment.send(member.name, self._complete_offer)
             member.has_synced = pipeline.saved.weights_id in probe.weights_ids
+            for version in probe.spent_versions[-2 * MAX_UNSAVED_STEPS :]:
+                self._record_spent_version(member, version, self._job.spec.byte_budget)
             self._machines.add_worker(member.name, probe.machine)
             self._machines.keep_workers(self.fleet.workers.keys() | self.fleet.departed.keys())
             if not pipeline.is_started and 0 < probe.seconds < MAX_SHARD_SECONDS:

@@ -59,6 +59,7 @@ class Member:
         self.spare_bytes = 0  # For gradients beyond an equal share, as its Probe says.
         self.directory: tuple[RelayAddress, ...] = ()
         self.step_bytes = 0  # A relay's last report.
+        self.spent_versions: dict[int, int] = {}  # The bytes of each VersionBudgetSpent.
 
 
 class Fleet:

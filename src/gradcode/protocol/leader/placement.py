@@ -13,6 +13,7 @@ from math import ceil
 from gradcode.common.hashing import derive_seed
 from gradcode.protocol.leader.fleet import Fleet, Member, find_majority_site
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, LEADER
+from gradcode.protocol.relay.budget import get_payload_budget
 from gradcode.schema.job import JobSpec
 
 MAX_SLICE_LENGTH = 1 << 21
@@ -193,7 +194,10 @@ def assign_relays(spec: JobSpec, lane: Lane, slice_bytes: Sequence[int]) -> list
 
     The leader takes what compression.relay_bit_budget leaves no worker's relay able to send.
     """
-    names, remaining = [], dict.fromkeys(lane.relays, spec.relay_byte_budget)
+    names, remaining = (
+        [],
+        dict.fromkeys(lane.relays, get_payload_budget(spec.relay_byte_budget or 0)),
+    )
     for index, size in enumerate(slice_bytes):
         relay = lane.relays[index % len(lane.relays)] if lane.relays else None
         if relay and relay.name.endswith(HOSTED_RELAY_SUFFIX) and (budget := remaining[relay]):

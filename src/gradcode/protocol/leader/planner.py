@@ -122,9 +122,10 @@ class Planner:
         names = placement.home_groups.keys()  # Of all members.
         if not is_shard_verified(self._spec.config.coding, names, names, placement.home_groups):
             trusted = set(range(self._spec.shard_count))
-        earlier = (history.attempt_count, history.worker_bytes.copy())
+        earlier = (history.attempt_count, history.worker_bytes.copy(), history.relay_bytes.copy())
         step = Step(Attempt(services, plan, placement, now, *earlier), parent.identity, trusted)
         services.scheduler.start_step(step.attempt.tasks, placement, trusted)
+        step.remove_spent_workers(step.attempt.members.values())
         step.senders.send_standing_orders()
         is_shared = shares_slices(self._spec, len(placement.lanes))
         step.routes.start_owners(parent.identity, followers if is_shared else [])
@@ -159,7 +160,7 @@ class Planner:
         live_steps, slack = (*live_steps, step_id), self._fleet.timings.slack_seconds
         plan = Plan(step_id, context, parent.update, bounds, live_steps, saved_id, slack)
         for member in self._fleet.list_compatible_workers():
-            if member.unacknowledged_since is None:
+            if member.unacknowledged_since is None and context.version not in member.spent_versions:
                 member.unacknowledged_since = now
             environment.send(member.name, plan)
         self.newest_plan, self.announced_at = plan, now

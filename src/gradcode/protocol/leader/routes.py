@@ -23,6 +23,7 @@ from gradcode.protocol.messages import (
     SumOrder,
     SumTask,
 )
+from gradcode.protocol.relay.budget import get_payload_budget
 
 TERM_BYTES_PER_VALUE = 1.5  # Above the packed size of a lane's sum.
 # The automatic budget of a worker's relay, in multiples of its share: room for rerouted slices.
@@ -75,6 +76,8 @@ class Routes:
         self._term_times: dict[tuple[int, str], float] = {}  # The last, by lane and first relay.
         self._has_copies = attempt.spec.relay_byte_budget is None
         self._changed = set(indexes)
+        for name in attempt.earlier_relay_bytes:
+            self._move_excess_slices(name)
 
     @property
     def is_reported(self) -> bool:
@@ -91,6 +94,41 @@ class Routes:
             for lane in self.lanes
             for site in lane.sites
         }
+
+    def list_relays(self) -> set[str]:
+        """Return the relays whose terms are accepted."""
+        return {name for route in self.routes for names in route.sources.values() for name in names}
+
+    def handle_usage(self, name: str, earlier_bytes: int) -> None:
+        """In a version's first attempt, no relay can evade its slices by a spent budget."""
+        attempt = self._attempt
+        if attempt.shares_budget and name.endswith(HOSTED_RELAY_SUFFIX):
+            attempt.earlier_relay_bytes[name] = max(earlier_bytes, 0)
+            if count := self._move_excess_slices(name):
+                attempt.record_hedge("rerouted_slices", count)
+
+    def _move_excess_slices(self, name: str) -> int:
+        """Give the leader the slices for which earlier attempts have left the relay no bytes."""
+        size, count = self._attempt.earlier_relay_bytes[name], 0
+        for lane in self.lanes:
+            for index in [
+                i for i in self.missing[lane.index] if self.get_relay(lane.index, i) == name
+            ]:
+                slice_size = self._slice_bytes[lane.index][index]
+                if size + slice_size < get_payload_budget(self._get_byte_budget(name, lane)):
+                    size += slice_size
+                else:
+                    self._set_sources(lane, index, (LEADER,))
+                    count += 1
+        return count
+
+    def _set_sources(self, lane: Lane, index: int, names: tuple[str, ...]) -> None:
+        route = self.routes[index]
+        self.routes[index] = replace(route, sources=route.sources | {lane.index: names})
+        self.change_count += 1
+        if index in self.merged:
+            self.unmerge_slice(index)
+        self._changed.add(index)
 
     def get_address(self, name: str) -> RelayAddress | None:
         member = self._attempt.fleet.relays.get(name)
@@ -178,12 +216,7 @@ class Routes:
         if len(tried) >= MAX_TRIED_RELAY_COUNT and LEADER not in tried and not loads[LEADER]:
             names = []
         name = min(names, key=loads.__getitem__, default=LEADER)
-        sources = route.sources | {lane.index: (*tried, name) if keeps_source else (name,)}
-        self.routes[index] = replace(route, sources=sources)
-        self.change_count += 1
-        if index in self.merged:
-            self.unmerge_slice(index)
-        self._changed.add(index)
+        self._set_sources(lane, index, (*tried, name) if keeps_source else (name,))
         attempt.record_hedge("rerouted_slices")
         return True
 

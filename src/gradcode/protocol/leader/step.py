@@ -20,6 +20,7 @@ from gradcode.protocol.messages import (
     ErrorReport,
     OwnerReport,
     Progress,
+    Usage,
     WrongTerms,
 )
 from gradcode.protocol.owner.core import OwnedStep
@@ -53,6 +54,7 @@ class Step:
         self.references: list[IntegerArray] = []  # With DIANA, one for each group.
         self.milestones: dict[str, float] = {}
         self._blocked_uploads: list[Upload] = []
+        self.spent_bytes: dict[str, int] = {}  # In all attempts, by the workers that have no more.
         self.pushers: dict[str, list[str]] = {}  # Routes.list_pushers of the parent.
         self._fetchers: dict[tuple[str, int], set[str]] = {}  # By site and slice of that update.
 
@@ -88,8 +90,10 @@ class Step:
             if not self.match and self.senders.handle_progress(name, report):
                 self._reopen_slices(range(len(attempt.slices)))
 
-    def handle_relay_report(self, name: str, report: Backlog | Accusation) -> None:
-        if isinstance(report, Backlog):
+    def handle_relay_report(self, name: str, report: Backlog | Accusation | Usage) -> None:
+        if isinstance(report, Usage):
+            self.routes.handle_usage(name, report.earlier_bytes)
+        elif isinstance(report, Backlog):
             self._hedger.handle_backlog(name, report)
         elif report.traced_lane is None:
             self.accusations.handle_parity_error(name, report)
@@ -109,6 +113,21 @@ class Step:
         if name in self.attempt.tasks.active:
             self.verifier.remove_worker(name)
             self.senders.drop_sender(name)
+
+    def remove_spent_workers(self, members: Iterable[Member]) -> None:
+        """Do without those of members that can send no further report for this version.
+
+        In a first attempt, the claim is ignored if the worker's reports fit in their reserve.
+        """
+        attempt, spec = self.attempt, self.attempt.spec
+        for member in members:
+            name = member.name
+            if self.version not in member.spent_versions or name not in attempt.members:
+                continue
+            size = self.verifier.estimate_report_bytes(name)
+            if attempt.shares_budget or size > spec.byte_budget - spec.part_byte_budget:
+                self.spent_bytes[name] = member.spent_versions[self.version]
+                self.remove_worker(name)
 
     def handle_tick(self, owned: OwnedStep | None, now: float) -> None:
         if self.candidate is None:
@@ -230,7 +249,7 @@ class Step:
         uploads, recomputer = self._blocked_uploads, attempt.services.recomputer
         capacity = recomputer.count_shards(timings.stall_seconds, timings.task_seconds)
         if 0 < sum(len(upload.bundle.shards) for upload in uploads) <= capacity or (
-            uploads and attempt.shares_budget
+            uploads and (attempt.shares_budget or self.spent_bytes)
         ):
             self._supply_bundles(uploads)
 
@@ -249,6 +268,7 @@ class Step:
     def _supply_bundles(self, uploads: list[Upload]) -> bool:
         """The leader stands in for a few workers only. If most have not reported, it waits."""
         reporters = self.attempt.tasks.reporters | self.verifier.list_refuted_names()
+        reporters |= self.spent_bytes.keys()
         count = (
             0
             if 2 * len(reporters) >= len(self.attempt.members)

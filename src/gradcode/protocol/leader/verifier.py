@@ -33,6 +33,9 @@ from gradcode.verification.summary import (
     summarize_shard,
 )
 
+# Upper bounds with framing, without the checksum's metadata and the summary.
+MAX_PROGRESS_BYTES, MAX_ATTESTATION_BYTES = 128, 192
+
 
 @dataclass(frozen=True)
 class Comparison:
@@ -162,6 +165,12 @@ class Verifier:
     def record_sent_bytes(self, name: str, size: int) -> None:
         if size <= self._byte_budget:
             self.reported_bytes[name] = size
+
+    def estimate_report_bytes(self, name: str) -> int:
+        """Return an upper bound of the reports of the worker's tasks, under the keys so far."""
+        size = max(len(self._rounds), 1) * (MAX_ATTESTATION_BYTES + self._summary_size)
+        size += MAX_PROGRESS_BYTES + self._metadata_format.size
+        return self._attempt.tasks.held_counts[name] * size
 
     def handle_progress(self, name: str, shard: int, now: float) -> None:
         self._reported_shards.setdefault(name, set()).add(shard)

@@ -58,11 +58,15 @@ class VersionHistory:
     stalled_count: int = 0  # Of the refusals, those for lack of progress.
     attempt_count: int = 0
     worker_bytes: Counter[str] = field(default_factory=Counter)  # Of all attempts.
+    relay_bytes: Counter[str] = field(default_factory=Counter)  # Without each relay's last attempt.
     event_counts: Counter[str] = field(default_factory=Counter)
 
     def add_attempt(self, step: Step) -> None:
         self.attempt_count += 1
         self.worker_bytes = step.attempt.earlier_bytes + Counter(count_worker_bytes(step))
+        for name, size in step.spent_bytes.items():
+            self.worker_bytes[name] = size
+        self.relay_bytes = step.attempt.earlier_relay_bytes
         self.event_counts += step.attempt.event_counts
 
 
@@ -99,15 +103,10 @@ def create_record(step: Step, history: VersionHistory, term: int) -> VersionReco
     history.event_counts["trusted_shards"] = len(step.verifier.recomputed)
     bits_per_byte = 8 / attempt.spec.inputs.parameter_count
     sender_sizes = [sizes[name] for name, size in step.senders.ordered_bytes.items() if size]
-    machine_sizes = [
-        size
-        + (
-            relay.step_bytes
-            if (relay := attempt.fleet.relays.get(name + HOSTED_RELAY_SUFFIX))
-            else 0
-        )
-        for name, size in sizes.items()
-    ]
+    relay_sizes = history.relay_bytes.copy()
+    for name in step.routes.list_relays() & attempt.fleet.relays.keys():
+        relay_sizes[name] += attempt.fleet.relays[name].step_bytes
+    machine_sizes = [size + relay_sizes[name + HOSTED_RELAY_SUFFIX] for name, size in sizes.items()]
     phase_seconds, phase_start = {}, attempt.started_at
     for phase, ended_at in step.milestones.items():
         phase_seconds[phase] = max(ended_at - phase_start, 0.0)

@@ -8,7 +8,6 @@ import weakref
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from math import inf
 
 from gradcode.common.hashing import Buffer
 from gradcode.common.spans import record_span
@@ -36,6 +35,7 @@ from gradcode.protocol.messages import (
     Usage,
 )
 from gradcode.protocol.parts import IntegerArray, ReceivedPart, is_part_well_formed
+from gradcode.protocol.relay.budget import RelayBudget
 from gradcode.protocol.relay.forwarding import ForwardedSlices
 from gradcode.protocol.relay.sums import Adder, Evidence, SliceSum
 from gradcode.schema.job import JobSpec
@@ -44,7 +44,6 @@ from gradcode.transport.frames import get_wire_size
 EARLY_QUOTA_BYTES = 8 << 20
 MAX_BUNDLES_PER_SENDER = 3  # In one slice. No bit budget allows an honest worker more.
 MAX_ACCUSATION_COUNT = 16  # In one message.
-MAX_REPLY_FRACTION = 0.3  # Of the budget of a step.
 
 
 @dataclass
@@ -75,8 +74,8 @@ class RelayCore:
         self.layout = Layout(spec.inputs.regions)
         self.public_keys: dict[str, bytes] = {}
         self.steps: dict[bytes, RelayStep] = {}
-        self._sent_bytes = self._reply_bytes = 0  # Since the last report.
-        self._byte_budget: float = inf
+        self._sent_bytes = 0  # Since the last report.
+        self._budget = RelayBudget()
         self._pushed_version = 0
         core = weakref.proxy(self)  # A reference cycle would retain the parts of an ended job.
         self.forwarded_slices = ForwardedSlices(
@@ -88,10 +87,9 @@ class RelayCore:
         self._early: EarlyFrames[Part | Term] = EarlyFrames(EARLY_QUOTA_BYTES)
 
     def inherit_budget(self, previous: "RelayCore") -> None:
-        """Only the first order of a step renews the budget, not another offer of the same job."""
+        """Another offer of the same job renews no budget."""
         if previous.spec.job_id == self.spec.job_id:
-            self._sent_bytes, self._reply_bytes = previous._sent_bytes, previous._reply_bytes
-            self._byte_budget = previous._byte_budget
+            self._sent_bytes, self._budget = previous._sent_bytes, previous._budget
 
     def handle_order(self, order: RelayOrder) -> None:
         if isinstance(order, Roster):
@@ -139,9 +137,8 @@ class RelayCore:
             return
         for reply, payload in ((header, data), (Blob(header.digest, found=False), b"")):
             size = get_wire_size(reply, len(payload))
-            has_room = self._reply_bytes + size <= MAX_REPLY_FRACTION * self._byte_budget
-            if has_room and self._sent_bytes + size <= self._byte_budget:
-                self._reply_bytes += size
+            if self._budget.latest.has_reply_room(size):
+                self._budget.latest.reply_bytes += size
                 self.send_frame(worker, reply, payload)
                 return
 
@@ -152,16 +149,18 @@ class RelayCore:
         return add_packed_vectors(terms, length)
 
     def send_frame(self, destination: str, message: Message, payload: Buffer = b"") -> None:
-        """Send a frame unless its payload would exceed the relay's budget."""
-        size = get_wire_size(message, len(payload))
-        if not len(payload) or self._sent_bytes + size <= self._byte_budget:
+        """Send a frame unless it would exceed the relay's budget for its version."""
+        size, budget = get_wire_size(message, len(payload)), self._budget.select_budget(message)
+        if budget.has_room(size, len(payload) > 0):
+            budget.sent_bytes += size
             self._sent_bytes += size
             self.environment.send(destination, message, payload)
 
     def _handle_sum_order(self, order: SumOrder) -> None:
+        self._budget.handle_order(order)
         if order.step_id not in self.steps:
-            usage = Usage(self._sent_bytes)
-            self._sent_bytes = self._reply_bytes = 0
+            usage = Usage(self._sent_bytes, order.step_id, self._budget.latest.sent_bytes)
+            self._sent_bytes = 0
             self.send_frame(LEADER, usage)
             self._early.expire_frames()
             self.forwarded_slices.handle_plan(order.version)
@@ -170,7 +169,6 @@ class RelayCore:
         if ended := self.steps.keys() - order.live_steps:
             self.environment.cancel_frames(lambda m: isinstance(m, Term) and m.step_id in ended)
         self.steps = {key: step for key, step in self.steps.items() if key not in ended}
-        self._byte_budget = order.byte_budget or inf
         step = self.steps.setdefault(order.step_id, RelayStep(order.version))
         step.lanes.update(dict.fromkeys(order.bundles, order.lane))
         for task in order.tasks:

@@ -37,6 +37,7 @@ from gradcode.protocol.messages import (
     Ready,
     RelayAddress,
     Task,
+    VersionBudgetSpent,
     WorkerOrder,
 )
 from gradcode.protocol.parts import encode_part
@@ -58,6 +59,7 @@ from gradcode.verification.summary import compute_checksum, summarize_shard
 
 MAX_DETAIL_LENGTH = 2000
 MAX_REPORTED_SLICE_COUNT = 64
+FINAL_REPORT_BYTES = get_wire_size(VersionBudgetSpent(2**63, 2**63), 0)
 # Below this, the upload is too short to repay the smaller chunks of a streamed quantization.
 MIN_STREAMED_PARAMETER_COUNT = 16_000_000
 MAX_PREFETCHED_COUNT = 6  # Of the batches of the next version.
@@ -167,10 +169,21 @@ class WorkerCore:
             self.environment.send(relay_name, Blob(digest[:64], len(piece) > 0), bytes(piece))
 
     def send_request(self, destination: str, request: Message) -> None:
-        """Send a request for weights. That of a worker that is still joining belongs to no step."""
+        """Send a request for weights. That of a worker that is still joining belongs to no step.
+
+        One that exceeds the budget of the last step counts toward the version that needs them.
+        """
         if step := next((s for s in reversed(self.steps.values()) if s.is_acknowledged), None):
-            self._count_bytes(step, get_wire_size(request, 0))
+            if (size := get_wire_size(request, 0)) <= self._count_free_bytes(step.version):
+                self._count_bytes(step, size)
+            else:
+                self.version_bytes[step.version + 1] += size
         self.environment.send(destination, request)
+
+    def list_spent_versions(self) -> tuple[int, ...]:
+        return tuple(
+            n for n, size in self.version_bytes.items() if size >= self.job.spec.byte_budget
+        )
 
     def close(self) -> None:
         self.tasks = ()
@@ -201,12 +214,15 @@ class WorkerCore:
     def send_frame(
         self, step: WorkerStep, destination: str, message: Message, payload: Buffer = b""
     ) -> None:
-        """Send a frame unless it would exceed the step's bit budget."""
+        """Send a frame unless it would exceed the bit budget of the step's version."""
         spec, size = self.job.spec, get_wire_size(message, len(payload))
-        budget, earlier_bytes = spec.byte_budget, self._count_earlier_bytes(step)
-        if isinstance(message, Part):  # Without reports, no further attempt could end.
-            budget = spec.part_byte_budget - earlier_bytes
-        if step.sent_bytes + size <= budget:
+        sent_bytes, free_bytes = (
+            self.version_bytes[step.version],
+            self._count_free_bytes(step.version),
+        )
+        if isinstance(message, Part):
+            free_bytes = spec.part_byte_budget - sent_bytes
+        if size <= free_bytes:
             self._count_bytes(step, size)
             if isinstance(message, Attestation):
                 message = replace(message, sent_bytes=step.sent_bytes)
@@ -214,6 +230,13 @@ class WorkerCore:
         elif isinstance(message, Part) and not step.is_budget_spent:
             step.is_budget_spent = True
             self.send_frame(step, LEADER, BudgetSpent(step.plan.step_id, step.sent_bytes))
+        elif not isinstance(message, Part) and sent_bytes < spec.byte_budget:
+            self.version_bytes[step.version] = spec.byte_budget
+            report = VersionBudgetSpent(step.version, sent_bytes + FINAL_REPORT_BYTES)
+            self.environment.send(LEADER, report)
+
+    def _count_free_bytes(self, version: int) -> int:
+        return self.job.spec.byte_budget - FINAL_REPORT_BYTES - self.version_bytes[version]
 
     def _count_bytes(self, step: WorkerStep, size: int) -> None:
         step.sent_bytes += size

@@ -2,6 +2,7 @@
 
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Sequence
+from copy import copy
 from pathlib import Path
 from typing import Any
 
@@ -161,13 +162,15 @@ class FrameRecorder:
 
 
 class RelayRecorder:
-    """Writes each step in which a worker's relay used a larger share of its budget than before."""
+    """Writes each version in which a worker's relay used more of its budget than before."""
 
     def __init__(self, writer: HistoryWriter) -> None:
         self.is_enabled = True
         self._writer = writer
-        self._step_ids: set[bytes] = set()
-        self._traffic = RelayTraffic(0, 0, 0)
+        self._versions: dict[bytes, int] = {}  # By step_id.
+        self._traffic: dict[int, RelayTraffic] = {}  # By version.
+        self._latest_version = 0
+        self._job_id: str | None = None
         self._peak_share = 0.0
         self._requested_slices: Counter[str] = Counter()  # Of updates, by digest.
 
@@ -177,23 +180,37 @@ class RelayRecorder:
             self._requested_slices.update(d for d in message.digests if len(d) == SHORT_LENGTH)
 
     def record_received(self, message: Message, wire_size: int) -> None:
+        if isinstance(message, JobOffer):
+            job_id = message.spec.job_id if message.spec else None
+            if job_id != self._job_id:  # A resume has new budgets.
+                self._job_id, self._versions, self._traffic = job_id, {}, {}
         if not isinstance(message, messages.SumOrder):
             return
-        if message.step_id not in self._step_ids:
-            traffic, self._traffic = self._traffic, RelayTraffic(message.version, 0, 0)
-            share = traffic.sent_bytes / max(traffic.byte_budget, 1)
-            if traffic.version and share > self._peak_share:
-                self._peak_share = share
-                self._writer.write_rows([traffic])
-        self._step_ids = self._step_ids.intersection(message.live_steps) | {message.step_id}
-        self._traffic.byte_budget = max(self._traffic.byte_budget, message.byte_budget)
+        version = message.version
+        if message.step_id not in self._versions:
+            for traffic in self._traffic.values():
+                if (share := traffic.sent_bytes / max(traffic.byte_budget, 1)) > self._peak_share:
+                    self._peak_share = share
+                    self._writer.write_rows([copy(traffic)])
+            first_version = version - messages.MAX_UNSAVED_STEPS
+            self._traffic = {n: item for n, item in self._traffic.items() if n >= first_version}
+            self._versions = {key: n for key, n in self._versions.items() if n >= first_version}
+            self._versions[message.step_id] = self._latest_version = version
+        traffic = self._traffic.setdefault(version, RelayTraffic(version, 0, 0))
+        traffic.byte_budget = max(traffic.byte_budget, message.byte_budget)
 
     def record_sent(self, message: Message, payload: Buffer) -> None:
         if isinstance(message, messages.Blob) and message.digest in self._requested_slices:
             self._requested_slices -= Counter([message.digest])
-        elif not isinstance(message, messages.Term | messages.UpdateSlice):
+            version = self._latest_version
+        elif isinstance(message, messages.Term):
+            version = self._versions.get(message.step_id, self._latest_version)
+        elif isinstance(message, messages.UpdateSlice):
+            version = message.version
+        else:
             return
-        self._traffic.sent_bytes += get_wire_size(message, memoryview(payload).nbytes)
+        if traffic := self._traffic.get(version) or self._traffic.get(self._latest_version):
+            traffic.sent_bytes += get_wire_size(message, memoryview(payload).nbytes)
 
 
 def wrap_function(owner: object, name: str, observe: Callable[..., None]) -> None:

@@ -129,11 +129,11 @@ class Injected(Row, tag=11):
 
 
 class RelayTraffic(Row, tag=12):
-    """The terms, update slices and replies of a worker's relay between two steps' first orders."""
+    """The terms, update slices and replies of a worker's relay in all attempts at a version."""
 
     version: int
     sent_bytes: int
-    byte_budget: int  # The largest that the leader ordered during that time.
+    byte_budget: int  # The largest that the leader ordered for it.
 
 
 AnyRow = (
