@@ -1,12 +1,14 @@
 """Evidence that arrives late, or that the leader has no free thread for, is judged correctly."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     THREE_SITES,
     WITH_RELAYS,
+    create_identity,
     finish_simulation,
     get_excluded_names,
     hold_attestations,
@@ -20,8 +22,18 @@ from protocol.test_streaming import enable_streaming
 from simulation.cluster import Simulation
 
 from gradcode.common.hashing import compute_short_digest
+from gradcode.protocol.evidence.disputes import Disputes
+from gradcode.protocol.evidence.proofs import AttestedShard
 from gradcode.protocol.health.probation import Offense
-from gradcode.protocol.messages import LEADER, Accusation, Attestation, Part, Progress, SignedPart
+from gradcode.protocol.messages import (
+    LEADER,
+    Accusation,
+    Attestation,
+    Part,
+    Progress,
+    SignedPart,
+    StepContext,
+)
 from gradcode.schema.config import CodingConfig
 from gradcode.testing.faults import Lie, RelayFault
 
@@ -181,3 +193,32 @@ def test_relay_that_accuses_right_parts_of_an_overflowing_attempt_loses_its_duty
     simulation.clients[relay].send(LEADER, Accusation(step_id, (entry,)))
     assert get_excluded_names(finish_simulation(simulation)) == set()
     assert offenses == {relay: [Offense.FALSE_ACCUSATION]}
+
+
+@pytest.mark.parametrize(("signer_count", "expected"), [(1, True), (10, True), (11, False)])
+def test_few_signers_that_only_an_excluded_worker_contradicts_are_judged(signer_count, expected):
+    recomputer, context = Mock(), StepContext("job", 1, "parent", b"", b"")
+    recomputer.get_results.return_value = None
+    job, live_contexts = Mock(spec=["spec"]), {context}
+    job.spec = ONE_GROUP.create_spec()
+    disputes = Disputes(Mock(), job, recomputer, "excluded".__eq__, live_contexts.__contains__, {})
+    for name in ("excluded", *map(str, range(signer_count))):
+        digests = (bytes([name == "excluded"]),)
+        statement = AttestedShard(create_identity(name), 0, b"key", (0,), digests, b"")
+        disputes.add_statements(context, [statement])
+    disputes.advance(0, Mock(), are_outcomes_saved=True)
+    assert not recomputer.get_results.called
+    live_contexts.clear()
+    disputes.advance(0, Mock(), are_outcomes_saved=True)
+    assert recomputer.get_results.called == expected
+
+
+def test_false_error_report_is_judged_if_its_attempt_is_refused_before_the_check():
+    simulation, step = start_lie(ONE_GROUP, behavior="false_objection")
+    step.verifier._check_error_reports = lambda weights: None  # The leader has no free thread.
+    reports, checksums = step.verifier.error_reports, step.attempt.tasks.checksums
+    simulation.run_until(lambda: LIAR in reports and checksums[reports[LIAR].shard])
+    simulation.clients[LIAR].core.find_lie = lambda step: None
+    pipeline = simulation.leader.core.pipeline
+    simulation.clock.call_later(0, lambda: pipeline._refuse_step(step, "the test refuses it"))
+    assert get_excluded_names(finish_simulation(simulation)) == {LIAR}

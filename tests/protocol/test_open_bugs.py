@@ -1,16 +1,12 @@
 """Exclusions that are missing or unjust. None of them leads to a wrong saved step."""
 
 from dataclasses import replace
-from unittest.mock import Mock
 
 import pytest
-from protocol.protocol_fixtures import ONE_GROUP, create_identity, get_excluded_names
+from protocol.protocol_fixtures import ONE_GROUP, get_excluded_names
 from simulation.cluster import Simulation
 
-from gradcode.protocol.evidence.disputes import Disputes
 from gradcode.protocol.evidence.machines import Machines
-from gradcode.protocol.evidence.proofs import AttestedShard
-from gradcode.protocol.messages import StepContext
 from gradcode.testing.faults import Lie
 
 
@@ -38,15 +34,3 @@ def test_rare_hidden_state_of_a_model_excludes_no_worker():
     simulation.job.compute_shard = compute_with_call_count
     simulation.run_until()
     assert get_excluded_names(simulation) == set()
-
-
-@pytest.mark.xfail(strict=True, reason="an earlier exclusion is taken to explain the conflict")
-def test_a_single_signer_that_only_an_excluded_worker_contradicts_is_judged():
-    recomputer, context = Mock(), StepContext("job", 1, "parent", b"", b"")
-    recomputer.get_results.return_value = None
-    disputes = Disputes(Mock(), Mock(), recomputer, "excluded".__eq__, {})
-    for name in ("excluded", "liar"):
-        statement = AttestedShard(create_identity(name), 0, b"key", (0,), (name.encode(),), b"")
-        disputes.add_statements(context, [statement])
-    disputes.advance(0, Mock(), are_outcomes_saved=True)
-    assert recomputer.get_results.called

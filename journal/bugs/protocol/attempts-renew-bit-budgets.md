@@ -6,7 +6,7 @@
 - **Cause:** `WorkerCore.send_frame` subtracted earlier attempts only for a part, and `RelayCore` reset its count at each
   `step_id`. The reserve for reports is `CONTROL_BITS`, whatever the number of shards.
 - **Fix, workers:** every frame counts against its version. A worker whose report does not fit sends one `VersionBudgetSpent`,
-  for which it keeps 80 bytes, and repeats that in the join test of a new leader. The leader then does without it for that
+  for which it keeps 68 bytes, and repeats that in the join test of a new leader. The leader then does without it for that
   version, and does not count it as silent. In a first attempt it ignores the claim if the worker's reports fit their reserve.
   A job whose reports of one attempt certainly exceed the budget is refused.
 - **Fix, relays:** `relay/budget.py` counts by version, and keeps 1/64 for reports. A relay answers an attempt's first order

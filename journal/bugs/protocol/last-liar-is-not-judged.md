@@ -1,4 +1,4 @@
-# The last liar on a shard was not judged (open in part)
+# The last liar on a shard was not judged
 
 **Found by:** `make search-forgery`, in one of 20,000 schedules (seed 6120).
 
@@ -13,7 +13,10 @@ differs from them. Honest late signers still cost no recomputation.
 
 **Test:** `protocol/test_adversary.py::test_the_last_liar_is_excluded_although_only_excluded_liars_contradict_it`.
 
-**Remains:** A single liar escapes if only workers that were excluded for other shards contradict it, and no honest
-worker attests its shard before the attempt is discarded. The kept digests do not survive a failover.
+**Second fix (8.3):** A single liar still escaped if only workers that were excluded for other shards contradicted it, and
+the kept digests do not survive a failover. Now exclusions explain a conflict only if the remaining summary has enough signers,
+was saved, or equals a recomputation. Otherwise the dispute stays open while its attempt lives, and is then recomputed.
 
-**Expected failure:** `protocol/test_open_bugs.py::test_a_single_signer_that_only_an_excluded_worker_contradicts_is_judged`.
+**Test:** `protocol/test_late_evidence.py -k few_signers`.
+
+**Cost:** One recomputation for each such shard of a discarded attempt. A saved step needs none.

@@ -1,5 +1,6 @@
 """Open disputes: durable before the next save, and decided off the critical path."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -60,10 +61,12 @@ class Disputes:
         job: JobResources,
         recomputer: Recomputer,
         is_excluded: Callable[[str], bool],
+        is_live: Callable[[StepContext], bool],
         notes: Mapping[str, bytes],
     ) -> None:
+        """is_live tells whether an attempt still collects signatures."""
         self._environment, self._job, self._recomputer = environment, job, recomputer
-        self._is_excluded = is_excluded
+        self._is_excluded, self._is_live = is_excluded, is_live
         self.verdicts: list[Verdict] = []  # The caller removes each that it has acted on.
         self._unprovable: list[Case] = []  # Closed because their parent was never saved.
         self._cases: dict[tuple[StepContext, Bounds], Case] = {}
@@ -141,6 +144,11 @@ class Disputes:
             if case.is_judging or is_deferred:
                 continue
             is_contested = self._is_contested(case)
+            if not is_contested and self._has_unconfirmed_summary(case):
+                if self._is_live(case.context):  # Further signers may save the recomputation.
+                    tried_names -= names
+                    continue
+                is_contested = True
             weights = source.find_weights(case.context) if is_contested else False
             if weights is False:
                 self._unprovable += [case] * is_contested
@@ -193,6 +201,18 @@ class Disputes:
         is_unexplained = not excluded or len(remaining) > len(digests) or remaining & excluded
         is_saved_forgery = case.dispute.saved_summary in excluded
         return bool(remaining and is_unexplained) or is_saved_forgery
+
+    def _has_unconfirmed_summary(self, case: Case) -> bool:
+        """Return whether too few remaining workers have signed a summary of unknown truth."""
+        true_digests = self._true_digests.get((case.context, case.dispute.shards), {})
+        counts = Counter(
+            (statement.key, statement.digest)
+            for statement in case.dispute.statements
+            if isinstance(statement, AttestedShard) and statement.key not in true_digests
+            if not self._is_excluded(statement.signer.name)
+        )
+        least_count, saved = self._job.spec.config.coding.signer_count, case.dispute.saved_summary
+        return any(count < least_count and summary != saved for summary, count in counts.items())
 
     def _judge_case(self, case: Case, results: Results, repeated: Results) -> None:
         case.is_judging = True

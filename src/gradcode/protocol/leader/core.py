@@ -127,7 +127,7 @@ class LeaderCore:
         self._scheduler = Scheduler(environment, self.fleet)
         self._signatures = SignatureQueue(environment)
         self._disputes = Disputes(
-            environment, start.job, self._recomputer, self._is_excluded, start.notes
+            environment, start.job, self._recomputer, self._is_excluded, self._is_live, start.notes
         )
         for context in self._disputes.inherited_contexts:
             if context.version > start.saved.state.version:
@@ -460,6 +460,9 @@ class LeaderCore:
 
     def _is_excluded(self, name: str) -> bool:
         return name in self._control.latest.exclusions
+
+    def _is_live(self, context: StepContext) -> bool:
+        return any(step.attempt.plan.context == context for step in self.pipeline.steps)
 
     def _are_verdicts_saved(self) -> bool:
         """Return whether the exclusions and the job's invalid_version are durable."""

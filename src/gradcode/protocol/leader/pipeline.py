@@ -337,6 +337,7 @@ class Pipeline:
     def _retire_step(self, step: Step, is_saved: bool) -> None:
         index = self.steps.index(step)
         self._services.scheduler.end_step(step.attempt.tasks)
+        step.verifier.dispute_contradicted_errors()
         step.verifier.release_summaries()
         # A statement about a parent that is not saved could not be checked again.
         if index == 0 or self.steps[index - 1].identity == step.parent:

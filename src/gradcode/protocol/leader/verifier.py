@@ -162,6 +162,12 @@ class Verifier:
                 self._attempt.plan.context, check.key, check.verified
             )
 
+    def dispute_contradicted_errors(self) -> None:
+        """Call when the attempt ends. Open a dispute where another worker has reported a result."""
+        for name in sorted(self._unchecked_names):
+            if self._attempt.tasks.checksums[self.error_reports[name].shard]:
+                self._dispute_error(name)
+
     def record_sent_bytes(self, name: str, size: int) -> None:
         if size <= self._byte_budget:
             self.reported_bytes[name] = size
@@ -387,14 +393,18 @@ class Verifier:
         attempt = self._attempt
         for name in sorted(names):
             self._unchecked_names.remove(name)
-            report, signer = self.error_reports[name], attempt.members[name].identity
-            statement = ReportedError(signer, report.shard, report.kind, report.signature)
-            if report.kind in PROVABLE_ERROR_KINDS and is_signed(attempt.step_id, statement):
-                self._services.disputes.add_statements(attempt.plan.context, [statement])
-            if not (report.kind == "unavailable" and self.worker_outage):
+            self._dispute_error(name)
+            if not (self.error_reports[name].kind == "unavailable" and self.worker_outage):
                 attempt.penalize(name, Offense.UNCONFIRMED_ERROR)
         if self.worker_outage:
             self._unchecked_names.clear()
+
+    def _dispute_error(self, name: str) -> None:
+        attempt, report = self._attempt, self.error_reports[name]
+        signer = attempt.members[name].identity
+        statement = ReportedError(signer, report.shard, report.kind, report.signature)
+        if report.kind in PROVABLE_ERROR_KINDS and is_signed(attempt.step_id, statement):
+            self._services.disputes.add_statements(attempt.plan.context, [statement])
 
     def _compare_sum(self, current: KeyRound, candidate: Candidate) -> None:
         attempt, check, fingerprints = self._attempt, current.check, current.fingerprints
