@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 from numerics_fixtures import QuadraticTask, create_spec
 
-from gradcode.compression.scales import MAX_REFINEMENT_COUNT, MAX_REFINEMENT_FACTOR
+from gradcode.compression.scales import MAX_REFINEMENT_COUNT
 from gradcode.schema.job import Region
 from gradcode.schema.job_rules import JOB_REVISION
 from gradcode.training import chain
@@ -67,12 +67,15 @@ def test_zero_total_is_refined_a_limited_number_of_times():
     assert numerics.refine_scales(1, *arguments, MAX_REFINEMENT_COUNT) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no bound is below a norm of zero")
-def test_zero_gradient_is_refined_at_most_once():
-    spec = replace(create_spec([Region("dense", 12288)]), revision=JOB_REVISION)
+@pytest.mark.parametrize(
+    ("revision", "value", "is_refined"),
+    [(JOB_REVISION, 0, False), (JOB_REVISION, 1e-20, True), (5, 0, True)],
+)
+def test_only_a_gradient_of_exactly_zero_is_not_refined(revision, value, is_refined):
+    spec = replace(create_spec([Region("dense", 12288)]), revision=revision)
     numerics, task = Numerics(spec), SpikeTask(spec, 1)
     checkpoint = chain.create_checkpoint(numerics, task)
-    task.compute_gradient = lambda weights, batch, gradient: gradient.fill(0) or 0.0
+    task.compute_gradient = lambda weights, batch, gradient: gradient.fill(value) or 0.0
     initial_scales = numerics.get_scales(checkpoint.state, None)
     scales = chain.compute_step(numerics, task, checkpoint).payload.scales
-    assert (scales >= initial_scales / MAX_REFINEMENT_FACTOR).all()
+    assert (scales < initial_scales).any() == is_refined

@@ -271,7 +271,6 @@ def test_an_exception_in_a_trusted_audit_fails_the_job_only_if_workers_have_it(
     assert list_refusals(simulation) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cached batch refutes the report")
 def test_an_outage_penalizes_no_worker_if_the_leader_has_cached_one_batch():
     simulation = Simulation(replace(ONE_GROUP, group_size=7, shards_per_group=2))
     simulation.run_until_saved(1)

@@ -268,7 +268,6 @@ def test_a_spent_budget_does_not_excuse_the_first_message_of_a_version():
     assert name in upload.senders
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader ignores BudgetSpent")
 def test_a_wide_first_message_over_its_budget_penalizes_no_sender(monkeypatch):
     monkeypatch.setattr("simulation.schedule.PART_HEADER_SIZE", 0)  # It would add a bit of budget.
     amplitudes = {(4, segment): 400.0 for segment in range(16)}
@@ -279,6 +278,24 @@ def test_a_wide_first_message_over_its_budget_penalizes_no_sender(monkeypatch):
     if list_violations(simulation) or not select_frames(frames, BudgetSpent):
         pytest.fail("the schedule must keep all promises and exceed part_byte_budget")
     assert not offenses
+
+
+@pytest.mark.parametrize("liar_count", [2, 4, 10])
+def test_workers_that_claim_a_wide_first_message_falsely_get_probation(liar_count):
+    simulation = Simulation(replace(WITH_RELAYS, compression=CompressionConfig(4.5), step_count=12))
+    frames = record_frames(simulation)
+    for name in simulation.schedule.worker_names[:liar_count]:
+        core = simulation.clients[name].core
+
+        def send_frame(item, destination, message, payload=b"", send=core.send_frame):
+            if isinstance(message, Part):
+                destination, message, payload = LEADER, BudgetSpent(message.step_id, 0), b""
+            send(item, destination, message, payload)
+
+        core.send_frame = send_frame
+    finish_simulation(simulation)
+    names = {frame.sender for frame in select_frames(frames, BudgetSpent)}
+    assert names and set(list_probation_names(simulation)) == names
 
 
 def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay():
@@ -293,3 +310,8 @@ def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay():
         relay._handle_coordinator_frame(LEADER, JobOffer(term, spec), b"")
     frames = [call.args[1:] for call in environment.send.call_args_list]
     assert sum(get_wire_size(message, len(payload)) for message, payload in frames) <= byte_budget
+
+
+def test_zero_gradient_takes_one_attempt():
+    simulation = finish_simulation(Simulation(replace(ONE_GROUP, amplitudes={(2, 0): 0.0})))
+    assert simulation.history.commits[1].record.metrics.refused_count == 0

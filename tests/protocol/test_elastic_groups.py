@@ -140,7 +140,6 @@ def test_large_job_starts_without_its_last_workers_and_keeps_their_groups(monkey
     finish_simulation(simulation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half empty groups merge at once")
 def test_groups_survive_a_failover_after_which_most_workers_reconnect_late():
     simulation = Simulation(replace(SMALL_FLEET, group_size=16, step_count=12))
     simulation.run_until_saved(3)
@@ -150,3 +149,14 @@ def test_groups_survive_a_failover_after_which_most_workers_reconnect_late():
     simulation.run_for_seconds(3)
     assert len(set(groups.values())) == 2
     assert simulation.storage.control.groups == groups
+
+
+@pytest.mark.parametrize(("survivor_count", "max_seconds"), [(8, 20), (4, 8)])
+def test_new_leader_merges_groups_later_or_at_once_if_one_must_wait(survivor_count, max_seconds):
+    simulation = Simulation(replace(SMALL_FLEET, group_size=16, step_count=40, shard_seconds=0.1))
+    simulation.run_until_saved(3)
+    names = tuple(simulation.schedule.worker_names[survivor_count:])
+    simulation.inject_fault(Fault("disconnect", 0, "plan", names))
+    fail_over(simulation)
+    simulation.run_for_seconds(max_seconds)
+    assert set(simulation.storage.control.groups.values()) == {0}

@@ -3,7 +3,6 @@
 from dataclasses import replace
 from functools import partial
 
-import pytest
 from protocol.protocol_fixtures import (
     ONE_GROUP,
     count_recoveries,
@@ -11,12 +10,14 @@ from protocol.protocol_fixtures import (
     list_probation_names,
     list_refusals,
     record_frames,
+    record_offenses,
     run_until_planned,
     select_frames,
 )
 from simulation.cluster import Simulation
 from simulation.schedule import Fault
 
+from gradcode.protocol.health.probation import Offense
 from gradcode.protocol.messages import LEADER, Progress, SumOrder
 from gradcode.schema.config import CodingConfig, CompressionConfig
 from gradcode.training.shard import ShardFailure
@@ -60,7 +61,6 @@ def test_relays_behind_a_firewall_lose_their_duty_and_no_worker_is_blamed():
     assert set(names) == set(schedule.relay_names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="senders are replaced before relays")
 def test_a_firewall_from_the_start_puts_no_worker_on_probation():
     sites = {"group_count": 3, "group_size": 8, "site_count": 3}
     schedule = replace(ONE_GROUP, has_hosted_relays=True, segment_count=4, step_count=10, **sites)
@@ -69,6 +69,20 @@ def test_a_firewall_from_the_start_puts_no_worker_on_probation():
         simulation.clients[name].send = partial(send_to_leader, simulation.clients[name].send)
     names = list_probation_names(finish_simulation(simulation))
     assert not set(names) & set(schedule.worker_names)
+
+
+def test_every_sender_of_a_lane_withholds_and_is_penalized():
+    simulation = Simulation(replace(ONE_GROUP, relay_count=4, segment_count=4, group_size=5))
+    step = run_until_planned(simulation, 3)
+    offenses, (upload,) = record_offenses(simulation), step.senders.uploads.values()
+    names = list(upload.standing)[:3]
+    for name in simulation.schedule.worker_names:
+        simulation.clients[name].compute_factor = 1 if name in names else 1.3
+    for name in names:
+        simulation.clients[name].send = partial(send_to_leader, simulation.clients[name].send)
+    simulation.run_until_saved(3)
+    assert step.senders._unheard_names
+    assert all(Offense.LATE_MESSAGE in offenses[name] for name in names)
 
 
 def send_to_leader(send, name, *frame):

@@ -1,4 +1,4 @@
-# H12a: an outage penalizes workers if the leader has cached their batch (open)
+# H12a: an outage penalizes workers if the leader has cached their batch
 
 - **Found by:** The check of [H12](h12-suspected-table-faults.md), and a second run.
 - **How it showed:** After `prepare --prune` deleted the blobs of a running `train`, the job waited and named
@@ -8,8 +8,8 @@
   cache has the blocks, that succeeds and the report counts as false. The reports are excused only if most
   workers, and more than may collude, make them, which a fleet of up to ten never does by default. Any outage
   of the store can have this effect.
-- **Fix:** None was tried. To excuse every such report would let a worker refuse all work without probation,
-  which `test_false_reports_of_an_outage_are_penalized_and_blame_no_store` forbids. The leader's check would
-  have to bypass its caches, also in the audit and model processes.
-- **Test:** The expected failure in `tests/protocol/test_bad_machines.py`, `-k cached_one_batch`.
-- **Cost:** None.
+- **Fix:** The penalty waits for the end of the attempt, and is dropped if the store has failed the leader meanwhile.
+  To excuse every such report would let a worker refuse all work. If the leader has every reported batch in its cache,
+  it computes them, and the workers that cannot read still get probation.
+- **Test:** `tests/protocol/test_bad_machines.py -k cached_one_batch`.
+- **Cost:** A false report gets its probation one attempt later.

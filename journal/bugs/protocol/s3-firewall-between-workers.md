@@ -4,5 +4,7 @@
 - **How it showed:** no version was saved in 150 s, and `status` said that workers were joining.
 - **Cause and fix:** the first timeouts came from a join test that included the download of the inputs
   ([inherited-timings.md](../../design/inherited-timings.md)).
-- **Open:** the first steps are slow, and healthy workers get probation. A firewall that appeared during a job cost 27 s.
-- **Expected failure:** `protocol/test_endless_steps.py::test_a_firewall_from_the_start_puts_no_worker_on_probation`.
+- **Probation of healthy workers:** in a lane of one or two bundles, relays that lack everything look like senders that
+  withhold, and the senders were penalized first. That penalty now waits for the sum, and applies only if some slice has kept its
+  relay. The tests are `protocol/test_endless_steps.py -k "firewall or every_sender"`.
+- **Open:** the first steps are slow. A firewall that appeared during a job cost 27 s. This part has no expected-failure test.

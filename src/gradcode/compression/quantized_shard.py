@@ -19,7 +19,8 @@ class WideSegment(NamedTuple):
 @dataclass(frozen=True, eq=False)
 class QuantizedShard:
     stored_values: NDArray  # int16, or int8 and undefined within wide_segments.
-    energies: FloatArray  # The sum of squares of values, per segment.
+    # The sum of squares of values, per segment. See Quantizer.mark_zero_shard for -0.0.
+    energies: FloatArray
     wide_segments: Mapping[int, WideSegment] = field(default_factory=dict, kw_only=True)
     metadata: bytes = field(default=b"", kw_only=True)  # See schema.gradient_metadata.
 

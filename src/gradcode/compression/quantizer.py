@@ -98,6 +98,11 @@ def measure_energies(layout: Layout, values: NDArray[np.int32]) -> NDArray[np.fl
     return energies
 
 
+def is_gradient_zero(energies: FloatArray) -> bool:
+    """Return whether Quantizer.mark_zero_shard has marked all of energies[shard, segment]."""
+    return bool(np.signbit(energies).all())
+
+
 def _list_runs(slices: Sequence[range]) -> list[range]:
     """Return the indexes of each run of adjacent slices that one kernel call quantizes."""
     max_length = min(STREAMED_CHUNK_SEGMENTS, sum(map(len, slices)) // (4 * get_thread_count()))
@@ -147,6 +152,15 @@ class Quantizer:
             raise NonFiniteGradient(f"the gradient of shard {shard} is not finite")
         if (overflows := peaks > self.value_limit - 1).any():
             raise QuantizationOverflow(np.flatnonzero(overflows).tolist(), get_partial_shard())
+
+    def mark_zero_shard(self, peaks: FloatArray, energies: FloatArray) -> None:
+        """Set the energies of a shard whose gradient is exactly zero to -0.0.
+
+        A gradient far below the scale rounds to zeros too. The sign enters the signed summary,
+        and changes no arithmetic.
+        """
+        if self.spec.rules.marks_zero_shards and not (peaks.any() or energies.any()):
+            energies[:] = -0.0
 
     def derive_dither_seed(self, version: int, shard: int) -> int:
         """Two shards share a seed. The odd one negates its dither."""
@@ -249,6 +263,7 @@ class Quantizer:
         else:
             quantize_all(values)
         self.check_peaks(peaks, shard, complete_partial_shard)
+        self.mark_zero_shard(peaks, energies)
         if stream or not (wide_indexes := find_wide_segments(0, layout.segment_count)):
             return result
         # Without a stream, a shard never takes more than two bytes a value.

@@ -134,6 +134,7 @@ class CudaBackend(ComputeBackend):
             peaks = np.where(np.isfinite(magnitudes), magnitudes * factors, np.nan)
         is_narrow = (peaks <= MAX_INT8_PEAK) & (choose_storage_type(numerics.spec) == np.int8)
         energies = square_sums.astype(np.float32)
+        numerics.mark_zero_shard(peaks, energies)
         result = DeviceShard(self._read_stream, self._table, self._values, energies, is_narrow)
         numerics.check_peaks(peaks, shard, lambda: QuantizedShard(result.stored_values, energies))
         return result

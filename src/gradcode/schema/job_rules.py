@@ -24,6 +24,7 @@ class JobRules(Struct, frozen=True, kw_only=True):
     fuses_input_layer: bool = True  # Block 0 of a large shard takes inputs @ (input @ up).
     has_elastic_groups: bool = True  # Otherwise each group of shards has workers of its own.
     refines_scales: bool = True
+    marks_zero_shards: bool = True  # So that a gradient of exactly zero is not refined.
     raises_embedding_variances: bool = True
     has_rounding_floor: bool = True  # Scales stay above the float32 rounding of the gradient.
     has_axis_factors: bool = True
@@ -84,6 +85,7 @@ _RULES = {JOB_REVISION: JobRules()}
 _RULES[5] = replace(  # Release 0.4.0.
     _RULES[6],
     splits_streams=True,
+    marks_zero_shards=False,
     compares_shard_halves=False,
     zeroes_empty_tensors=False,
     runs_lightning_hooks=False,

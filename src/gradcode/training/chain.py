@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from gradcode._native.arrays import allocate_array
 from gradcode.common.hashing import Buffer, compute_parallel_digest
-from gradcode.compression.quantizer import measure_energies
+from gradcode.compression.quantizer import is_gradient_zero, measure_energies
 from gradcode.schema.task import CancellationTask, FloatArray, ReferenceTask, Task
 from gradcode.training.backend import ComputeBackend, read_shard_metadata
 from gradcode.training.numerics import (
@@ -94,8 +94,13 @@ def decode_checkpoint(numerics: Numerics, data: Buffer) -> Checkpoint:
     return Checkpoint(numerics.decode_state(state), str(weights_id, "ascii"), *ratios)
 
 
-def _sum_shards(backend: ComputeBackend, state: TrainingState, scales: FloatArray) -> StepResult:
-    """Compute a step at the given scales, or raise the overflows of all of its shards."""
+def _sum_shards(
+    backend: ComputeBackend, state: TrainingState, scales: FloatArray
+) -> tuple[StepResult, bool]:
+    """Compute a step at the given scales, or raise the overflows of all of its shards.
+
+    Also return whether every shard's gradient is exactly zero.
+    """
     numerics, task = backend.numerics, backend.task
     spec, layout, version = numerics.spec, numerics.layout, state.version + 1
     gradient = allocate_array(layout.parameter_count, np.float32)
@@ -124,7 +129,7 @@ def _sum_shards(backend: ComputeBackend, state: TrainingState, scales: FloatArra
     metadata = numerics.metadata_format.add_metadata(shard_metadata)
     payload = Payload(scales, total, ratios, sums if state.references else None, metadata)
     loss *= numerics.metadata_format.compute_gradient_factor(metadata)
-    return StepResult(payload, loss, unquantized_gradient)
+    return StepResult(payload, loss, unquantized_gradient), is_gradient_zero(energies)
 
 
 def compute_step(
@@ -139,10 +144,12 @@ def compute_step(
     version, refinement_count = checkpoint.state.version + 1, 0
     while True:
         try:
-            result = _sum_shards(backend, checkpoint.state, scales)
+            result, is_zero = _sum_shards(backend, checkpoint.state, scales)
         except QuantizationOverflow as overflow:
             scales = numerics.enlarge_scales(version, scales, overflow.segments)
             continue
+        if is_zero:
+            return result
         energies = measure_energies(numerics.layout, result.payload.total)
         ratios, mean_squares = result.payload.group_ratios, None
         if numerics.find_coarse_segments(scales).any():

@@ -141,6 +141,8 @@ class LeaderCore:
         self.pipeline = Pipeline(
             services, control, events.add_event, term, start.saved, start.notes
         )
+        if start.is_takeover:
+            self.pipeline.planner.took_over_at = environment.get_time()
         self._relay = RelayCore(
             environment, start.job.spec, self._list_workers, self._get_reference
         )

@@ -251,12 +251,13 @@ class Hedger:
             lacking.update(backlogs.get(LEADER, ()))
         bundles = [bundle for bundle in watch.lane.bundles if bundle.shards.start in lacking]
         if force or _are_few(bundles, watch.lane):  # More messages worsen a congestion.
+            is_isolated = all(_is_isolated(*item, watch.lane) for item in backlogs.items())
             for bundle in bundles:
                 heard = Counter(
                     n for b in backlogs.values() for n in set(b.get(bundle.shards.start, ()))
                 )
                 names = {n for n, count in heard.items() if 2 * count > counts[bundle.shards.start]}
-                self._senders.replace_late_senders(bundle, names, watch.ordered_before)
+                self._senders.replace_late_senders(bundle, names, watch.ordered_before, is_isolated)
         return {bundle.shards.start for bundle in bundles}
 
     def _find_late_owner(self, held: set[int], now: float) -> tuple[list[int], str] | None:

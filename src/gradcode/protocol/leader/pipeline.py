@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from gradcode.common.formatting import truncate_message
 from gradcode.common.spans import record_span
+from gradcode.compression.quantizer import is_gradient_zero
 from gradcode.protocol.health.timing_note import TimingNote
 from gradcode.protocol.leader.attempt import Services
 from gradcode.protocol.leader.control import ControlWriter
@@ -187,6 +188,7 @@ class Pipeline:
         if not was_reported and "upload" in step.milestones:
             self._services.fleet.timings.step.add_sample(step.get_unhedged_seconds())
             self._timing_note.record_step_seconds(self._services.fleet.timings.step_seconds)
+            step.senders.penalize_unheard_senders()
             step.routes.record_late_merges()
             step.routes.record_last_relay()
         if index == 0 and self.is_committing:
@@ -337,7 +339,7 @@ class Pipeline:
     def _retire_step(self, step: Step, is_saved: bool) -> None:
         index = self.steps.index(step)
         self._services.scheduler.end_step(step.attempt.tasks)
-        step.verifier.dispute_contradicted_errors()
+        step.verifier.close_error_reports()
         step.verifier.release_summaries()
         # A statement about a parent that is not saved could not be checked again.
         if index == 0 or self.steps[index - 1].identity == step.parent:
@@ -365,7 +367,7 @@ class Pipeline:
         scales = self._numerics.refine_scales(
             step.attempt.version, step.attempt.scales, sums, match.ratios, count, lines
         )
-        if scales is not None:
+        if scales is not None and not is_gradient_zero(match.claims.energies):
             self._scale_note.set_scales(parent_id, scales, is_refinement=True)
             self._rescale_step(step, "its error bound needs finer scales")
             return

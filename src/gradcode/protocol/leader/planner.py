@@ -1,6 +1,7 @@
 """Starts an attempt: places it on the fleet, and sends every role its part of the plan."""
 
 from dataclasses import dataclass
+from math import inf
 
 from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.protocol.leader.attempt import Attempt, Services
@@ -30,6 +31,7 @@ from gradcode.verification.rule import is_shard_verified
 NONCE_SIZE = 16
 # A follower owns slices of version N if it holds N minus this: it then is building the parent.
 MAX_OWNER_LAG = 3
+REJOIN_SECONDS = 10.0  # For which a new leader moves no worker, unless a group must wait.
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,10 @@ class Parent:
     identity: tuple[bytes, int] | None  # Of its step, unless it is saved.
 
 
+def _has_moves(old_groups: dict[str, int], new_groups: dict[str, int]) -> bool:
+    return any(old_groups.get(key, group) != group for key, group in new_groups.items())
+
+
 class Planner:
     def __init__(self, services: Services, control: ControlWriter) -> None:
         self._services, self._control = services, control
@@ -48,6 +54,7 @@ class Planner:
         self._spec, self._optimizer = services.job.spec, services.job.numerics.optimizer
         self.newest_plan: Plan | None = None
         self.announced_at = 0.0  # Of newest_plan.
+        self.took_over_at = -inf  # From another leader, whose workers may still be reconnecting.
         self._public_keys: dict[str, bytes] = {}  # What the relays have been told.
         self._informed_relays: set[Member] = set()
         self._directories: dict[str, tuple[RelayAddress, ...]] = {}  # By site.
@@ -76,6 +83,11 @@ class Planner:
                 workers = list(fleet.workers.values())
             groups = assign_groups(groups, workers, usable, *arguments)
             latest = self._control.latest
+            if now < self.took_over_at + REJOIN_SECONDS and _has_moves(latest.groups, groups):
+                stored_count = max(latest.groups.values()) + 1
+                members = select_group_members(spec, fleet, latest.groups, stored_count, now)
+                if not isinstance(members, str):
+                    groups, count = latest.groups, stored_count
             # Releases up to 0.4.0 stored groups without home groups.
             home_groups = latest.home_groups or assign_home_groups(spec, {}, latest.groups)
             if groups != latest.groups or home_groups != latest.home_groups:

@@ -15,10 +15,13 @@ from gradcode.protocol.leader.attempt import Attempt
 from gradcode.protocol.leader.placement import Bundle
 from gradcode.protocol.leader.routes import Routes
 from gradcode.protocol.manifests import assign_round_robin
-from gradcode.protocol.messages import Backlog, CancelEncode, Encode, Progress, RelayAddress
+from gradcode.protocol.messages import LEADER, Backlog, CancelEncode, Encode, Progress, RelayAddress
+from gradcode.protocol.parts import estimate_message_size, has_packed_parts
+from gradcode.schema.task import FloatArray
 from gradcode.transport.frames import add_record_overhead
 
 PART_HEADER_SIZE = 160
+MESSAGE_ESTIMATE_MARGIN = 1.1  # For the error of its sample, and the reports before the message.
 
 
 @dataclass(eq=False)
@@ -70,6 +73,8 @@ class Senders:
         self._byte_budget = attempt.spec.part_byte_budget
         self._earlier_bytes = attempt.earlier_bytes if attempt.shares_budget else Counter()
         self._exhausted_names: set[str] = set()
+        self._unheard_names: dict[int, set[str]] = {}  # By lane.
+        self._unchecked_claims: dict[str, Bundle] = {}  # That a first message does not fit.
         self._destinations: dict[tuple[int, tuple[int, ...]], Destinations] = {}
         self._change_count = routes.change_count
         code, coding, layout = attempt.spec.code, attempt.spec.config.coding, attempt.job.layout
@@ -165,15 +170,33 @@ class Senders:
     def exhaust_budget(self, name: str) -> None:
         """Replace a sender that reports a spent budget.
 
-        Orders do not count wide segments, so a second message may not fit. The first message of
-        a version does, and there the report would excuse any withheld message.
+        Orders do not count wide segments, which can double a message. For the first message of a
+        version, the report would excuse any withheld one, so check_budget_claims verifies it.
         """
         if not self._attempt.shares_budget and self.ordered_bytes[name] <= self.message_size:
-            return
+            bundle = next((b for b, upload in self.uploads.items() if name in upload.senders), None)
+            has_room = 2 * self.message_size <= self._byte_budget
+            if bundle is None or has_room or not has_packed_parts(self._attempt.spec):
+                return
+            self._unchecked_claims[name] = bundle
         for upload in self.uploads.values():
             upload.exhausted_count += name in upload.senders
         self._exhausted_names.add(name)
         self.drop_sender(name)
+
+    def check_budget_claims(self, weights: FloatArray) -> None:
+        """Recompute the bundles of such reports, and penalize a sender whose message fits."""
+        attempt = self._attempt
+        for name, bundle in list(self._unchecked_claims.items()):
+            recomputer, context = attempt.services.recomputer, attempt.plan.context
+            if recomputer.get_results(context, bundle.shards, weights) is None:
+                continue
+            del self._unchecked_claims[name]
+            if shards := recomputer.find_shards(context, bundle.shards):
+                size = estimate_message_size(attempt.spec, attempt.job.layout, shards)
+                size = add_record_overhead(size) + PART_HEADER_SIZE * len(attempt.slices)
+                if MESSAGE_ESTIMATE_MARGIN * size < self._byte_budget:
+                    attempt.penalize(name, Offense.UNCONFIRMED_ERROR)
 
     def remove_unusable_parts(self, backlog: Backlog) -> Backlog:
         """A part at a point that was not ordered may duplicate another, so it counts as missing.
@@ -187,15 +210,29 @@ class Senders:
             by_bundle[shard] = heard if len(heard) < self._stripe_count else {}
         return Backlog(backlog.step_id, backlog.lane, by_bundle)
 
-    def replace_late_senders(self, bundle: Bundle, heard: set[str], ordered_before: float) -> None:
+    def replace_late_senders(
+        self, bundle: Bundle, heard: set[str], ordered_before: float, are_relays_isolated: bool
+    ) -> None:
+        """If no relay has any part, the penalty waits for penalize_unheard_senders."""
         upload = self.uploads[bundle]
         for sender in list(upload.senders.values()):
             if sender.name not in heard and sender.ordered_at <= ordered_before:
-                self._attempt.penalize(sender.name, Offense.LATE_MESSAGE)
+                if are_relays_isolated:
+                    self._unheard_names.setdefault(bundle.lane, set()).add(sender.name)
+                else:
+                    self._attempt.penalize(sender.name, Offense.LATE_MESSAGE)
                 self._attempt.record_hedge("replaced_senders")
                 self.drop_sender(sender.name)
                 upload.is_late = True
         self._add_senders(upload)
+
+    def penalize_unheard_senders(self) -> None:
+        """Call once the sum is complete. A slice that kept its relay shows that it is reachable."""
+        for lane, names in self._unheard_names.items():
+            sources = (route.sources[lane] for route in self._routes.routes)
+            if any(len(relays) == 1 and relays != (LEADER,) for relays in sources):
+                for name in sorted(names):
+                    self._attempt.penalize(name, Offense.LATE_MESSAGE)
 
     def resend_slices(self, indexes: list[int]) -> None:
         """Order what the relays of these slices have not been sent."""

@@ -164,6 +164,7 @@ class Step:
         if is_expected and owned and owned.candidate and owned.epoch == self.routes.epoch:
             self._accept_candidate(owned.candidate, now)
         if weights is not None:
+            self.senders.check_budget_claims(weights)
             self.verifier.failure = self.verifier.failure or self._supplier.advance(weights)
             self.verifier.advance(weights, self.candidate, is_parent_final)
         comparison = self.verifier.comparison

@@ -75,6 +75,8 @@ class Verifier:
         self.reported_bytes: dict[str, int] = {}
         self.error_reports: dict[str, ErrorReport] = {}  # One for each worker.
         self._unchecked_names: set[str] = set()
+        self._unavailable_names: set[str] = set()  # The leader has read their batches.
+        self._has_leader_outage = False
         self._rounds: dict[bytes, KeyRound] = {}  # By key prefix.
         self._reported_shards: dict[str, set[int]] = {}
         self._ignored_names: set[str] = set()
@@ -162,8 +164,14 @@ class Verifier:
                 self._attempt.plan.context, check.key, check.verified
             )
 
-    def dispute_contradicted_errors(self) -> None:
-        """Call when the attempt ends. Open a dispute where another worker has reported a result."""
+    def close_error_reports(self) -> None:
+        """Call when the attempt ends. Dispute each report for which another worker has a result.
+
+        If the store has failed the leader too, the batches that it could read were in its cache.
+        """
+        has_outage = self._has_leader_outage or self.worker_outage
+        for name in () if has_outage else sorted(self._unavailable_names):
+            self._attempt.penalize(name, Offense.UNCONFIRMED_ERROR)
         for name in sorted(self._unchecked_names):
             if self._attempt.tasks.checksums[self.error_reports[name].shard]:
                 self._dispute_error(name)
@@ -290,6 +298,7 @@ class Verifier:
         self, weights: FloatArray, candidate: Candidate | None, is_parent_final: bool
     ) -> None:
         """weights are those of the parent."""
+        self._has_leader_outage |= self._services.recomputer.outage is not None
         if is_parent_final and self._unchecked_names and not self.failure:
             self._check_error_reports(weights)
         if is_parent_final and self._expected_checksums:
@@ -394,7 +403,9 @@ class Verifier:
         for name in sorted(names):
             self._unchecked_names.remove(name)
             self._dispute_error(name)
-            if not (self.error_reports[name].kind == "unavailable" and self.worker_outage):
+            if self.error_reports[name].kind == "unavailable":
+                self._unavailable_names.add(name)
+            else:
                 attempt.penalize(name, Offense.UNCONFIRMED_ERROR)
         if self.worker_outage:
             self._unchecked_names.clear()
