@@ -17,6 +17,7 @@ from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.files import sum_file_sizes
 from gradcode.storage.replica import LeadershipLost
 from gradcode.storage.rules import RetentionRules
+from gradcode.storage.service import FAILED_TASK_BACKOFF_S
 from gradcode.storage.space import (
     MIN_FREE_BYTES,
     RESERVE_FILE,
@@ -116,6 +117,27 @@ async def test_follower_that_cannot_catch_up_counts_as_full(cluster, capacities)
     leadership = await cluster[0].campaign()
     with pytest.raises(DiskFull, match="coordinator-1 and coordinator-2"):
         await leadership.check_space(PAYLOAD_SIZE)
+
+
+@long
+async def test_option_of_a_replica_that_cannot_recover_accepts_only_one_loss(cluster, capacities):
+    await cluster.bootstrap(3)
+    await cluster.stop(*ALL)
+    cluster.reboot_hosts(*ALL)
+    for index in (1, 2):
+        shutil.rmtree(cluster.get_data_directory(index))
+    capacities["data-2"] = -MIN_FREE_BYTES
+    await cluster.start(2, accept_data_loss=True)
+    await cluster.start(0, 1)
+    await cluster.append(await cluster[0].campaign())
+    data_loss_id = cluster[0].data_loss_id
+    await asyncio.sleep(2 * FAILED_TASK_BACKOFF_S)  # The full replica polls its peers.
+
+    await cluster.stop(1)
+    cluster.reboot_hosts(1)
+    await cluster.start(1)
+    await cluster[1].wait_until_ready()
+    assert data_loss_id and cluster[1].data_loss_id == data_loss_id
 
 
 @long

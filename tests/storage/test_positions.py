@@ -9,6 +9,8 @@ from storage.replica_cluster import ALL, STREAM, wait_until
 from gradcode.pki.credentials import Credentials
 from gradcode.pki.position_file import PositionFile
 from gradcode.schema.position import LogPosition, decode_position, encode_position, merge_positions
+from gradcode.storage.entry import DATA_LOSS_NOTE_KEY, Note
+from gradcode.storage.messages import Fence
 from gradcode.storage.replica import Unavailable
 
 long = pytest.mark.long
@@ -106,6 +108,21 @@ async def test_current_directories_end_a_long_wait_without_a_reboot(cluster, kee
     await reboot_replicas(cluster, restored_name="new", keeps_marks=True)
     await asyncio.wait_for(cluster.wait_until_ready(), 60)
     assert await cluster[1].read_head(STREAM) == cluster.saved[-1]
+
+
+@long
+async def test_loss_that_an_earlier_release_has_accepted_supersedes_a_position(cluster):
+    position = await save_entries_after_backup(cluster)
+    await reboot_replicas(cluster, restored_name="old")
+    await cluster.wait_until_ready()
+    note = Note(DATA_LOSS_NOTE_KEY, (0, 4), b"")  # As release 0.4.0 writes it after a rollback.
+    for replica in cluster.replicas.values():
+        store = replica._service.store
+        await replica._bridge.run(store.merge_notes(Fence(store.state.generation), [note]))
+    await cluster[0].store_position(position)
+    await reboot_replicas(cluster)
+    await asyncio.wait_for(cluster.wait_until_ready(), 60)
+    await cluster[1].check_position(position)
 
 
 def test_abandoned_history_does_not_supersede_a_later_one():

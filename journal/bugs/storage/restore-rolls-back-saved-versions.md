@@ -16,6 +16,8 @@
   - The retries of the wait raised the high-water mark above the current directories, which then counted as old. The
     mark now stands still while a disk is incomplete, and is reset while a position is lost.
   - After `--bootstrap`, the earlier history counted as a later one. A position now keeps the ids that it replaced.
+  - After a rollback to an earlier release and a second upgrade, the authority's position stopped the cluster. The
+    loss that the earlier release had accepted now counts as a recovery too.
 - **New credentials, as on Kubernetes:** running workers and relays outlive such a restore. A coordinator's heartbeat
   carries its signed position, and a node returns the last one of each coordinator in its `Hello`. The leader uses a
   node only after the log is known to have those, so the check cannot lose a race with a step. A liar can omit a

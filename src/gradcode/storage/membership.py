@@ -104,6 +104,7 @@ class Membership:
         self._raft_monitor = RaftMonitor()
         self._executable = executable
         self._is_joining = False
+        self._has_founded_peers = False  # They have applied this replica's accept_data_loss.
         self._unjoinable_generation = ""
         self._stuck_s = 0.0
         self._restart_count = 0
@@ -141,7 +142,7 @@ class Membership:
             is_halted=self.fatal_error is not None,
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
             bootstrap=self.bootstrap,
-            accept_data_loss=self.accept_data_loss,
+            accept_data_loss=self.accept_data_loss and not self._has_founded_peers,
             free_bytes=self._store.space.get_unused_bytes(),
             available_bytes=available_bytes,
             warning="has a full disk" if is_full else self._describe_warning(),
@@ -213,6 +214,12 @@ class Membership:
 
     async def _run_cycle(self) -> None:
         self._process.limit_log_size()
+        if self.accept_data_loss:  # A recovery that takes long must not accept a second loss.
+            statuses = [peer.status for peer in self._peers if peer.status]
+            generation = compute_generation([self.get_status(), *statuses])
+            self._has_founded_peers |= any(
+                item.generation == generation and item.has_quorum for item in statuses
+            )
         if self._store.is_damaged:
             await self.stop_member()
             await self._store.reset_database()
@@ -344,7 +351,9 @@ class Membership:
         heads = [*(head for item in inventories for head in item.heads.values()), *committed_heads]
         # The control stream records the deletions. The latest job has the first claim on the disk.
         heads.sort(key=lambda head: (head.stream == CONTROL_STREAM, head.stream, head.index))
-        self._copier.accepts_data_loss = any(item.status.accept_data_loss for item in sources)
+        self._copier.accepts_data_loss = self.accept_data_loss or any(
+            item.status.accept_data_loss for item in sources
+        )
         try:
             for head in (head for head in reversed(heads) if head.stream == CONTROL_STREAM):
                 await self._copier.advance_log(_NO_GENERATION, head)  # The pins may not fit.
@@ -374,10 +383,11 @@ class Membership:
     async def _record_data_loss(self, generation: str) -> None:
         database = self._store.database
         previous = database.notes.get(DATA_LOSS_NOTE_KEY, Note(DATA_LOSS_NOTE_KEY, (0, 0), b""))
-        if generation.encode() not in previous.value.split():  # Else it is another founder's.
+        loss_ids = self._positions.list_recovery_ids()[1:]
+        if generation not in loss_ids:  # Else it is another founder's.
             entry_count = sum(head.index for head in database.heads.values())
             version = (0, max(entry_count, previous.version[1]) + 1)
-            note = Note(DATA_LOSS_NOTE_KEY, version, previous.value + f" {generation}".encode())
+            note = Note(DATA_LOSS_NOTE_KEY, version, " ".join((*loss_ids, generation)).encode())
             await self._store.merge_notes(_NO_GENERATION, [note])
 
     async def _check_positions(self, inventories: list[Inventory]) -> None:

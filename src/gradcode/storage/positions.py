@@ -23,8 +23,10 @@ class PositionTracker:
         self._copier = copier
 
     def list_recovery_ids(self) -> tuple[str, ...]:
-        note = self._store.database.notes.get(DATA_LOSS_NOTE_KEY)
-        return self._store.state.history, *(note.value.decode().split() if note else ())
+        if (note := self._store.database.notes.get(DATA_LOSS_NOTE_KEY)) is None:
+            return (self._store.state.history,)
+        # Releases up to 0.4.0 wrote no value, also when they accepted the loss of a rollback.
+        return self._store.state.history, *(note.value.decode().split() or [str(note.version[1])])
 
     def _find_saved_entry(self, stream: str) -> EntryId | None:
         """The last entry may not be saved yet, but it was committed after its parent was."""
