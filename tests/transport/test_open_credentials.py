@@ -1,5 +1,6 @@
 """Open bugs of revocations and tokens, and a dependency without security updates."""
 
+import shutil
 import time
 from contextlib import suppress
 
@@ -41,6 +42,14 @@ def test_one_holder_of_a_network_token_enrolls_at_most_max_colluders_workers(enr
         with suppress(InputError):
             certificates.append(enroll_worker(f"127.0.0.{index + 1}", "a" * 8))
     assert 0 < len(certificates) <= max_colluders
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted grant is a withdrawal")
+def test_merge_during_the_removal_of_the_authority_withdraws_no_token(enroll_worker, tmp_path):
+    authority = Authority.load(tmp_path / "cluster")
+    shutil.rmtree(authority.directory / "tokens")  # The first step of `rm -r authority`.
+    authority.update_records()
+    assert not authority.read_records().list_subjects("withdrawn_token")
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="a revocation bars the address forever")

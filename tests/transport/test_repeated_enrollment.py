@@ -78,7 +78,6 @@ async def test_enrollment_in_progress_does_not_undo_a_withdrawal(
             await enroll_machine("third")
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a machine that moves keeps its name")
 @run_on_uvloop
 async def test_machine_enrolls_at_the_previous_address_of_a_connected_one(
     credentials, tmp_path, monkeypatch
@@ -91,4 +90,7 @@ async def test_machine_enrolls_at_the_previous_address_of_a_connected_one(
         await enroll_at_address("moved", "127.0.0.2")
         moved = await enroll_at_address("moved", "127.0.0.3")
         client.get_status.return_value.nodes = [SimpleNamespace(name=moved.name, state="active")]
-        assert (await enroll_at_address("next", "127.0.0.2")).name != moved.name
+        assert (await enroll_at_address("next", "127.0.0.2")).key_generation == 1
+        with pytest.raises(InputError, match="connected already"):  # As behind NAT.
+            await enroll_at_address("other", "127.0.0.2")
+        assert (await enroll_at_address("moved", "127.0.0.3")).name == "worker-127-0-0-3"

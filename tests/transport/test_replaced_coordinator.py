@@ -15,6 +15,7 @@ from transport.test_admission import wait_until
 
 from gradcode.client.remote import ClusterUnavailable, RemoteCluster
 from gradcode.common.hashing import compute_digest
+from gradcode.enrollment.issuer import Grant, create_token
 from gradcode.nodes.coordinator.api import serve_api
 from gradcode.nodes.coordinator.position import PositionSigner
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
@@ -24,6 +25,7 @@ from gradcode.nodes.worker.node import Worker
 from gradcode.pki.authority import Authority, create_cluster
 from gradcode.pki.credentials import Credentials
 from gradcode.pki.issuer import Issuer, list_signed_serials
+from gradcode.pki.position_file import PositionFile
 from gradcode.pki.replacement import replace_coordinator
 from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import Dismissal, JobOffer
@@ -120,12 +122,16 @@ async def test_operator_sends_no_request_to_a_replaced_key(directory):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's owner needs root")
 def test_replacement_by_root_leaves_the_credentials_to_their_owner(directory):
-    paths = list((directory / "old").rglob("*"))
-    for path in paths:
+    for path in [directory / "old", *(directory / "old").rglob("*")]:
         os.chown(path, 1234, 1234)
     authority = Authority.load(directory / "old")
     replace_coordinator(authority, authority.cluster.coordinators[0])
-    assert {path.stat().st_uid for path in paths if path.suffix in (".pem", ".toml")} == {1234}
+    create_token(authority, (HOST, 1), Grant("worker", "site", 1, 0.0))
+    authority.update_records()
+    credentials = Credentials.load(authority.prepare_client_credentials())
+    PositionFile(credentials).advance_position(LogPosition((), {}))
+    paths = [path for path in (directory / "old").rglob("*") if path.stat().st_size]
+    assert {path.stat().st_uid for path in paths} == {1234}
 
 
 def test_only_a_current_coordinator_signs_a_position(directory):

@@ -8,4 +8,6 @@
 - **Fix:** such a client merges once, after its first reply. A failed merge fails no request. The warning of `enroll`
   names the command to run.
 - **Test:** `test_client_beside_the_authority_merges_once` in `tests/transport/test_replaced_keys.py`.
-- **Cost:** Each such command reads and verifies the authority's records, and sends two more requests.
+- **Cost:** Each such command reads and verifies the authority's records, and sends two more requests. An independent test
+  measured 0.18 s more for each night of 480 enrollments. So a command leaves the merge to a running `enroll-server`, which
+  holds a lock (`test_client_leaves_the_merge_to_a_running_server` in `tests/cli/test_enroll_server.py`).

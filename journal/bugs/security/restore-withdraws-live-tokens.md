@@ -1,4 +1,4 @@
-# A slow restore of the authority withdrew its tokens for good
+# A slow restore of the authority withdrew its tokens for good (open in part)
 
 - **Found by:** an independent test of the operator's tools.
 - **How it showed:** `rsync -a` restored `authority/` while `enroll-server` ran. Every machine was then refused with
@@ -10,5 +10,8 @@
 - **Test:** `test_merge_during_a_restore_withdraws_no_token` and
   `test_deletion_of_a_restored_grant_withdraws_its_token` in `tests/transport/test_restored_authority.py`.
 - **Cost:** A grant that is deleted after a restore or an upgrade, but before the first merge, admits no machine but
-  leaves no record. A merge during the removal of the directory itself, after `tokens/` and before the markers and the
-  key, still records withdrawals.
+  leaves no record.
+- **What has no fix:** a merge during `rm -r authority`, after `tokens/` and before the markers and the key, records
+  withdrawals. The directory then has the same bytes as after deleting the grants, which must withdraw them. Stop
+  `enroll-server` first, or create new tokens. The expected failure is
+  `test_merge_during_the_removal_of_the_authority_withdraws_no_token` in `tests/transport/test_open_credentials.py`.

@@ -4,6 +4,7 @@
 - **How it showed:** the new keys in directories of the `gradcode` user belonged to root, with mode 0600.
   `enroll-server` loads etcd's authority at each start.
 - **Cause:** a file is replaced by a rename, so it belongs to its writer.
-- **Fix:** root gives each key, certificate and `cluster.toml` to the owner of its directory.
+- **Fix:** root gives each file and directory that it writes among credentials to the owner of its parent. An independent
+  test of operations had found the same with `status` under umask 027, which rewrites `authority/cluster.toml`.
 - **Test:** `test_replacement_by_root_leaves_the_credentials_to_their_owner` in `tests/transport/test_replaced_coordinator.py`.
 - **Cost:** none.

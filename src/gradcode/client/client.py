@@ -105,8 +105,14 @@ class Client(BaseClient):
 
     def _handle_first_reply(self) -> None:
         """The authority may have replaced a key while the cluster was unreachable."""
-        if self._run is None:  # No other machine has the credentials of a local run.
-            with suppress(GradcodeError, OSError, msgspec.DecodeError):  # The next client retries.
+        if self._run is not None:  # No other machine has the credentials of a local run.
+            return
+        from gradcode.pki.authority import AUTHORITY_DIRECTORY, MERGE_LOCK_DIRECTORY
+        from gradcode.pki.files import is_directory_locked
+
+        with suppress(GradcodeError, OSError, msgspec.DecodeError):  # The next client retries.
+            # A running enroll-server merges, and has already verified its many records.
+            if not is_directory_locked(self.directory / AUTHORITY_DIRECTORY / MERGE_LOCK_DIRECTORY):
                 self._merge_revocations(timeout=0)
 
     def _supply_revocations(self) -> bool:

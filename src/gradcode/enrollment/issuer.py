@@ -12,7 +12,6 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from gradcode.common.atomic_files import write_atomically
 from gradcode.common.hashing import compute_digest
 from gradcode.enrollment.messages import (
     SHORT_DIGEST_LENGTH,
@@ -32,11 +31,11 @@ from gradcode.pki.authority import (
     get_token_id,
 )
 from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE
+from gradcode.pki.files import write_credentials_file
 from gradcode.pki.issuer import has_same_root
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX
 from gradcode.schema.config import CodingConfig
 from gradcode.schema.revocations import RevocationRecord
-from gradcode.storage.run_directory import write_json
 
 # With its one name from a default token, an address then has too few votes to forge a step.
 MAX_UNTRUSTED_NODES_PER_ADDRESS = CodingConfig().max_colluders - 1
@@ -79,7 +78,8 @@ def create_token(authority: Authority, server: tuple[str, int], grant: Grant) ->
             "--trusted-network if no machine that can read the token is malicious"
         )
     token = Token(*server, (authority.directory / CA_FILE).read_text(), secrets.token_hex(32))
-    write_json(path := _get_grant_path(authority, token.secret), grant)
+    path = _get_grant_path(authority, token.secret)
+    write_credentials_file(path, msgspec.json.format(msgspec.json.encode(grant)))
     authority.mark_grant(path)
     return token
 
@@ -195,7 +195,10 @@ def redeem_token(
         barred_host = get_issued_host(authority.directory, barred_name) or _derive_host(barred_name)
         is_barred = barred_name == name or barred_host in (host, address)
         if is_barred or authority.has_enrolled_host(barred_name, address):
-            raise InputError(f"host {host} was excluded or revoked as {barred_name}")
+            raise InputError(
+                f"host {host} was excluded or revoked as {barred_name}; if it is another machine "
+                "now, give it credentials from `gradcode enroll NAME`"
+            )
         if barred_host.endswith(f".{address_label}"):
             used_votes.add(f"{address}/{barred_name.rpartition('-')[2]}")
     if len(used_votes) > grant.nodes_per_address:
@@ -219,7 +222,7 @@ def redeem_token(
     is_ranked = grant.role == "worker" and not grant.is_network_trusted
     rank = _assign_address_rank(authority, address_label, name) if is_ranked else 0
     certificate = authority.certify_key(public_key, name, grant.role, grant.site, host, rank)
-    write_json(nodes_path, sorted(nodes))
+    write_credentials_file(nodes_path, msgspec.json.encode(sorted(nodes)))
     authority.add_records([msgspec.structs.replace(usage, value=use_count), node_record])
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(), read_public_files(authority)
@@ -254,7 +257,7 @@ def _add_ranks(authority: Authority, address_label: str, names: list[str]) -> di
     if new_names := [name for name in names if name not in ranks]:
         lines = path.read_text().splitlines() if ranks else []
         lines += [""] * (len(new_names) - 1) + [" ".join(new_names)]
-        write_atomically(path, "\n".join(lines).encode())
+        write_credentials_file(path, "\n".join(lines).encode())
         ranks |= dict.fromkeys(new_names, len(lines))
     return ranks
 
@@ -268,7 +271,7 @@ def _assign_address_rank(authority: Authority, address_label: str, name: str) ->
     lines = (path := authority.directory / "addresses" / address_label).read_text().splitlines()
     if other_names := [other for other in lines[rank - 1].split() if other != name]:
         lines[rank - 2 : rank] = " ".join(other_names), name
-        write_atomically(path, "\n".join(lines).encode())
+        write_credentials_file(path, "\n".join(lines).encode())
     return rank
 
 
@@ -281,7 +284,7 @@ def _reserve_lost_votes(authority: Authority, address_label: str, name: str) -> 
     lost_names = [n for n in authority.list_lost_names(prefix) if f"{n}-".startswith(f"{prefix}-")]
     _add_ranks(authority, address_label, lost_names)
     if name in lost_names:
-        write_atomically(authority.directory / UNRESTRICTED_DIRECTORY / name, b"")
+        write_credentials_file(authority.directory / UNRESTRICTED_DIRECTORY / name, b"")
 
 
 def _count_unrestricted_worker(authority: Authority, name: str) -> None:
@@ -295,14 +298,14 @@ def _count_unrestricted_worker(authority: Authority, name: str) -> None:
             address, _, suffix = node.partition("/")
             marker = directory / f"worker-{_format_address_label(address)}-{suffix}".rstrip("-")
             if not marker.exists():
-                write_atomically(marker, b"")
+                write_credentials_file(marker, b"")
     if (directory / name).exists():
         return
     names = {name, *(path.name for path in directory.glob("worker-*"))}
     names.update(filter(_derive_host, authority.list_lost_names("worker-")))
     if len(names) > MAX_UNRESTRICTED_WORKERS:
         raise InputError(f"no further worker is admitted: {UNRESTRICTED_ADVICE}")
-    write_atomically(directory / name, b"")
+    write_credentials_file(directory / name, b"")
 
 
 def _get_grant_path(authority: Authority, secret: str) -> Path:

@@ -11,7 +11,6 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from gradcode.client.https import HttpsServer
-from gradcode.common.atomic_files import write_atomically
 from gradcode.common.hashing import compute_digest
 from gradcode.enrollment.messages import (
     ENROLL_PATH,
@@ -32,7 +31,11 @@ from gradcode.pki.credentials import (
     Credentials,
     Identity,
 )
-from gradcode.pki.files import create_private_directory, write_key
+from gradcode.pki.files import (
+    create_private_directory,
+    write_credentials_file,
+    write_key,
+)
 from gradcode.pki.issuer import has_same_root, list_revoked_serials
 
 logger = logging.getLogger(__name__)
@@ -74,7 +77,7 @@ def request_credentials(token_file: Path, directory: Path, machine: str | None =
     _check_public_files(response.public_files, previous_ca_file)
     (directory / CLUSTER_FILE).unlink(missing_ok=True)  # After a crash, the next call starts anew.
     write_key(directory / KEY_FILE, key)
-    write_atomically(directory / CERTIFICATE_FILE, response.certificate.encode())
+    write_credentials_file(directory / CERTIFICATE_FILE, response.certificate.encode())
     _write_public_files(directory, response.public_files)
     return Credentials.load(directory).identity
 
@@ -89,9 +92,9 @@ def _check_public_files(files: PublicFiles, own_ca_file: bytes) -> None:
 
 
 def _write_public_files(directory: Path, files: PublicFiles) -> None:
-    write_atomically(directory / CA_FILE, files.ca_certificate.encode())
+    write_credentials_file(directory / CA_FILE, files.ca_certificate.encode())
     # Written last, because it marks the credentials as complete.
-    write_atomically(directory / CLUSTER_FILE, files.cluster_config.encode())
+    write_credentials_file(directory / CLUSTER_FILE, files.cluster_config.encode())
 
 
 def _update_credentials(token: Token, credentials: Credentials) -> Identity:

@@ -29,8 +29,10 @@ from gradcode.enrollment.messages import (
     EnrollmentResponse,
 )
 from gradcode.errors import GradcodeError, InputError
-from gradcode.pki.authority import Authority
+from gradcode.pki.authority import MERGE_LOCK_DIRECTORY, Authority
 from gradcode.pki.credentials import Credentials, get_peer_identity, parse_identity
+from gradcode.pki.files import create_private_directory, lock_directory
+from gradcode.pki.issuer import is_ip_address
 from gradcode.transport.http import serve_http
 from gradcode.transport.quotas import RateLimit
 
@@ -52,20 +54,26 @@ class EnrollmentServer:
         self._read_at = -math.inf  # When the read of these two sets began.
         self._barred_names: set[str] = set()
         self._connected_names: set[str] = set()
+        self._moved_names: set[str] = set()  # They last asked for the files from another address.
         self._replacements: defaultdict[str, RateLimit] = defaultdict(
             lambda: RateLimit(REPLACEMENT_BURST_SECONDS)
         )
 
     async def run(self) -> None:
+        create_private_directory(lock_path := self._authority.directory / MERGE_LOCK_DIRECTORY)
         async with serve_http(
             self._create_application(), self._address, self._create_ssl_context()
         ):
-            client = AuthorityClient(self._authority, timeout=0)
-            while True:
-                async with self._lock:
-                    with suppress(GradcodeError, OSError):  # Each enrollment reports the cause.
-                        await asyncio.to_thread(client.merge_revocations)
-                await asyncio.sleep(MERGE_INTERVAL_SECONDS)
+            with lock_directory(lock_path, is_shared=True):
+                await self._merge_repeatedly()
+
+    async def _merge_repeatedly(self) -> None:
+        client = AuthorityClient(self._authority, timeout=0)
+        while True:
+            async with self._lock:
+                with suppress(GradcodeError, OSError):  # Each enrollment reports the cause.
+                    await asyncio.to_thread(client.merge_revocations)
+            await asyncio.sleep(MERGE_INTERVAL_SECONDS)
 
     def _create_ssl_context(self) -> ssl.SSLContext:
         directory = self._authority.directory / SERVER_NAME
@@ -87,6 +95,8 @@ class EnrollmentServer:
         peer = get_peer_identity(request.get_extra_info("ssl_object"))
         if peer.key_generation < self._authority.get_key_generation(peer.name):
             raise web.HTTPGone(text=f"{peer.name} was enrolled again with another key")
+        has_moved = is_ip_address(peer.host) and peer.host != request.remote
+        (self._moved_names.add if has_moved else self._moved_names.discard)(peer.name)
         return web.json_response(msgspec.to_builtins(read_public_files(self._authority)))
 
     def _redeem_token(
@@ -100,7 +110,8 @@ class EnrollmentServer:
             self._barred_names = {*ledger.revoked, *(item.name for item in ledger.exclusions)}
             self._connected_names = {node.name for node in nodes if node.state in READY_STATES}
             self._read_at = started_at
-        names = (self._barred_names, self._connected_names)
+        # A machine that has left the address of its name enrolls again once its key is replaced.
+        names = (self._barred_names, self._connected_names - self._moved_names)
         return redeem_token(self._authority, message, address, self._replace_key, *names)
 
     def _store_enrollment(
@@ -117,6 +128,7 @@ class EnrollmentServer:
             raise InputError(f"{name} enrolls too often; try again in {math.ceil(delay)} s")
         limit.charge(now, REPLACEMENT_COST_SECONDS)
         self._client.replace_key(name, generation)
+        self._moved_names.discard(name)
 
     async def _enroll_machine(self, request: web.Request) -> web.Response:
         address = request.remote or ""

@@ -12,7 +12,7 @@ import msgspec
 from cryptography import x509
 from cryptography.x509.oid import NameOID
 
-from gradcode.common.atomic_files import replace_directory, write_atomically
+from gradcode.common.atomic_files import replace_directory
 from gradcode.common.hashing import compute_digest
 from gradcode.errors import InputError
 from gradcode.pki.credentials import (
@@ -28,9 +28,11 @@ from gradcode.pki.credentials import (
     read_cluster_config,
 )
 from gradcode.pki.files import (
+    create_credentials_parents,
     create_private_directory,
     lock_directory,
     write_cluster_config,
+    write_credentials_file,
     write_pem,
 )
 from gradcode.pki.issuer import Issuer, PublicKey, generate_key, is_ip_address, list_revoked_serials
@@ -50,6 +52,7 @@ CREATED_TOKEN_DIRECTORY = "created-tokens"
 # For each token, the nodes that have used it: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
 # A grant is never written again, since that would undo a concurrent deletion of it.
 TOKEN_NODES_DIRECTORY = "token-nodes"
+MERGE_LOCK_DIRECTORY = "merging"  # Each enrollment server holds a shared lock on it.
 OPERATOR_NAME = "operator"
 _LABEL = "[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
 _SERVER_ROLES = ("coordinator", "relay")
@@ -180,7 +183,8 @@ class Authority:
     def _adopt_addresses(self, cluster: ClusterConfig) -> None:
         for address in set(cluster.coordinators) - set(self.cluster.coordinators):
             (self.directory / "issued" / address.name).unlink(missing_ok=True)
-        write_cluster_config(self.directory, cluster)
+        if cluster != self.cluster:
+            write_cluster_config(self.directory, cluster)
         self.cluster = cluster
 
     def get_certificate_path(self, name: str) -> Path:
@@ -330,7 +334,7 @@ class Authority:
         """Note that this copy of the directory has had grant_path, so its absence is a deletion."""
         marker = self.directory / CREATED_TOKEN_DIRECTORY / grant_path.name
         if not (marker.exists() and marker.read_bytes() == self._get_copy_id()):
-            write_atomically(marker, self._get_copy_id())
+            write_credentials_file(marker, self._get_copy_id())
 
     def _list_token_records(self) -> list[RevocationRecord]:
         records = []
@@ -377,10 +381,9 @@ class Authority:
 
     def _record_key(self, identity: Identity) -> None:
         """Keep every key, since a resumed local run enrolls its names again."""
-        directory = self.directory / KEY_DIRECTORY
-        directory.mkdir(exist_ok=True)
         name = f"{identity.name}.{identity.key_generation}.{identity.public_key.hex()}"
-        (directory / name).touch()
+        create_credentials_parents(path := self.directory / KEY_DIRECTORY / name)
+        path.touch()
 
     def _check_coordinator_names(self, name: str, role: str, site: str, host: str) -> None:
         """Ensure that only a coordinator has a certificate for a coordinator's name or host."""
@@ -414,7 +417,7 @@ class Authority:
                         f"name {name!r} is already enrolled with another role, site or host, "
                         f"after the backup of {self.directory}"
                     )
-                write_atomically(path, description.encode())
+                write_credentials_file(path, description.encode())
             elif (existing := path.read_text()) != description:
                 raise InputError(f"name {name!r} is already enrolled with {existing}")
 

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ec import EllipticCurvePrivateKey
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from gradcode.common.atomic_files import open_atomically
+from gradcode.common.atomic_files import create_parents, open_atomically
 from gradcode.errors import InputError
 from gradcode.pki.credentials import CLUSTER_FILE
 from gradcode.schema.cluster import ClusterConfig
@@ -26,7 +26,10 @@ WRITE_THREAD_COUNT = 16  # For many directories, whose writes mostly wait for fs
 def create_private_directory(path: Path) -> None:
     """Give path the mode 0700, unless it is a directory that others need, such as /tmp."""
     try:
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not path.is_dir():
+            create_credentials_parents(path)
+            path.mkdir(mode=0o700, exist_ok=True)
+            inherit_owner(path, path.parent)
         mode = path.stat().st_mode
         if mode & 0o077 and (mode & stat.S_ISVTX or any(path.glob("*/*/"))):
             raise InputError(
@@ -39,23 +42,51 @@ def create_private_directory(path: Path) -> None:
 
 
 @contextmanager
-def lock_directory(path: Path) -> Iterator[None]:
-    """Wait until no other thread or process holds the lock of path."""
+def lock_directory(path: Path, is_shared: bool = False) -> Iterator[None]:
+    """Wait until no other thread or process holds the lock of path, unless both share it."""
     descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        fcntl.flock(descriptor, fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX)
         yield
     finally:
         os.close(descriptor)
 
 
+def is_directory_locked(path: Path) -> bool:
+    """Return whether another process or descriptor is inside lock_directory(path)."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    except FileNotFoundError:
+        return False
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return False
+    except BlockingIOError:
+        return True
+    finally:
+        os.close(descriptor)
+
+
+def inherit_owner(file: Path | int, directory: Path) -> None:
+    """If root has created file, give it to the owner of directory, whose service reads it."""
+    if os.geteuid() == 0 and (status := directory.stat()).st_uid:
+        os.chown(file, status.st_uid, status.st_gid, follow_symlinks=isinstance(file, int))
+
+
+def create_credentials_parents(path: Path) -> None:
+    if not path.parent.is_dir():
+        create_credentials_parents(path.parent)
+        create_parents(path)
+        inherit_owner(path.parent, path.parent.parent)
+
+
 def write_credentials_file(path: Path, data: bytes, mode: int | None = None) -> None:
-    """If root writes it, the file belongs to its directory's owner, whose service reads it."""
+    """Like write_atomically, with inherit_owner."""
+    create_credentials_parents(path)
     with open_atomically(path) as file:
         if mode is not None:
             os.fchmod(file.fileno(), mode)
-        if os.geteuid() == 0 and (status := path.parent.stat()).st_uid:
-            os.fchown(file.fileno(), status.st_uid, status.st_gid)
+        inherit_owner(file.fileno(), path.parent)
         file.write(data)
 
 

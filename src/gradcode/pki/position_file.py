@@ -6,8 +6,8 @@ import threading
 import uuid
 from contextlib import suppress
 
-from gradcode.common.atomic_files import write_atomically
 from gradcode.pki.credentials import Credentials
+from gradcode.pki.files import inherit_owner, write_credentials_file
 from gradcode.schema.position import LogPosition, decode_position, encode_position, merge_positions
 
 logger = logging.getLogger(__name__)
@@ -52,11 +52,13 @@ class PositionFile:
     def _write_position(self, position: LogPosition) -> None:
         data = f"{encode_position(position)}\n".encode()
         if self._is_coordinator:
-            return write_atomically(self.path, data)
+            return write_credentials_file(self.path, data)
         # An operator's request does not wait for an fsync.
         temporary_path = self.path.with_name(f".{uuid.uuid4().hex}.tmp")
         try:
-            temporary_path.write_bytes(data)
+            with temporary_path.open("wb") as file:
+                inherit_owner(file.fileno(), self.path.parent)
+                file.write(data)
             os.replace(temporary_path, self.path)
         finally:
             temporary_path.unlink(missing_ok=True)

@@ -13,6 +13,7 @@ import msgspec
 
 from gradcode.common.atomic_files import sync_directory
 from gradcode.pki.credentials import Credentials
+from gradcode.pki.files import inherit_owner
 from gradcode.pki.record_signatures import RecordVerifier
 from gradcode.schema.revocations import RevocationRecord, RevocationSet, convert_legacy_records
 
@@ -49,7 +50,8 @@ class RevocationFile:
             return
         with self.path.open("a+b") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
-            size = file.seek(0, os.SEEK_END)
+            if not (size := file.seek(0, os.SEEK_END)):
+                inherit_owner(file.fileno(), self.path.parent)
             if size and os.pread(file.fileno(), 1, size - 1) != b"\n":  # An interrupted append.
                 file.write(b"\n")
             file.write(msgspec.json.Encoder().encode_lines(missing))
