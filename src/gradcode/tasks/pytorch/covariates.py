@@ -9,7 +9,7 @@ from gradcode.dataset.covariates import encode_static_covariate, standardize_cov
 from gradcode.dataset.reader import Covariate
 from gradcode.dataset.windows import Windows
 from gradcode.schema.task import FloatArray
-from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.features import MAX_INPUT, FeatureSpec
 
 TARGET_NAME = "gradcode_target"  # In a library's batch. It differs from every covariate's name.
 
@@ -33,20 +33,31 @@ def list_static_names(covariates: Sequence[Covariate]) -> list[str]:
     ]
 
 
-def encode_temporal_covariates(covariates: Sequence[Covariate], windows: Windows) -> FloatArray:
+def _limit_values(covariate: Covariate, values: FloatArray, clips_constants: bool) -> FloatArray:
+    """A column that was constant has the deviation 1, so a later change is in its own units."""
+    is_clipped = clips_constants and covariate.deviation == 1
+    return values.clip(-MAX_INPUT, MAX_INPUT) if is_clipped else values
+
+
+def encode_temporal_covariates(
+    covariates: Sequence[Covariate], windows: Windows, clips_constants: bool
+) -> FloatArray:
     """Return [sample, context_length + horizon, column]."""
     result = np.empty_like(windows.covariates)
     for index, covariate in enumerate(covariates):
-        result[:, index] = standardize_covariate(covariate, windows.covariates[:, index])
+        values = standardize_covariate(covariate, windows.covariates[:, index])
+        result[:, index] = _limit_values(covariate, values, clips_constants)
     return result.swapaxes(1, 2)
 
 
-def encode_static_covariates(covariates: Sequence[Covariate], windows: Windows) -> FloatArray:
+def encode_static_covariates(
+    covariates: Sequence[Covariate], windows: Windows, clips_constants: bool
+) -> FloatArray:
     """Return [sample, name], in the order of list_static_names."""
-    parts = [
-        encode_static_covariate(covariate, [values[index] for values in windows.static_values])
-        for index, covariate in enumerate(covariates)
-    ]
+    parts = []
+    for index, covariate in enumerate(covariates):
+        values = encode_static_covariate(covariate, [row[index] for row in windows.static_values])
+        parts.append(_limit_values(covariate, values, clips_constants))
     return np.concatenate([np.empty((len(windows.ids), 0), np.float32), *parts], axis=1)
 
 

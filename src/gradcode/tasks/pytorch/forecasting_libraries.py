@@ -33,7 +33,8 @@ class UnscaledWindows(WindowDataset):
     """A batch is [past, covariates, static covariates, targets]. Absent targets are NaN."""
 
     def __init__(self, windows: WindowDataset, standardizes_covariates: bool) -> None:
-        super().__init__(windows._dataset, windows.features, ())
+        clips_constants = windows._clips_constants and standardizes_covariates
+        super().__init__(windows._dataset, windows.features, (), clips_constants)
         self._temporal = windows.features.future_covariates
         self._static = windows.features.static_covariates
         if not standardizes_covariates:
@@ -45,8 +46,8 @@ class UnscaledWindows(WindowDataset):
         has_context = (~np.isnan(windows.history)).mean(1, keepdims=True) >= MIN_CONTEXT_FRACTION
         arrays = [
             windows.history,
-            encode_temporal_covariates(self._temporal, windows),
-            encode_static_covariates(self._static, windows),
+            encode_temporal_covariates(self._temporal, windows, self._clips_constants),
+            encode_static_covariates(self._static, windows, self._clips_constants),
             np.where(has_context & (batch.has_target != 0), windows.targets, np.float32("nan")),
         ]
         return [torch.from_numpy(array.copy()) for array in arrays]

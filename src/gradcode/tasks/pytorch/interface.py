@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import WindowReader, Windows
+from gradcode.schema.job_rules import JobRules
 from gradcode.tasks.forecaster.features import FeatureSpec, ForecastBatch, build_batch
 from gradcode.tasks.pytorch.covariates import (
     create_time_series_dataset,
@@ -100,10 +101,15 @@ class WindowDataset(_ColumnNames):
     """The windows of a history, each scaled by the mean and the deviation of its own past."""
 
     def __init__(
-        self, dataset: Dataset | None, features: FeatureSpec, inputs: Sequence[str]
+        self,
+        dataset: Dataset | None,
+        features: FeatureSpec,
+        inputs: Sequence[str],
+        clips_constants: bool,
     ) -> None:
         super().__init__(features)
         self._dataset, self.features, self.inputs = dataset, features, tuple(inputs)
+        self._clips_constants = clips_constants
         self.context_length, self.feature_count = features.context_length, features.feature_count
 
     @property
@@ -119,9 +125,13 @@ class WindowDataset(_ColumnNames):
     def _build_input(self, name: str, batch: WindowBatch) -> np.ndarray:
         features, length = self.features, self.context_length
         if name == "static_covariates":
-            return encode_static_covariates(features.static_covariates, batch.windows)
+            return encode_static_covariates(
+                features.static_covariates, batch.windows, self._clips_constants
+            )
         if name in ("future_covariates", "past_covariates"):
-            values = encode_temporal_covariates(features.future_covariates, batch.windows)
+            values = encode_temporal_covariates(
+                features.future_covariates, batch.windows, self._clips_constants
+            )
             is_past = name == "past_covariates"
             return values[
                 :, : length if is_past else None, list_temporal_indices(features, is_past)
@@ -151,6 +161,7 @@ class History(_ColumnNames):
         self.horizon = features.horizon
         self.season_length = features.season_length
         self.series_count = series_count
+        self.rules = JobRules()  # call_factory sets those of the job.
 
     def create_windows(
         self, context_length: int | None = None, inputs: Sequence[str] = ("past",)
@@ -165,7 +176,7 @@ class History(_ColumnNames):
             if context_length < minimum:
                 raise ValueError(f"context_length = {context_length} is below {minimum}")
             features = replace(features, context_length=context_length)
-        return WindowDataset(self._dataset, features, inputs)
+        return WindowDataset(self._dataset, features, inputs, self.rules.clips_constant_covariates)
 
     def create_embedding(self, width: int) -> SeriesEmbedding:
         """Return an embedding table for the "series" input."""

@@ -50,7 +50,7 @@ def call_factory(
     """steps is training.steps of the submission, which a LightningModule can read."""
     arguments = decode_literals(arguments)  # A copy, since the function may modify them.
     if history is not None:
-        arguments = {**arguments, HISTORY_PARAMETER: history}
+        arguments, history.rules = {**arguments, HISTORY_PARAMETER: history}, policy.rules
     try:
         inspect.signature(function).bind(**arguments)
     except TypeError as error:

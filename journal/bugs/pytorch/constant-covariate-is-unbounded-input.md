@@ -1,0 +1,10 @@
+# A planned change of a constant covariate doubled a PyTorch forecast
+
+- **Found by:** an independent test of nights.
+- **How it showed:** the price was 2000 in the whole history, and 1900 on two planned days. The published total was 1.97 times the actual one.
+- **Cause:** a constant column gets the deviation 1, so the input was -100, on weights that never had a gradient.
+- **Fix:** a column with that deviation is clipped to 6, like the built-in forecaster's inputs. Stored jobs and their exports are unchanged.
+- **Rejected:** clipping every column, which would make the deep and the shallow discounts of a rare promotion equal. An input of 0,
+  with which no warm start could learn the column once it varies.
+- **Test:** `tests/pytorch/test_constant_covariates.py`.
+- **Cost:** none.

@@ -1,0 +1,39 @@
+"""A column that was constant in training has no deviation to scale a later change by."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from torch_jobs import load_task, prepare_job
+
+FACTORY = """
+import torch
+from gradcode.torch import mask_loss
+
+class Model(torch.nn.Linear):
+    def forward(self, future, static):
+        return super().forward(future[:, -7:, 0])
+
+def create_model(history):
+    windows = history.create_windows(14, ["future_covariates", "static_covariates"])
+    return Model(7, 7), mask_loss(torch.nn.L1Loss(reduction="none")), windows
+"""
+
+
+@pytest.mark.parametrize(("revision", "expected"), [(5, 100), (6, 6)])
+def test_later_change_of_a_constant_column_is_a_bounded_input(tmp_path, revision, expected):
+    lines = ["unique_id,ds,y,price,event,size"]
+    for day in range(200):
+        event = {50: 3, 60: 1}.get(day, 0)
+        lines.append(f"a,{np.datetime64('2024-01-01') + day},{10 + day % 7},2000,{event},500")
+    (tmp_path / "table.csv").write_text("\n".join(lines))
+    (file := tmp_path / "model.py").write_text(FACTORY)
+    data = {"path": str(tmp_path / "table.csv"), "horizon": 7}
+    data |= {"future_columns": ["price", "event"], "static_columns": ["size"]}
+    spec = replace(prepare_job(tmp_path, "create_model", file=file, data=data), revision=revision)
+    dataset = load_task(spec)._training.dataset
+    windows = dataset.reader.sample_windows(range(1), 1, 0)
+    windows.covariates[0, :, -1] = 1900, 3
+    batch = dataset.build_batch(replace(windows, static_values=[["600"]]))
+    future, static, _ = dataset.build_tensors(batch)
+    assert (future[0, -1, 0], static[0, 0]) == (-expected, expected)
+    assert future[0, -1, 1] > 13  # A rare event has been trained on, and keeps its size.
