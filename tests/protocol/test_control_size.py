@@ -20,14 +20,15 @@ def create_exclusions(name_count):
 
 
 @pytest.mark.parametrize("method_name", ["_start_job", "enqueue_job"])
-def test_job_that_does_not_fit_beside_the_deleted_jobs_is_refused(method_name):
+def test_job_that_does_not_fit_beside_the_open_uploads_is_refused(method_name):
     async def submit_job():
         load_job = AsyncMock(side_effect=ValueError("the load has begun"))
-        _, manager = create_manager(ControlState(deleted_job_ids=create_names(10_000)), load_job)
+        state = ControlState(uploads=dict.fromkeys(create_names(8_800), 0.0))
+        _, manager = create_manager(state, load_job)
         manager._retention.read_submission_times.return_value = {}
         await getattr(manager, method_name)(replace(create_job("a", "running"), name="x" * 450_000))
 
-    with pytest.raises(InputError, match="10,000 deleted jobs"):
+    with pytest.raises(InputError, match="8,800 open uploads"):
         asyncio.run(submit_job())
 
 
@@ -37,7 +38,6 @@ def test_queued_job_whose_inherited_exclusions_do_not_fit_fails():
     assert job.state == "failed" and "the control state would have" in job.message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each entry lists every deleted job")
 def test_job_starts_after_40_000_deletions():
     deleted_ids = tuple(f"job-20270101-000000-{index:06x}" for index in range(40_000))
     state = ControlState(queue=(create_job("a", "queued"),), deleted_job_ids=deleted_ids)

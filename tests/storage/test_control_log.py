@@ -5,18 +5,23 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 from protocol.test_control_size import create_exclusions, create_names
+from storage.replica_cluster import ALL, STREAM
 from storage.test_retention_policy import create_job
 from transport.endpoints import run_on_uvloop
 
+from gradcode.errors import InputError
 from gradcode.jobs import control_entry
 from gradcode.jobs.catalog import JobIndex, read_ledger
+from gradcode.jobs.retention import find_first_kept_index
 from gradcode.nodes.coordinator.control_log import ControlLog
 from gradcode.nodes.coordinator.revocation_log import RevocationLog, RevocationWriter
 from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState, Readmission
 from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.entry import LeadershipLost
+from gradcode.storage.rules import RetentionRules
 
 
 async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover(cluster):
@@ -39,6 +44,28 @@ async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover
     other_state = ControlState(create_job("b"))
     await leadership.append(CONTROL_STREAM, msgspec.msgpack.encode(other_state))
     assert await ControlLog(cluster[1], leadership).read_state() == other_state
+
+
+async def test_deleted_ids_and_a_long_queue_keep_an_entry_small(cluster, monkeypatch):
+    cluster.rules = RetentionRules(find_first_kept_index)
+    leadership = await cluster.bootstrap(entry_count=3)
+    deleted_ids = (STREAM, *(f"job-20270101-000000-{index:06x}" for index in range(1000)))
+    queue = tuple(create_job(f"queued-{index}", f"seed={index}") for index in range(80))
+    state = ControlState(deleted_job_ids=deleted_ids, queue=queue)
+    await ControlLog(cluster[0], leadership).write_state(state, [])
+    state = replace(state, deleted_job_ids=(*deleted_ids, "last"))
+    await ControlLog(cluster[0], leadership).write_state(state, [])
+    head = cluster[0].get_local_head(CONTROL_STREAM)
+    assert not head.blobs and len(head.body) < 10_000 < len(msgspec.msgpack.encode(state)) / 10
+
+    for index in ALL:
+        await cluster[index].wait_for_entry(STREAM, 3)
+        await cluster[index].compact_stream(STREAM, keeps_last_snapshot=False)
+    monkeypatch.setattr(control_entry, "_deletion_pages", {})
+    await cluster.replace_disk(0)  # Only a page shows that the job's payloads were deleted.
+    assert await ControlLog(cluster[0], await cluster[0].campaign()).read_state() == state
+    with pytest.raises(InputError, match="has been deleted"):
+        await read_ledger(JobIndex(cluster[1]), STREAM)
 
 
 async def test_denials_beyond_the_size_of_an_entry_are_stored(cluster, monkeypatch):

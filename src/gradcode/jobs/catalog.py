@@ -90,7 +90,8 @@ class JobIndex:
         return max(map(_get_submission_time, jobs), default=0.0)
 
     def list_undeleted_jobs(self) -> list[JobRecord]:
-        return [job for key, job in self.jobs.items() if key not in self.control.deleted_job_ids]
+        deleted_ids = set(self.control.deleted_job_ids)
+        return [job for key, job in self.jobs.items() if key not in deleted_ids]
 
     async def list_jobs(self, usages: Mapping[str, StreamUsage]) -> list[JobListing]:
         """Return the jobs that are not deleted, with their usage on one replica.
@@ -108,7 +109,7 @@ class JobIndex:
     async def _list_known_jobs(self, usages: Mapping[str, StreamUsage]) -> list[JobListing]:
         dequeued = sorted(self._dequeued_jobs.values(), key=_get_submission_time)
         ended = heapq.merge(self.jobs.values(), dequeued, key=_get_submission_time)
-        jobs, deleted_job_ids = [*ended, *self.control.queue], self.control.deleted_job_ids
+        jobs, deleted_job_ids = [*ended, *self.control.queue], set(self.control.deleted_job_ids)
         listings = []
         for job in jobs:
             if (job_id := job.spec.job_id) in deleted_job_ids:

@@ -42,12 +42,12 @@ def check_record_size(job: JobRecord, other_jobs: Sequence[JobRecord]) -> None:
 
 def check_control_size(control: ControlState) -> None:
     """Raise InputError if control exceeds MAX_REQUESTED_BYTES. See check_record_size."""
-    size = len(encode_control_state(control)[0])
+    size = len(encode_control_state(control, compresses_queue=False)[0])
     if size > MAX_REQUESTED_BYTES:
         raise InputError(
             f"the control state would have {size:,} bytes, and the limit is "
             f"{MAX_REQUESTED_BYTES:,}: it has {len(control.list_jobs())} job records and "
-            f"{len(control.deleted_job_ids):,} deleted jobs"
+            f"{len(control.uploads):,} open uploads"
         )
 
 
@@ -96,9 +96,10 @@ def find_earlier_job(
     if request.previous_job_id is None:
         return None
     job_id = request.spec.job_id
-    undeleted_ids = [key for key in started_jobs if key not in control.deleted_job_ids]
+    deleted_ids = set(control.deleted_job_ids)
+    undeleted_ids = [key for key in started_jobs if key not in deleted_ids]
     latest_id = control.job.spec.job_id if control.job else next(reversed(undeleted_ids), "")
-    if job_id in control.deleted_job_ids:
+    if job_id in deleted_ids:
         reason = "it has been deleted"
     elif (job := started_jobs.get(job_id)) is None:
         reason = "it has never started"

@@ -7,6 +7,7 @@ from msgspec import Struct, msgpack
 
 from gradcode.common.formatting import format_bytes
 from gradcode.errors import InputError
+from gradcode.jobs.control_entry import ReadBlob, read_deletion_pages
 from gradcode.schema.config import StorageConfig
 from gradcode.schema.job import JobSpec
 from gradcode.schema.records import VALIDATION_SUFFIX, JobRecord, ValidationRecord
@@ -32,12 +33,17 @@ class _Deletions(Struct):
     """A part of ControlState, which is quicker to decode."""
 
     deleted_job_ids: frozenset[str] = frozenset()
+    deletion_digests: tuple[str, ...] = ()
 
 
-def find_first_kept_index(head: Entry, control_head: Entry | None) -> int | None:
+async def find_first_kept_index(
+    head: Entry, control_head: Entry | None, read_blob: ReadBlob
+) -> int | None:
     """See RetentionRules. A deleted job keeps no blob, and a validation only the best weights."""
     deletions = msgpack.decode(control_head.body, type=_Deletions) if control_head else _Deletions()
-    if head.stream.removesuffix(VALIDATION_SUFFIX) in deletions.deleted_job_ids:
+    earlier_ids = await read_deletion_pages(read_blob, deletions.deletion_digests)
+    job_id = head.stream.removesuffix(VALIDATION_SUFFIX)
+    if job_id in deletions.deleted_job_ids or job_id in earlier_ids:
         return head.index + 1
     if head.stream.endswith(VALIDATION_SUFFIX):
         return msgpack.decode(head.body, type=ValidationRecord).best_index

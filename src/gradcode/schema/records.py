@@ -160,6 +160,9 @@ class ControlState(Struct, frozen=True):
     # Only in an entry: the blob that has exclusions, revoked and readmissions, if they are large.
     # jobs.control_entry.read_control_state resolves it.
     denials_digest: str = ""
+    # Likewise: the blobs with the earlier of deleted_job_ids, and a long queue in zlib's format.
+    deletion_digests: tuple[str, ...] = ()
+    compressed_queue: bytes = b""
     queue: tuple[JobRecord, ...] = ()  # In the order in which they start.
     dequeued: tuple[JobRecord, ...] = ()  # The last jobs that left the queue without a start.
     # By job id: the Unix time at which a client began to upload the job's inputs.

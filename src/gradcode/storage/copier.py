@@ -146,10 +146,9 @@ class Copier:
     def _get_pruned_before(self, stream: str) -> int:
         return self._store.database.pruned_before.get(stream, 0)
 
-    def find_first_kept_index(self, head: Entry) -> int | None:
-        return self._rules.find_first_kept_index(
-            head, self._store.database.heads.get(CONTROL_STREAM)
-        )
+    async def find_first_kept_index(self, head: Entry) -> int | None:
+        control_head = self._store.database.heads.get(CONTROL_STREAM)
+        return await self._rules.find_first_kept_index(head, control_head, self.read_blob)
 
     def compute_use_time(self) -> float:
         """Return the use time of a pin that a client stores or reuses now."""
@@ -226,7 +225,7 @@ class Copier:
             if listing.control_head:
                 await self.advance_log(fence, listing.control_head)
         head = max([head, *(listing.head for listing in listings if listing.head)], key=get_index)
-        if first_kept_index := self.find_first_kept_index(head):
+        if first_kept_index := await self.find_first_kept_index(head):
             await self._store.prune_blobs(head.stream, first_kept_index)
 
     async def _adopt_pruned_snapshot(self, entry: Entry, listings: Sequence[StreamListing]) -> None:

@@ -52,7 +52,7 @@ class StreamRepairer:
         await store.delete_unused_blobs(await store.execute(Database.drop_pruned_references))
         for head in store.database.heads.values():
             try:
-                if self._copier.find_first_kept_index(head) is None:
+                if await self._copier.find_first_kept_index(head) is None:
                     await self._repair_snapshots(head)
             except Unavailable as error:
                 outage = error
@@ -130,7 +130,7 @@ class StreamRepairer:
 
     async def _repair_blobs(self, head: Entry, indices: list[int]) -> None:
         copier, stream = self._copier, head.stream
-        first_kept_index, entries = copier.find_first_kept_index(head) or 0, []
+        first_kept_index, entries = await copier.find_first_kept_index(head) or 0, []
         for index in (index for index in indices if index >= first_kept_index):
             entries += await copier.read_entries(stream, index, index)
         try:

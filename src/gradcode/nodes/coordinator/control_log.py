@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gradcode.jobs.control_entry import encode_control_state, read_control_state
+from gradcode.jobs.reader import decode_entry
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.replica import Leadership, Replica
 
@@ -46,7 +47,6 @@ class ControlLog:
         self._replica, self._leadership = replica, leadership
         self._written_note: GroupsNote | None = None
         self._written_state: ControlState | None = None
-        self._written_blob: bytes | None = None  # An earlier entry references it, which keeps it.
 
     async def read_state(self) -> ControlState:
         head = self._replica.get_local_head(CONTROL_STREAM)  # The campaign has saved it.
@@ -74,10 +74,12 @@ class ControlLog:
 
     async def _write_groups_and_entry(self, state: ControlState, blobs: list[bytes]) -> None:
         note = GroupsNote(_get_job_id(state), state.groups, state.home_groups)
-        body, blob = encode_control_state(state)
-        if blob and blob != self._written_blob:
-            blobs = [*blobs, blob]
+        body, named_blobs = encode_control_state(state)
         head = self._replica.get_local_head(CONTROL_STREAM)
+        if named_blobs:  # An earlier entry references those that head names, which keeps them.
+            previous = decode_entry(head, ControlState) if head else ControlState()
+            stored_digests = {previous.denials_digest, *previous.deletion_digests}
+            blobs = blobs + [blob for key, blob in named_blobs.items() if key not in stored_digests]
         has_new_groups = note != self._written_note
         if has_new_groups:
             await self._leadership.put_note(GROUPS_NOTE_KEY, msgspec.msgpack.encode(note))
@@ -85,4 +87,3 @@ class ControlLog:
         # An unchanged state is written too, so that a deposed leader cannot report success.
         if not has_new_groups or blobs or head is None or head.body != body:
             await self._leadership.append(CONTROL_STREAM, body, blobs)
-        self._written_blob = blob

@@ -146,7 +146,7 @@ class Coordinator:
 
     @property
     def control(self) -> ControlState | None:
-        """The latest control state that this coordinator knows to be saved."""
+        """The latest saved control state. On a follower it may briefly lack the large fields."""
         if self._leader:
             return self._leader.control.saved
         head = self.replica.get_local_head(CONTROL_STREAM)

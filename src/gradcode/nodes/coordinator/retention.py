@@ -245,8 +245,10 @@ class Retention:
         control_head = self._replica.get_local_head(CONTROL_STREAM)
         for job_id in list(self._index.jobs):
             stream = job_id + VALIDATION_SUFFIX
-            if stream in usages and (head := self._replica.get_local_head(stream)):
-                first_kept = find_first_kept_index(head, control_head) or 0
+            has_blobs = stream in usages and _has_payloads(usages[stream])
+            if has_blobs and (head := self._replica.get_local_head(stream)):
+                read_blob = self._replica.read_blob
+                first_kept = await find_first_kept_index(head, control_head, read_blob) or 0
                 if usages[stream].pruned_before < first_kept:
                     await self._replica.delete_blobs(stream, first_kept)
 
