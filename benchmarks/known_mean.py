@@ -1,6 +1,6 @@
 """The rate of gross forecast errors on generated tables whose true mean is known.
 
-    python benchmarks/known_mean.py [--patterns] [--seeds START STOP] [--set KEY=VALUE]...
+    python benchmarks/known_mean.py [--patterns | --warm-start] [--seeds START STOP] [--set K=V]...
 
 All values are means over the horizon. The column forecast is a median, so any value from the true
 median to the true mean is exact. The column mean is compared with the true mean alone. A gross
@@ -21,7 +21,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
-from known_mean_patterns import PatternTable
+from known_mean_patterns import PatternTable, WarmStartTable
 from known_mean_tables import KnownMeanTable, Lane
 from local_training import train_model
 
@@ -114,12 +114,20 @@ def predict_series(directory, config, replaces_flagged):
     return {row["unique_id"]: {c: np.array(row[f"{c}_list"]) for c in COLUMNS} for row in rows}
 
 
+def create_config(table, directory, overrides):
+    settings = [*write_table(table, directory), f"data.horizon={table.horizon}"]
+    return load_job_config(None, [*settings, *DEFAULT_SETTINGS, *overrides])
+
+
 def measure_table(seed, overrides=(), table_type=KnownMeanTable):
     table = table_type(seed)
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        settings = [*write_table(table, directory), f"data.horizon={table.horizon}"]
-        config = load_job_config(None, [*settings, *DEFAULT_SETTINGS, *overrides])
+        if isinstance(table, WarmStartTable):
+            (earlier := directory / "earlier").mkdir()
+            train_model(create_config(table.create_earlier_table(), earlier, overrides), earlier)
+            overrides = [*overrides, f"model.warm_start={earlier}"]
+        config = create_config(table, directory, overrides)
         metrics = train_model(config, directory)
         rows = {option: predict_series(directory, config, option) for option in (True, False)}
     lanes = {f"lane{index}": lane for index, lane in enumerate(table.lanes)}
@@ -149,10 +157,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 72), metavar=("START", "STOP"))
     parser.add_argument("--patterns", action="store_true", help="use known_mean_patterns.py")
+    parser.add_argument("--warm-start", action="store_true", help="use its WarmStartTable")
     parser.add_argument("--processes", type=int)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     arguments = parser.parse_args()
     table_type = PatternTable if arguments.patterns else KnownMeanTable
+    table_type = WarmStartTable if arguments.warm_start else table_type
     measure = partial(measure_table, overrides=arguments.set, table_type=table_type)
     with multiprocessing.Pool(arguments.processes, set_thread_count, [1]) as pool:
         results = pool.map(measure, range(*arguments.seeds), chunksize=1)

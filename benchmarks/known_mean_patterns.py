@@ -1,5 +1,9 @@
 """Seeded tables with a known mean, each with one pattern that resembles a change of level."""
 
+from copy import copy
+from dataclasses import replace
+from typing import ClassVar
+
 import numpy as np
 from known_mean_tables import MEDIAN_SAMPLE_COUNT, Lane
 
@@ -23,13 +27,13 @@ AFFECTED_FRACTION = 0.25
 class PatternTable:
     """Any 20 consecutive seeds cover each combination of pattern and size."""
 
-    layout = "dense"
+    layout, patterns = "dense", PATTERNS
 
     def __init__(self, seed):
         self._generator = generator = np.random.default_rng([1, seed])
-        self.pattern = pattern = list(PATTERNS)[seed % len(PATTERNS)]
-        step, self.horizon, self.length, large_lane_count = PATTERNS[pattern]
-        size = ("small", "large")[seed // len(PATTERNS) % 2]
+        self.pattern = pattern = list(self.patterns)[seed % len(self.patterns)]
+        step, self.horizon, self.length, large_lane_count = self.patterns[pattern]
+        size = ("small", "large")[seed // len(self.patterns) % 2]
         self.group = f"{pattern}, {size}"
         origin = np.datetime64("2025-01-01") + generator.integers(365)
         if pattern in ("month_end_peak", "month_start_peak", "shifted_season"):
@@ -126,3 +130,29 @@ class PatternTable:
             rates[-horizon:] * activity,
             np.median(samples, axis=0) * (activity > 0.5),
         )
+
+
+class WarmStartTable(PatternTable):
+    """Promotions begin after the rows of the warm start's model. Odd seeds are large tables."""
+
+    patterns: ClassVar = {"late_promotion": PATTERNS["ignored_promotion"]}
+    warm_start_age = 120
+
+    def _draw_factors(self, is_affected):
+        self.columns = ["promotion"]
+        is_promotion = self._generator.random(len(self._ages)) < 0.12
+        is_promotion &= self._ages <= self.warm_start_age - self.horizon
+        return np.where(is_promotion, 8, 1), is_promotion, np.inf
+
+    def create_earlier_table(self):
+        table, age = copy(self), self.warm_start_age
+        table.dates, table.length = self.dates[:-age], self.length - age
+        table.lanes = [
+            replace(
+                lane,
+                targets=lane.targets[:-age],
+                covariates={name: values[:-age] for name, values in lane.covariates.items()},
+            )
+            for lane in self.lanes
+        ]
+        return table

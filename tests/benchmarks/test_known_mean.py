@@ -1,5 +1,6 @@
 """On small tables with a known mean, few forecasts are off by over 5 times."""
 
+from functools import cache
 from importlib import import_module
 from pathlib import Path
 
@@ -28,20 +29,44 @@ def test_gross_errors_are_rare_and_no_settled_series_has_one(monkeypatch, seeds)
         assert [item.series_id for item in errors if item.is_settled] == []
 
 
-@pytest.mark.long
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a few settled series are still wrong"
-)
-@pytest.mark.parametrize(
-    ("table_type", "seed"),
-    [("PatternTable", 28), ("KnownMeanTable", 920)],
-    ids=["hourly", "monthly"],
-)
-def test_small_table_has_no_settled_gross_error(monkeypatch, table_type, seed):
-    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
-    known_mean = import_module("known_mean")
-    result = known_mean.measure_table(seed, table_type=getattr(known_mean, table_type))
+@cache
+def measure_errors(table_type, seed):
+    """Return the series of one table with a gross error in the column forecast, and their rate."""
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.syspath_prepend(Path(__file__).parents[2] / "benchmarks")
+        known_mean = import_module("known_mean")
+        result = known_mean.measure_table(seed, table_type=getattr(known_mean, table_type))
     if result.verdict != "passed":
         pytest.fail("the model must pass the gate")
     errors = [item for item in result.series if item.is_gross_error(("forecast", True))]
+    return errors, len(errors) / len(result.series)
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("table_type", "seed"),
+    [
+        pytest.param("PatternTable", 28, id="hourly"),
+        pytest.param("KnownMeanTable", 920, id="monthly"),
+        pytest.param("WarmStartTable", 1, id="warm_start"),
+        pytest.param(
+            "KnownMeanTable",
+            2003,
+            id="large_monthly",
+            marks=expect_failure("24 months do not identify the median of an intermittent lane"),
+        ),
+    ],
+)
+def test_table_has_no_settled_gross_error(table_type, seed):
+    errors, _ = measure_errors(table_type, seed)
     assert [item.series_id for item in errors if item.is_settled] == []
+
+
+@pytest.mark.long
+@expect_failure("a change of two to four months resembles an outlier or a season")
+def test_gross_errors_of_a_large_monthly_table_are_rare():
+    assert measure_errors("KnownMeanTable", 2003)[1] <= 0.0025

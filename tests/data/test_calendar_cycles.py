@@ -68,6 +68,38 @@ def test_fallback_and_gate_accept_a_forecast_that_the_same_phase_confirms(
     assert task.evaluate(weights)["failed_series"] == 0
 
 
+def predict_scripted_hours(directory, monkeypatch, targets, medians):
+    """Return the rows of the last 24 hours of targets, from a network that returns medians."""
+    table = write_series(directory, targets[:-24], 60)
+    task = open_task(create_spec(directory, table, horizon=24))
+
+    def predict_quantiles(network, weights, windows):
+        steps = windows.origins[:, None] - task.dataset.manifest.start + np.arange(24)
+        return np.float32(medians[steps])[:, :, None] * np.float32([0, 1, 3])
+
+    monkeypatch.setattr("gradcode.tasks.forecast_model.build_batch", lambda _, windows: windows)
+    monkeypatch.setattr(Network, "predict_quantiles", predict_quantiles)
+    task.export(task.create_weights(), directory / "model")
+    run_command("predict", directory / "model", "--data", table, "--output", directory / "out.csv")
+    return read_csv(directory / "out.csv")[:24]
+
+
+@pytest.mark.parametrize("day_count", [62, 63, 64], ids=["saturday", "sunday", "monday"])
+def test_idle_hours_of_the_week_are_forecast_as_zero(tmp_path, monkeypatch, day_count):
+    targets = list_working_hours(day_count)
+    rows = predict_scripted_hours(tmp_path, monkeypatch, targets, targets + 10)
+    for column in ("forecast", "q90", "mean"):
+        assert [float(row[column]) > 0 for row in rows] == (targets[-24:] > 0).tolist()
+
+
+def test_monday_of_an_earlier_month_does_not_confirm_a_wrong_wednesday(tmp_path, monkeypatch):
+    """The horizon is Wednesday, 1 May, and 1 April is a Monday. The level fell on Thursday."""
+    medians = list_working_hours(122)
+    targets = np.where(np.arange(len(medians)) < 24 * 115, medians, medians // 10)
+    rows = predict_scripted_hours(tmp_path, monkeypatch, targets, medians)
+    assert (rows[0]["ds"][:10], rows[0]["flag"]) == ("2024-05-01", "replaced")
+
+
 @pytest.mark.parametrize(("minute_count", "length"), [(60, 168), (30, 336), (15, 672), (1, 2880)])
 def test_default_context_below_a_day_covers_a_week(tmp_path, minute_count, length):
     table = write_series(tmp_path, np.arange(100), minute_count)
@@ -112,6 +144,12 @@ def test_mean_of_a_discontinued_series_follows_its_quantiles():
     assert estimate_mean(history, [0, 0, 0.5]).max() < 1
 
 
+def test_mean_of_a_discontinued_weekly_series_follows_its_quantiles():
+    history = 100 * (np.random.default_rng(0).random((200, 104)) < 0.6)
+    history[:, -18:] = 0
+    assert estimate_mean(history, [0, 0, 0.5], "week").max() < 1
+
+
 def test_mean_of_an_hourly_saturday_does_not_come_from_the_weekdays():
     assert estimate_mean(list_working_hours(12)[-168:], [0, 0, 0.5], "hour") < 5
 
@@ -129,10 +167,3 @@ def test_series_that_began_on_the_last_day_of_a_month_gets_a_whole_month(tmp_pat
     export_model(spec, tmp_path / "model", 20)
     run_command("predict", tmp_path / "model", "--data", table, "--output", tmp_path / "out.csv")
     assert float(read_csv(tmp_path / "out.csv")[-2]["forecast"]) == pytest.approx(3100, rel=0.3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the context's mean needs effects")
-def test_mean_of_a_sparse_series_without_effects_follows_a_forecast_of_a_shutdown():
-    """A PyTorch model has no covariate effects, and its median is 0 on ordinary days too."""
-    history = 100 * (np.random.default_rng(0).random((200, 56)) < 0.3)
-    assert estimate_mean(history, [0, 0, 0]).mean() < 3

@@ -310,6 +310,24 @@ def test_warm_start_of_a_large_table_fits_a_column_that_was_constant(
     assert (compute_wape(forecasts, targets) < 0.1) == has_effects
 
 
+@pytest.mark.parametrize(("revision", "expected_range"), [(5, 6), (6, 1)])
+def test_warm_start_rescales_a_price_that_was_constant(
+    tmp_path, monkeypatch, revision, expected_range
+):
+    monkeypatch.setattr("gradcode.tasks.forecaster.regularization.SMALL_TARGET_COUNT", 0)
+    old_spec = create_table_spec(tmp_path / "old", 2000 + 0 * FLAGS, DEMAND * NOISE, revision=5)
+    export_model(old_spec, tmp_path / "old/model", 2)
+    model = {"warm_start": str(tmp_path / "old/model")}
+    spec = create_table_spec(
+        tmp_path, 2000 - 500 * FLAGS, DEMAND * NOISE, model=model, revision=revision
+    )
+    task = open_task(spec)
+    inputs = task.load_batch(1, 0).features[:, -HORIZON:]
+    assert (inputs.min(), inputs.max()) == (-expected_range, 0)
+    previous_covariates = task._manifest.previous_model.features.future_covariates
+    assert previous_covariates == open_task(old_spec).features.future_covariates
+
+
 def fit_holiday_effects(directory, holidays, targets):
     spec = create_table_spec(directory, np.broadcast_to(1 * holidays, targets.shape), targets)
     return open_task(spec).features.covariate_effects

@@ -2,7 +2,8 @@
 
 import numpy as np
 import pytest
-from data.test_level_changes import CONTEXTS
+from data.data_fixtures import create_spec, get_date, write_csv
+from data.test_level_changes import CONTEXTS, compute_mean_forecasts
 
 from gradcode.calendars.frequency import NAMED_FREQUENCIES
 from gradcode.tasks.forecaster.levels import select_lasting_level
@@ -91,23 +92,41 @@ def test_peak_that_ended_a_month_ago_is_not_the_last_one(week, month_length, fac
     ).any()
 
 
+def test_discontinuation_a_month_after_a_single_outage_is_followed():
+    means = np.where(np.arange(55, -1, -1) % 30 < 7, 0, 100)
+    np.testing.assert_allclose(np.nanmean(select_level(means, "day")), 0)
+
+
+@pytest.mark.parametrize("week", [[1] * 7, WEEKS["five_days"]])
+def test_earlier_months_tell_a_lasting_rise_from_a_monthly_peak(tmp_path, week):
+    """The last 56 days of all series have the same means."""
+    ages, profile = np.arange(200, 0, -1), np.resize(week, 214)
+    is_peak = (ages - 1) % 30 < 7
+    peaks = {
+        "lasting": is_peak & (ages < 60),
+        "monthly": is_peak,
+        "monthly_with_a_gap": is_peak & ((ages < 60) | (ages > 90)),
+    }
+    generator, rows = np.random.default_rng(0), []
+    for name, mask in peaks.items():
+        targets = generator.poisson(profile[:200] * np.where(mask, 400, 100))
+        rows += [(name, get_date(day), target) for day, target in enumerate(targets)]
+    spec = create_spec(tmp_path, write_csv(tmp_path / "table.csv", rows), shard_count=2)
+    levels = compute_mean_forecasts(spec, tmp_path) / profile[200:].mean()
+    np.testing.assert_allclose(levels[0], 400, rtol=0.1)
+    assert (levels[1:] < 170).all()
+
+
 @pytest.mark.parametrize(
-    "factor",
-    [
-        0,
-        pytest.param(
-            4,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="the context shows only one earlier month",
-            ),
-        ),
-    ],
+    ("interval", "length", "activity", "max_rate"),
+    [("month", 24, 0.5, 0.02), ("week", 104, 0.3, 0.002), ("day", 56, 0.2, 0.008)],
 )
-def test_lasting_change_a_month_after_a_single_event_is_followed(factor):
-    means = np.where(np.arange(55, -1, -1) % 30 < 7, 100 * factor, 100)
-    np.testing.assert_allclose(np.nanmean(select_level(means, "day")), 100 * factor, rtol=0.1)
+def test_random_zeros_are_rarely_a_change_of_level(interval, length, activity, max_rate):
+    generator, frequency = np.random.default_rng(0), NAMED_FREQUENCIES[interval]
+    is_shipment = generator.random((10_000, length)) < activity
+    history = np.float32(generator.gamma(15, 5, is_shipment.shape) * is_shipment)
+    selected = select_lasting_level(history, frequency, frequency.season_length, None)
+    assert (selected != history).any(axis=1).mean() < max_rate
 
 
 @pytest.mark.parametrize("response", [1, 9])
@@ -127,3 +146,10 @@ def test_change_of_level_during_a_promotion_is_followed(earlier, later):
     np.testing.assert_allclose(
         np.nanmean(select_level(means, "day", factors), axis=1), later, rtol=0.1
     )
+
+
+def test_level_with_ordinary_factors_is_no_event_after_earlier_promotions():
+    weeks = np.arange(112)
+    factors = np.where((weeks < 66) & (weeks % 4 == 0) | (weeks >= 110), 4, 1)
+    means = factors[:104] * np.where(weeks[:104] < 66, 100, 300)
+    np.testing.assert_allclose(np.nanmean(select_level(means, "week", factors)), 300, rtol=0.1)

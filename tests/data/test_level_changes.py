@@ -17,7 +17,7 @@ from gradcode.calendars.frequency import NAMED_FREQUENCIES
 from gradcode.dataset.windows import Windows
 from gradcode.tasks.forecast_model import load_model
 from gradcode.tasks.forecaster.effects import CovariateEffects, EffectTerm
-from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.tasks.forecaster.features import FeatureSpec, build_batch
 from gradcode.tasks.forecaster.intraday_levels import rescale_earlier_levels
 from gradcode.tasks.forecaster.levels import mask_earlier_levels
 from gradcode.tasks.forecaster.means import estimate_means
@@ -131,6 +131,19 @@ def test_mean_of_a_sparse_forecast_follows_the_last_level_in_a_table_of_offsets(
     features = replace(features, masks_earlier_levels=True)
     means = estimate_means(features, windows, quantiles, (0.1, 0.5, 0.9))
     np.testing.assert_allclose(means, [[0] * 14, [100] * 13 + [125]], atol=0.1)
+
+
+def test_offset_makes_no_shipment_an_outlier_and_gives_a_stopped_series_no_scale():
+    effects = CovariateEffects("offset", (EffectTerm(0, 0, (0, 1), (1, 2), 0),))
+    features = FeatureSpec(NAMED_FREQUENCIES["month"], 12, 24, 6, (), (), covariate_effects=effects)
+    features = replace(features, min_outlier_ratio=1.0, selects_lasting_levels=True)
+    history = np.float32([[0, 0, 0, 0, 5000] * 4 + [0] * 4, [30] * 10 + [0] * 14])
+    indices, targets = np.arange(2), np.full((2, 6), np.nan, np.float32)
+    flags = np.float32(np.tile(np.arange(30) % 12 == 11, (2, 1, 1)))
+    windows = Windows(indices, indices, history, targets, flags, [[], []], ["a", "b"], indices < 0)
+    batch = build_batch(features, windows)
+    assert batch.centers[0].mean() == pytest.approx(history[0].mean(), rel=0.01)
+    assert not batch.centers[1].any() and not batch.scales[1].any()
 
 
 HOUR_COUNT, DAILY_PROFILE = 8 * 168, 1 + np.arange(24) % 12 / 4

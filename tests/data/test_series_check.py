@@ -135,3 +135,10 @@ def test_export_of_an_earlier_revision_keeps_its_output(job, capsys):
     rows = job.predict_rows()
     assert "flag" not in rows[0] and not get_forecasts(rows, "a").any()
     assert "such as 'a'; a baseline replaces 0" in capsys.readouterr().err
+
+
+def test_last_shipment_of_a_sparse_series_supports_no_level_but_a_reopening_does(job):
+    targets = {"sparse": 100 * np.isin(DAY_COUNT - DAYS, [44, 36, 1])}
+    targets["reopened"] = 100 * ((DAYS < DAY_COUNT - 35) | (DAYS >= DAY_COUNT - 1))
+    job.create_task(targets, dict.fromkeys(targets, np.full(len(DAYS), 60)))
+    assert get_flags(job.predict_rows()) == {"sparse": "replaced"}

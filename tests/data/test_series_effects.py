@@ -74,3 +74,29 @@ def test_past_column_keeps_its_shared_effect(tmp_path, large_table):
         create_spec(tmp_path, table, past_columns=("x",))
     ).features.covariate_effects.terms
     assert terms and not any(term.series_values for term in terms)
+
+
+def test_change_of_level_gives_no_series_its_own_effect_of_a_price(tmp_path, large_table):
+    """One change of level lies in the 12 differences of a year, which are no 12 events."""
+    generator, months = np.random.default_rng(0), np.arange(120)
+    prices = 100 * generator.lognormal(0, 0.08, (600, 10)).repeat(12, axis=1)
+    levels = np.where(months < generator.integers(24, 96, (600, 1)), 100, 1000)
+    levels[::2] = 100
+    targets = generator.poisson(levels * (prices / 100) ** -1.5)
+    start = np.datetime64("2010-01")
+    rows = [(s, start + month, y, prices[s, month]) for (s, month), y in np.ndenumerate(targets)]
+    table = write_csv(tmp_path / "table.csv", rows, ("unique_id", "ds", "y", "x"))
+    task = open_task(create_spec(tmp_path, table, future_columns=("x",), horizon=6))
+    terms = task.features.covariate_effects.terms
+    assert terms and not any(term.series_values for term in terms)
+
+
+@pytest.mark.parametrize("factor", [0.3, 3])
+def test_flag_that_changes_the_size_of_sparse_shipments_gets_that_ratio(
+    tmp_path, large_table, factor
+):
+    holidays = DAYS % 100 >= 86
+    is_shipment = np.random.default_rng(0).random((60, len(DAYS))) < 0.3
+    targets = 100 * is_shipment * np.where(holidays, factor, 1)
+    term = fit_holiday_effects(tmp_path, holidays, targets).terms[0]
+    assert get_ratio(term.values) == pytest.approx(factor, rel=0.1)

@@ -11,3 +11,6 @@
   `test_fallback_and_gate_accept_a_forecast_that_the_same_phase_confirms`.
 - **Cost:** On a Monday, an hourly lane that fell three working days ago is no longer replaced: 3 of 400 lanes in the
   sweep. Right forecasts of such days keep their flag.
+- **A regression,** from the sweep: the same day of an earlier month can be a Monday, whose flag then protected a wrong
+  Wednesday, 47 for 5. Below a day, a month's flag now counts only if the week before it has none. That removed the 3
+  gross errors of seeds 20 to 39 and added none: `test_monday_of_an_earlier_month_does_not_confirm_a_wrong_wednesday`.

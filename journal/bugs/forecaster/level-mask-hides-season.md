@@ -12,4 +12,6 @@
   replaces them.
 - **A regression,** from an independent test of the fix: a discontinued lane with one outage a month earlier got 97 for 0.
   The monthly rule now applies only to peaks. A lasting rise a month after a single peak has the same context as a monthly
-  peak, and is open: `test_lasting_change_a_month_after_a_single_event_is_followed[4]` is expected to fail.
+  peak, so a forecast reads the two months before, and drops the earlier peak if both lack it:
+  `test_earlier_months_tell_a_lasting_rise_from_a_monthly_peak`. The step errors of the sweep's month-end peaks did not
+  change. The second occurrence of a new monthly peak is taken for a rise, as in 0.4.0: no history can tell them apart.

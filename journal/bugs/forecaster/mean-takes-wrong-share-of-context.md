@@ -8,5 +8,10 @@
 - **Fix:** The context gives a series its volume only as far as it has zeros by chance, whatever its sign, and not after
   an improbable run of zeros. Its profile is the week. This applies to stored exports too.
 - **Test:** `tests/data/test_calendar_cycles.py`: the tests of `estimate_mean`.
-- **Cost:** Open: a PyTorch model has no covariate effects, so the mean of its sparse series ignores an event; see
-  `test_mean_of_a_sparse_series_without_effects_follows_a_forecast_of_a_shutdown`.
+- **A PyTorch model's sparse series** kept a mean of 30 in a shutdown and in a promotion that triples it, because its
+  quantiles are 0 either way. From job revision 6 the job fits the built-in effects, for the mean alone:
+  `tests/pytorch/test_forecast_means.py`.
+- **Not reproduced:** a report that the mean of a lane with one shipment a month fell from 9.6 to 3.1. For 53 such lanes
+  in two tables, at two origins, the means agree with those of 0.4.0: within 1% in sum, and to the first decimal in one table.
+- **Cost:** A PyTorch job with covariates takes that fit's time to prepare. An export of 0.4.0 has no effects until
+  the next job.

@@ -7,4 +7,7 @@
   network had learned them.
 - **Fix:** From job revision 6 a warm start always uses them. The previous model is still scored without.
 - **Test:** `tests/data/test_covariate_effects.py`: `test_warm_start_of_a_large_table_fits_a_column_that_was_constant`.
+- **A second cause,** from an independent test of the fix: a constant price kept its placeholder deviation of 1, so a
+  discount of 500 was a clipped input, and the WAPE was 10.4% against 5.8%. A warm start now adopts a deviation that has
+  more than tripled, and has 5.8%: `test_warm_start_rescales_a_price_that_was_constant`.
 - **Cost:** A network that had learned an effect itself must unlearn it on that night.

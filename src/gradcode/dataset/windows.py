@@ -54,6 +54,7 @@ class Windows(Struct, frozen=True):
     is_signed: np.ndarray  # [sample]: whether the series has a negative target at any time.
     stays_open: np.ndarray | bool = False  # [sample]; see tasks/forecaster/closures.py.
     open_index: int | None = None  # Of data.open_column among the future columns.
+    lookback: FloatArray | None = None  # [sample, time]; see tasks/forecaster/intraday_levels.py.
 
     @property
     def is_closed(self) -> np.ndarray:

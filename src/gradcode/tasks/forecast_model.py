@@ -19,7 +19,7 @@ from gradcode.tasks.forecaster.features import (
     build_batch,
     forecast_seasonal_naive,
 )
-from gradcode.tasks.forecaster.idle_phases import find_idle_steps
+from gradcode.tasks.forecaster.idle_phases import find_idle_hours, find_idle_steps
 from gradcode.tasks.forecaster.network import Architecture, Network
 
 DESCRIPTION_FILE = "model.json"
@@ -88,6 +88,8 @@ def forecast_windows(
     medians = forecasts[:, :, network.architecture.quantiles.index(0.5)]
     if features.zeroes_idle_phases:
         forecasts[find_idle_steps(windows.history, medians, features.season_length)] = 0
+        if (lookback := windows.lookback) is not None:
+            forecasts[find_idle_hours(windows.history, lookback, medians, features.frequency)] = 0
     if seasonal_naive_weight:
         naive = forecast_seasonal_naive(windows.history, features.season_length, features.horizon)
         forecasts = forecasts + seasonal_naive_weight * (naive - medians)[:, :, None]

@@ -11,14 +11,22 @@ from msgspec.structs import replace
 
 from gradcode.dataset.reader import Dataset
 from gradcode.dataset.windows import WindowReader, Windows
+from gradcode.schema.task import FloatArray
 from gradcode.tasks.forecaster.effects import (
     MIN_RELATIVE_FACTOR,
+    CovariateEffects,
     Float64Array,
     find_small_factors,
     remove_effects,
 )
 from gradcode.tasks.forecaster.features import FeatureSpec
 from gradcode.tasks.forecaster.intraday_levels import choose_lookback_length, rescale_earlier_levels
+from gradcode.tasks.forecaster.levels import (
+    PEAK_LOOKBACK_LENGTH,
+    find_single_peaks,
+    is_daily,
+    measure_monthly_peaks,
+)
 
 LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
 ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
@@ -90,6 +98,30 @@ def _compute_active_limits(
     return np.maximum(MIN_RELATIVE_FACTOR * quantiles, NEGLIGIBLE_RELATIVE_FACTOR * means)
 
 
+def _mask_single_peaks(
+    features: FeatureSpec,
+    effects: CovariateEffects | None,
+    windows: Windows,
+    read_earlier_windows: Callable[[np.ndarray, int], Windows],
+) -> Windows:
+    """Return windows without last month's peak, if the months before it refute a monthly one."""
+
+    def divide_by_factors(windows: Windows) -> FloatArray:
+        return (remove_effects(effects, windows)[0] if effects else windows).history
+
+    frequency, adjusted = features.frequency, features.replace_outliers(divide_by_factors(windows))
+    counts = measure_monthly_peaks(adjusted, frequency, features.season_length)
+    if not len(samples := np.flatnonzero(counts)):
+        return windows
+    lookback = divide_by_factors(read_earlier_windows(samples, PEAK_LOOKBACK_LENGTH))
+    is_masked = find_single_peaks(lookback, counts[samples], frequency.week_length)
+    history, length = windows.history.copy(), min(features.context_length, PEAK_LOOKBACK_LENGTH)
+    history[samples, -length:] = np.where(
+        is_masked[:, -length:], np.nan, history[samples, -length:]
+    )
+    return replace(windows, history=history)
+
+
 def add_earlier_evidence(
     features: FeatureSpec,
     dataset: Dataset,
@@ -99,6 +131,7 @@ def add_earlier_evidence(
     """Return the windows to forecast from. translate_windows gives them the model's indices.
 
     A context of about one week gets the last level of its series' daily means.
+    A daily context loses last month's peak if that was a single one and the level has risen again.
     A series whose context has no small factor is marked if its earlier ones refute those factors.
     In revision 4, a series that reopens after a closed context gets its last open one.
     """
@@ -115,7 +148,9 @@ def add_earlier_evidence(
         earlier = read_earlier_windows(np.arange(len(windows.series)), lookback_length)
         lookback = (remove_effects(effects, earlier)[0] if effects else earlier).history
         history = rescale_earlier_levels(windows.history, lookback, features.frequency)
-        windows = replace(windows, history=history)
+        windows = replace(windows, history=history, lookback=earlier.history)
+    if features.selects_lasting_levels and is_daily(features.frequency):
+        windows = _mask_single_peaks(features, effects, windows, read_earlier_windows)
     if effects is None:
         return windows
     length, factors = features.context_length, effects.compute_values(windows)

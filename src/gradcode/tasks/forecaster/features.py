@@ -64,6 +64,7 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
     covariate_join: CovariateJoin | None = None  # From revision 5, with future columns.
     loss_weights: LossWeights | None = None
     selects_lasting_levels: bool = False  # From revision 6; see select_lasting_level.
+    mean_effects: CovariateEffects | None = None  # Of a PyTorch model: only for estimate_means.
 
     @property
     def past_indices(self) -> tuple[int, ...]:
@@ -270,10 +271,15 @@ def filter_windows(spec: FeatureSpec, windows: Windows) -> tuple[Windows, FloatA
     if effects.form == "offset":
         # Levels are compared as ratios, which subtracting an offset would distort.
         windows = replace(windows, history=spec.select_level(windows.history))
-    windows = remove_values(effects.form, values, windows)
-    history = spec.replace_outliers(windows.history)
+    is_zero, windows = windows.history == 0, remove_values(effects.form, values, windows)
     if effects.form == "factor":
-        history = spec.select_level(history, values)
+        history = spec.select_level(spec.replace_outliers(windows.history), values)
+    elif spec.selects_lasting_levels:
+        # Beside zeros minus an offset, each shipment of a sparse series would be an outlier.
+        history = spec.replace_outliers(np.where(is_zero, np.float32(0), windows.history))
+        history = np.where(is_zero, windows.history, history)
+    else:
+        history = spec.replace_outliers(windows.history)
     return replace(windows, history=history), values[:, history.shape[1] :].astype(np.float32)
 
 
@@ -289,6 +295,8 @@ def _build_open_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
         return batch
     if spec.covariate_effects.form == "offset":
         batch = replace(batch, centers=batch.centers + effects)
+        if spec.selects_lasting_levels:  # A series that has stopped is idle, whatever its offset.
+            windows = replace(windows, history=spec.select_level(windows.history))
     else:
         batch = replace(batch, centers=batch.centers * effects, scales=batch.scales * effects)
     if (is_idle := find_idle_windows(windows)).any():

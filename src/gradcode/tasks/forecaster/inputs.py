@@ -10,7 +10,13 @@ from msgspec.structs import replace
 from gradcode.calendars.frequency import DAY
 from gradcode.dataset.covariate_join import list_join_blobs
 from gradcode.dataset.covariates import normalize_label, respell_categories
-from gradcode.dataset.reader import FORMAT_VERSION, Dataset, decode_document, list_uploaded_blobs
+from gradcode.dataset.reader import (
+    FORMAT_VERSION,
+    Covariate,
+    Dataset,
+    decode_document,
+    list_uploaded_blobs,
+)
 from gradcode.errors import InputError
 from gradcode.ingest.sources import resolve_dataset
 from gradcode.schema.config import JobConfig
@@ -35,6 +41,7 @@ from gradcode.tasks.forecaster.regularization import choose_weight_decay, estima
 
 logger = logging.getLogger("gradcode.data")
 MANIFEST_PREFIX = b'{"task":"forecaster"'
+MAX_DEVIATION_RATIO = 3  # Of a covariate in the job's table, over that in the warm start's.
 
 
 class PreviousModel(Struct, frozen=True):
@@ -109,6 +116,21 @@ def _list_settings(
     }
 
 
+def _refit_deviations(
+    trained: tuple[Covariate, ...], fitted: tuple[Covariate, ...]
+) -> tuple[Covariate, ...]:
+    """Return trained, with the new deviation of each column that was constant or nearly so.
+
+    Its new values would otherwise all be clipped. The mean stays, and so does the usual input.
+    """
+    return tuple(
+        replace(old, deviation=new.deviation)
+        if new.deviation > MAX_DEVIATION_RATIO * old.deviation and not old.categories
+        else old
+        for old, new in zip(trained, fitted, strict=True)
+    )
+
+
 def _adapt_model(
     model: ForecastModel, config: JobConfig, features: FeatureSpec, dataset: Dataset, revision: int
 ) -> tuple[Network, FloatArray] | None:
@@ -148,11 +170,16 @@ def _adapt_model(
     trained, rules = architecture.features, get_job_rules(revision)
     uses_effects = trained.has_seasonal_baseline or trained.covariate_effects is not None
     uses_effects |= rules.adds_effects_to_warm_starts
+    future_covariates = trained.future_covariates
+    if rules.adds_effects_to_warm_starts:
+        static_covariates = _refit_deviations(static_covariates, features.static_covariates)
+        future_covariates = _refit_deviations(future_covariates, features.future_covariates)
     features = replace(
         trained,
         frequency=features.frequency,
         season_length=features.season_length,
         static_covariates=static_covariates,
+        future_covariates=future_covariates,
         covariate_effects=features.covariate_effects if uses_effects else None,
         masks_earlier_levels=features.masks_earlier_levels,
         selects_lasting_levels=features.selects_lasting_levels,
@@ -202,7 +229,12 @@ def _describe_previous_model(
         has_phases = any(t.moderator and t.moderator.column is None for t in terms + idle_terms)
         if has_phases and trained.frequency.slots != features.frequency.slots:
             effects = features.covariate_effects  # The phases are those of another calendar.
-    features = replace(restore_input_filters(features, trained), covariate_effects=effects)
+    features = replace(
+        restore_input_filters(features, trained),
+        covariate_effects=effects,
+        static_covariates=respell_categories(trained.static_covariates, dataset.manifest),
+        future_covariates=trained.future_covariates,
+    )
     naive_weight = description.seasonal_naive_weight or 0.0
     return PreviousModel(features, description.has_negative_target, naive_weight)
 

@@ -4,6 +4,7 @@ Values are compared within each phase of the season, so a weekend or a peak seas
 change (journal/design/level-changes.md).
 """
 
+from collections.abc import Callable, Iterable
 from math import ceil
 
 import numpy as np
@@ -19,6 +20,10 @@ MIN_LEVEL_RATIO = 2.5
 MIN_F_STATISTIC = 20
 MIN_EVENT_RATIO = 1.5  # Of a temporary level or its covariates' factors, over the ordinary ones.
 MONTH_LAGS = range(28, 32)  # In days.
+EARLIER_MONTH_LAGS, PEAK_LOOKBACK_LENGTH = (*range(56, 64), *range(84, 93)), 112
+MIN_SEASON_COUNT = 4  # In which a phase must be zero for that to count as its schedule.
+MIN_SPARSE_FRACTION = 0.1  # Of zeros outside a schedule, in an intermittent series.
+MIN_CHI_SQUARED = 12  # Of a change in the frequency of an intermittent series' nonzero values.
 MAX_PROFILE_RATIO = 5  # Of a restored phase over the new level, if it exceeds its earlier values.
 
 
@@ -61,6 +66,12 @@ def _average_values(values: np.ndarray, mask: np.ndarray) -> Float64Array:
     return np.asarray(sums / np.where(counts, counts, np.nan))
 
 
+def _compute_medians(values: Float64Array, mask: np.ndarray) -> Float64Array:
+    """Return [sample, 1]: the lower median of the values in mask, or NaN without any."""
+    indices = np.maximum(mask.sum(axis=1, keepdims=True) - 1, 0) // 2
+    return np.take_along_axis(np.sort(np.where(mask, values, np.nan), axis=1), indices, axis=1)
+
+
 def _differ_by_ratio(
     first: Float64Array, second: Float64Array, ratio: float | Float64Array
 ) -> np.ndarray:
@@ -93,11 +104,43 @@ def _find_outage_ends(history: FloatArray, period: int) -> IntegerArray:
     return ends * (is_outage & ~(history < 0).any(axis=1, keepdims=True))
 
 
-def _match_monthly_peaks(history: FloatArray, starts: IntegerArray, week_length: int) -> np.ndarray:
-    """Return [sample, 1]: whether the last level is a peak that the same days of the previous month
-    had too, and the days on both sides of them did not."""
-    ages, counts = np.arange(history.shape[1], 0, -1), history.shape[1] - starts
-    phases = ages % week_length
+def _match_random_zeros(history: FloatArray, starts: IntegerArray, period: int) -> np.ndarray:
+    """Return [sample, 1]: whether chance explains a change in an intermittent series.
+
+    The F statistic assumes continuous noise, and overstates a run of zeros in a few phases.
+    """
+    length, is_nonzero, is_counted = history.shape[1], history > 0, ~np.isnan(history)
+    if length >= MIN_SEASON_COUNT * period:
+        padded = np.pad(is_nonzero, ((0, 0), (0, -length % period)))
+        is_active = np.asarray(padded.reshape(len(history), -1, period).any(axis=1))
+        is_counted &= is_active[:, np.arange(length) % period]
+    masks = [is_counted & ((np.arange(length) >= starts) == flag) for flag in (False, True)]
+    counts = np.stack([mask.sum(axis=1, keepdims=True) for mask in masks]).astype(np.float64)
+    nonzero_counts = np.stack([(mask & is_nonzero).sum(axis=1, keepdims=True) for mask in masks])
+    total, nonzero_total = counts.sum(axis=0), nonzero_counts.sum(axis=0)
+    determinant = nonzero_counts[0] * counts[1] - nonzero_counts[1] * counts[0]
+    margins = counts[0] * counts[1] * nonzero_total * (total - nonzero_total)
+    is_significant = total * determinant * determinant > MIN_CHI_SQUARED * margins
+    sizes = [_average_values(history, mask & is_nonzero) for mask in masks]
+    is_significant |= _differ_by_ratio(sizes[0], sizes[1], MIN_LEVEL_RATIO)
+    is_significant |= (nonzero_counts == 0).any(axis=0) & (length - starts >= length // 2)
+    is_intermittent = (nonzero_counts < (1 - MIN_SPARSE_FRACTION) * counts).all(axis=0)
+    return np.asarray(is_intermittent & ~is_significant)
+
+
+def is_daily(frequency: Frequency) -> bool:
+    return frequency.unit == "second" and frequency.step == DAY
+
+
+def _convert_to_steps(day_counts: Iterable[int], week_length: int) -> list[int]:
+    return sorted({round(count * week_length / 7) for count in day_counts})
+
+
+def _create_level_function(
+    history: FloatArray, week_length: int
+) -> Callable[[np.ndarray], Float64Array]:
+    """The function returns [sample, 1]: the mean of the days in a mask, over their weekdays'."""
+    phases = np.arange(history.shape[1], 0, -1) % week_length
     profile = np.hstack([_average_values(history, phases == p) for p in range(week_length)])[
         :, phases
     ]
@@ -107,8 +150,16 @@ def _match_monthly_peaks(history: FloatArray, starts: IntegerArray, week_length:
         mask = mask & ~np.isnan(profile)
         return _average_values(history, mask) / _average_values(profile, mask)
 
+    return compute_level
+
+
+def _match_monthly_peaks(history: FloatArray, starts: IntegerArray, week_length: int) -> np.ndarray:
+    """Return [sample, 1]: whether the last level is a peak that the same days of the previous month
+    had too, and the days on both sides of them did not."""
+    ages, counts = np.arange(history.shape[1], 0, -1), history.shape[1] - starts
+    compute_level = _create_level_function(history, week_length)
     later, result = compute_level(ages <= counts), np.zeros(starts.shape, bool)
-    for lag in sorted({round(days * week_length / 7) for days in MONTH_LAGS}):
+    for lag in _convert_to_steps(MONTH_LAGS, week_length):
         between = compute_level((ages > counts) & (ages <= lag))
         run, before = (
             compute_level((ages > lag) & (ages <= lag + counts)),
@@ -117,6 +168,34 @@ def _match_monthly_peaks(history: FloatArray, starts: IntegerArray, week_length:
         is_event = _is_nearer(run, later, between) & _is_nearer(before, between, later)
         result |= is_event & (later > MIN_EVENT_RATIO * between) & (2 * counts < lag)
     return result
+
+
+def measure_monthly_peaks(
+    history: FloatArray, frequency: Frequency, season_length: int
+) -> IntegerArray:
+    """Return [sample, 1]: the days so far of a last level that resembles a monthly peak, or 0."""
+    starts = find_level_starts(history, season_length, MIN_STEP_COUNT)
+    rows, counts = np.flatnonzero(starts), np.zeros_like(starts)
+    is_peak = _match_monthly_peaks(history[rows], starts[rows], frequency.week_length)
+    counts[rows] = is_peak * (history.shape[1] - starts[rows])
+    return counts
+
+
+def find_single_peaks(lookback: FloatArray, counts: IntegerArray, week_length: int) -> np.ndarray:
+    """Return a mask of lookback: last month's peak, if the same days of the two months before it
+    have values and no peak. counts is the result of measure_monthly_peaks."""
+    ages, lags = np.arange(lookback.shape[1], 0, -1), _convert_to_steps(MONTH_LAGS, week_length)
+    compute_level = _create_level_function(lookback, week_length)
+    later, between = (
+        compute_level(ages <= counts),
+        compute_level((ages > counts) & (ages <= lags[0])),
+    )
+    runs = [
+        compute_level((ages > lag) & (ages <= lag + counts))
+        for lag in _convert_to_steps(EARLIER_MONTH_LAGS, week_length)
+    ]
+    is_single = _is_nearer(np.fmax.reduce(runs), between, later)
+    return np.asarray(is_single & (ages > lags[0]) & (ages <= lags[-1] + counts))
 
 
 def _match_covariate_events(
@@ -129,7 +208,8 @@ def _match_covariate_events(
     length = history.shape[1]
     masks = [(np.arange(length) >= starts) == flag for flag in (False, True)]
     earlier, later = (_average_values(history, mask) for mask in masks)
-    old, new = (_average_values(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
+    # A mean would make the ordinary factor look like an event after a span with many promotions.
+    old, new = (_compute_medians(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
     ratios = np.maximum(old / new, new / old)
     is_explained = ~_differ_by_ratio(earlier, later, MIN_LEVEL_RATIO * ratios) & (
         2 * starts > length
@@ -177,12 +257,16 @@ def select_lasting_level(
         return history
     values, starts, is_temporary = history[rows], starts[rows], np.zeros((len(rows), 1), bool)
     is_earlier = np.arange(length) < starts
-    earlier = mask_earlier_levels(np.where(is_earlier, values, np.nan), frequency, season_length)
-    if frequency.unit == "second" and frequency.step == DAY:
+    earlier = np.where(is_earlier, values, np.float32(np.nan))
+    earlier_starts = find_level_starts(earlier, period, min_step_count)
+    earlier_starts *= ~_match_random_zeros(earlier, earlier_starts, period)
+    earlier[np.arange(length) < earlier_starts] = np.nan
+    if is_daily(frequency):
         is_temporary |= _match_monthly_peaks(values, starts, frequency.week_length)
+    last_levels = np.where(is_earlier, earlier, values)
     if factors is not None:
-        last_levels = np.where(is_earlier, earlier, values)
         is_temporary |= _match_covariate_events(last_levels, starts, factors[rows])
     result = history.copy()
-    result[rows] = np.where(is_temporary, earlier, _restore_phases(values, starts, period))
+    selected = np.where(is_temporary, earlier, _restore_phases(values, starts, period))
+    result[rows] = np.where(_match_random_zeros(last_levels, starts, period), last_levels, selected)
     return result

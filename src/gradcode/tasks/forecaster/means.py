@@ -10,6 +10,7 @@ from functools import cache
 from statistics import NormalDist
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradcode.calendars.frequency import DAY
 from gradcode.dataset.windows import Windows
@@ -65,6 +66,8 @@ def _compute_zero_fractions(seasons: FloatArray) -> np.ndarray:
 
 def _find_stopped_series(seasons: FloatArray) -> np.ndarray:
     """Return [sample, 1]: whether the last run of zeros is too long to be chance."""
+    if seasons.shape[1] < MIN_SEASON_COUNT:  # Too few values give no rate for a phase.
+        seasons = seasons.reshape(len(seasons), -1, 1)
     is_nonzero, is_known = np.abs(seasons) > 0, ~np.isnan(seasons)
     later_counts = is_nonzero.reshape(len(seasons), -1)[:, ::-1].cumsum(axis=1)[:, ::-1]
     is_in_run = (later_counts == 0).reshape(seasons.shape)
@@ -75,6 +78,9 @@ def _find_stopped_series(seasons: FloatArray) -> np.ndarray:
 
 def _forecast_context_means(features: FeatureSpec, windows: Windows) -> np.ndarray:
     """Return [sample, horizon]: the context's mean by phase, with the horizon's covariates."""
+    features = replace(
+        features, covariate_effects=features.covariate_effects or features.mean_effects
+    )
     filtered, values = filter_windows(features, windows)
     history, effects, period = (
         filtered.history,
@@ -101,7 +107,8 @@ def estimate_means(
     """Return [sample, horizon], given the quantiles as [sample, horizon, level]."""
     weights = compute_integral_weights(tuple(levels))
     seasons = _split_seasons(windows.history, _choose_period(features))
-    zero_fractions = _compute_zero_fractions(seasons)
+    lookback = windows.history if windows.lookback is None else windows.lookback
+    zero_fractions = _compute_zero_fractions(_split_seasons(lookback, _choose_period(features)))
     # The volume of a sparse series lies above its quantiles, which are 0 up to their noise.
     is_sparse = (zero_fractions > 0.5) & (np.nansum(windows.history, axis=1, keepdims=True) > 0)
     quantiles = np.where(is_sparse[:, :, None], quantiles.clip(min=0), quantiles)

@@ -58,6 +58,7 @@ def _select_samples(windows: Windows, samples: IntegerArray) -> Windows:
         static_values=[windows.static_values[sample] for sample in samples],
         ids=[windows.ids[sample] for sample in samples],
         stays_open=np.broadcast_to(windows.stays_open, len(windows.ids))[samples],
+        lookback=None if windows.lookback is None else windows.lookback[samples],
     )
 
 
@@ -154,7 +155,11 @@ def _compare_levels(features: FeatureSpec, windows: Windows, medians: FloatArray
     # The previous season supports a level only if it also explains the newest targets.
     earlier = _average_magnitudes(history[:, -length // 2 - season_length : -season_length])
     seasonal[2 * np.abs(last_half - earlier) > np.abs(seasonal - last_half)] = np.nan
-    upper = np.fmax.reduce([recent, last_quarter, median]) * (last_half != 0)
+    # A last shipment starts no level if the earlier ones were mostly followed by a zero.
+    lag = cycles.shape[2]
+    successors = np.where(np.abs(history[:, :-lag]) > 0, np.sign(history[:, lag:]), np.nan)
+    newest = np.where(_average_magnitudes(successors) <= 0.5, np.nan, last_quarter)
+    upper = np.fmax.reduce([recent, newest, median]) * (last_half != 0)
     lower = np.fmin.reduce([recent, last_quarter, median, seasonal])
     negligible = NEGLIGIBLE_FRACTION * _average_magnitudes(np.where(history == 0, np.nan, history))
     is_too_high = level > np.maximum(MAX_LEVEL_RATIO * np.fmax(upper, seasonal), negligible)
@@ -165,20 +170,14 @@ def _compare_levels(features: FeatureSpec, windows: Windows, medians: FloatArray
     return np.asarray(np.stack([is_too_high, is_too_low]) & ~find_idle_windows(windows))
 
 
-def _list_same_phase_origins(
-    frequency: Frequency, season_length: int, origins: IntegerArray
-) -> list[IntegerArray]:
-    """Return the earlier origins on the same day of the week, and of the month."""
-    if frequency.unit != "second" or frequency.step > DAY:
-        return []
+def _list_same_day_origins(frequency: Frequency, origins: IntegerArray) -> list[IntegerArray]:
+    """Return the earlier origins on the same day of the month."""
     times = frequency.compute_times(origins)
     months = convert_to_months(times + 15 * DAY)  # The late days count from the month's end.
     earlier_times = [
         times - convert_to_seconds(months) + convert_to_seconds(months - count)
         for count in CALENDAR_CYCLE_COUNTS
     ]
-    if season_length < frequency.week_length:  # Otherwise the reference levels have the weekdays.
-        earlier_times += [times - count * WEEK for count in CALENDAR_CYCLE_COUNTS]
     return list(map(frequency.compute_indices, earlier_times))
 
 
@@ -227,12 +226,24 @@ class SeriesChecker:
     def _find_recurring_flags(self, flagged: Windows) -> np.ndarray:
         """Return [2, sample]: the flags that the targets of the same calendar phase would get."""
         manifest, features = self._reader.dataset.manifest, self._features
-        flags = np.zeros((2, len(flagged.series)), bool)
-        season_length = features.season_length
-        for origins in _list_same_phase_origins(manifest.frequency, season_length, flagged.origins):
+        flags, frequency = np.zeros((2, len(flagged.series)), bool), manifest.frequency
+        if frequency.unit != "second" or frequency.step > DAY:
+            return flags
+
+        def compare_targets(origins: IntegerArray) -> np.ndarray:
             windows = self._reader.read_windows(flagged.series, np.maximum(origins, manifest.start))
             windows = self._translate_windows(windows)
-            flags |= _compare_levels(features, windows, windows.targets)
+            return _compare_levels(features, windows, windows.targets)
+
+        week_length = frequency.week_length
+        lacks_weekdays = features.season_length < week_length  # In the reference levels.
+        for origins in _list_same_day_origins(frequency, flagged.origins):
+            monthly_flags = compare_targets(origins)
+            if lacks_weekdays:  # That day may be a Monday, whose flag recurs every week.
+                monthly_flags &= ~compare_targets(origins - week_length)
+            flags |= monthly_flags
+        for count in CALENDAR_CYCLE_COUNTS if lacks_weekdays else ():
+            flags |= compare_targets(flagged.origins - count * week_length)
         return flags
 
     def check_forecasts(

@@ -63,7 +63,10 @@ def _estimate_strengths(
     noise = variances * np.square(weights * is_known).sum(axis=1)
     residuals = np.square(errors - (strengths[:, None] - 1) * expected).sum(axis=1)
     pooled = np.square(error_sums) / np.maximum(np.maximum(noise, residuals), 1e-30)
-    return strengths, np.where(scores >= MIN_AGREEING_COUNT, np.maximum(scores, pooled), scores)
+    # Otherwise one change of level, which lies in lag differences, would count as that many events.
+    is_rare = 2 * is_ordinary.sum(axis=1) > is_known.sum(axis=1)
+    is_pooled = is_rare & (scores >= MIN_AGREEING_COUNT)
+    return strengths, np.where(is_pooled, np.maximum(scores, pooled), scores)
 
 
 def _scale_values(form: Form, values: Float64Array, strength: float) -> Float64Array:

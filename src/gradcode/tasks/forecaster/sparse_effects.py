@@ -31,19 +31,21 @@ def estimate_flag_ratio(
     targets, exposures, flags = (
         part.ravel()[cells] for part in (values, other_effects, is_flagged)
     )
-    (sums, flagged_sums), (totals, flagged_totals) = (
+    # A series counts by its shipments, in units of their mean size. The unit of a stratum would
+    # depend on its few flagged shipments, and so shrink an effect on their size.
+    groups = np.unique(series.ravel()[cells // length], return_inverse=True)[1]
+    sizes = np.bincount(groups, targets) / np.bincount(groups, targets > 0).clip(min=1)
+    targets = targets / np.where(sizes > 0, sizes, 1)[groups]
+    (counts, flagged_counts), (totals, flagged_totals) = (
         (np.bincount(strata, part), np.bincount(strata, part * flags))
         for part in (targets, exposures)
     )
     shares = flagged_totals / totals
-    # Each stratum counts by its number of shipments, whatever their unit.
-    counts = np.bincount(strata, targets > 0)
-    flagged_counts = counts * flagged_sums / np.where(sums > 0, sums, 1)
     later, earlier = (
         (flagged_counts * (1 - shares)).sum(),
         ((counts - flagged_counts) * shares).sum(),
     )
-    variance = (counts * shares * (1 - shares)).sum()
+    variance = (np.bincount(strata, np.square(targets)) * shares * (1 - shares)).sum()
     if np.square(later - earlier) <= MIN_SQUARED_Z_SCORE * variance:
         return 1.0
     return float((later + 0.5) / (earlier + 0.5))
