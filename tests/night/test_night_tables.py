@@ -1,6 +1,7 @@
 """The order in which the tables of nights take effect, with the real `prepare` in this process."""
 
 import json
+from itertools import cycle
 
 import pytest
 from data.data_fixtures import HEADER, build_rows, get_date, prepare_table, write_csv
@@ -9,7 +10,7 @@ from night import test_night_appends
 from night.test_night_appends import CORRECTION, index_rows, read_targets
 
 from gradcode.cli.main import main
-from gradcode.dataset.reader import find_dataset
+from gradcode.dataset.reader import find_dataset, read_pointer
 
 nights = test_night_appends.nights
 SUMS = '[data]\nfrequency = "day"\nduplicates = "sum"\noverlap = "replace"'
@@ -172,3 +173,94 @@ def test_first_night_after_an_upgrade_appends_a_table_with_new_rows(nights, tmp_
     for day, rows in enumerate(tables, 2):
         assert nights.run_night(day, f"--data={write_csv(tmp_path / f'{day}.csv', rows)}") == 0
     assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION, *tables)
+
+
+def test_standing_corrections_follow_a_changed_history_after_an_upgrade(nights, tmp_path):
+    history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
+    corrections = write_csv(tmp_path / "corrections.csv", CORRECTION)
+    prepare_table(history, dataset)  # Release 0.4.0 ran these two commands.
+    assert main(["prepare", corrections, str(dataset), "--append"]) == 0
+    (nights.state / "appended/2030-01-01").mkdir(parents=True)
+    write_csv(tmp_path / "history.csv", rows := build_rows(days=range(61)))
+    nights.run_night(2, f"--data={history}", f"--data={corrections}")
+    assert read_targets(dataset) == index_rows(rows, CORRECTION)
+
+
+def test_reread_directory_keeps_the_days_between_its_files(nights, tmp_path):
+    nights.job_file.write_text(SUMS.replace("replace", "replace_periods"))
+    (directory := tmp_path / "corrections").mkdir()
+    corrections = []
+    for night, day in enumerate([40, 55], 1):
+        window = write_csv(tmp_path / "window.csv", rows := build_rows(days=range(60 + night)))
+        corrections.append([(name, get_date(day), 777) for name in "ab"])
+        write_csv(directory / f"{day}.csv", corrections[-1])
+        assert nights.run_night(night, f"--data={window}", f"--data={directory}") == 0
+    assert read_targets(nights.state / "dataset") == index_rows(rows, *corrections)
+
+
+def test_added_table_is_not_reread_as_a_replacement(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    rows = [(name, time, 100) for name, time, _ in build_rows(days=range(61))]
+    history = write_csv(tmp_path / "history.csv", [row for row in rows if row[1] != get_date(60)])
+    late = write_csv(tmp_path / "late.csv", [("a", get_date(5), 5)])
+    options = f"--data={history}", f"--data={late}"
+    assert nights.run_night(1, *options, "--set=data.overlap=add") == 0
+    write_csv(tmp_path / "history.csv", rows)
+    nights.run_night(2, *options)
+    assert read_targets(nights.state / "dataset")["a", str(get_date(5))] == 100
+
+
+def test_second_correction_of_a_sum_is_not_added_to_the_first(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    (directory := tmp_path / "corrections").mkdir()
+    for night, target in enumerate([700, 710], 1):
+        history = write_csv(tmp_path / "history.csv", build_rows(days=range(60 + night)))
+        write_csv(directory / f"{night}.csv", [("a", get_date(5), target)])
+        status = nights.run_night(night, f"--data={history}", f"--data={directory}")
+    assert (status, read_targets(nights.state / "dataset")["a", str(get_date(5))]) == (2, 700)
+
+
+@pytest.mark.parametrize("settings", ["[data]", SUMS, SUMS.partition("overlap")[0]])
+def test_planned_value_of_a_later_table_outlasts_a_new_plan(nights, tmp_path, settings):
+    nights.job_file.write_text(f'{settings}\nfuture_columns = ["promo"]')
+    header = *HEADER, "promo"
+    overrides = write_csv(tmp_path / "overrides.csv", [("a", get_date(65), "", 1)], header)
+    for night, days in enumerate([range(60), [60]], 1):
+        rows = [(*row, 0) for row in build_rows(days=days)]
+        rows += [(name, get_date(day), "", 0) for name in "ab" for day in range(days[-1] + 1, 70)]
+        today = write_csv(tmp_path / "today.csv", rows, header)
+        assert nights.run_night(night, f"--data={today}", f"--data={overrides}") == 0
+        dataset = find_dataset(str(nights.state / "dataset"))
+        index = dataset.manifest.start + 65
+        assert dataset.read_values(dataset.read_panel(0), slice(1), index, index + 1)[1].item() == 1
+
+
+def test_unchanged_urls_that_differ_in_their_query_revert_no_correction(nights, tmp_path):
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    with serve_directory(tmp_path) as store:
+        ids = cycle("ab")
+        nights.on_append = lambda: write_csv(tmp_path / "t.csv", build_rows(next(ids))) and 0
+        for day in (1, 2):
+            options = [f"--data={store.url}/t.csv?depot={name}" for name in "ab"]
+            assert nights.run_night(day, *options) == 0
+            ids = cycle("ab")
+    assert read_targets(nights.state / "dataset")["a", str(get_date(5))] == 777
+
+
+def test_later_table_with_duplicates_does_not_excuse_a_small_depot(nights):
+    nights.job_file.write_text('data.missing = "zero"')
+    ids, week = [f"lane-{index}" for index in range(12)], range(60, 67)
+    tables = build_rows(ids, range(60)), build_rows(ids[:1], week), build_rows(ids[1:], [*week, 60])
+    for index, rows in enumerate(tables):
+        write_csv(nights.incoming / f"{index}.csv", rows)
+    assert nights.run_night(1) == 2
+    assert read_targets(nights.state / "dataset") == index_rows(tables[0])
+
+
+def test_weeks_to_date_do_not_inflate_the_rows_of_early_weekdays(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    for days in (range(28), *(range(28, stop) for stop in range(29, 33))):
+        table = write_csv(tmp_path / "today.csv", [("a", get_date(day), 1) for day in days])
+        assert nights.run_night(1, f"--data={table}") == 0
+    counts = read_pointer(str(nights.state / "dataset")).weekly_profile.get_row_counts().sum(axis=1)
+    assert counts.max() - counts.min() <= 1

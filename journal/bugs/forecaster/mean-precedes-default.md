@@ -19,3 +19,4 @@
   release has that count once 20 days have been appended. Test: `test_weekend_counts_for_a_closed_week_by_its_nonzero_rows`.
   For a history of one row a week, so did any holiday on a weekend, which is now ignored:
   `test_holiday_on_a_sunday_does_not_open_the_weekend_of_a_shutdown`.
+  Under a replacing `data.overlap`, an append of under 20 days is not counted: weeks to date made Saturday idle.

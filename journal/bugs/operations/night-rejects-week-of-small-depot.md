@@ -8,3 +8,5 @@
   the order of corrections.
 - **Test:** `tests/night/test_night_tables.py::test_week_of_a_small_depot_is_appended_before_that_of_a_large_one`.
 - **Cost:** one more scan of the later tables, at most 1,000, in that case. A single `prepare --append` of such a file still needs `data.max_gap_days`.
+- **An independent test** showed that a later table with duplicates also counted, so each is now written to a temporary directory first. One that only
+  `data.overlap` refuses still counts.

@@ -9,3 +9,7 @@
   Sums cannot be taken back, so a format that reads other rows exits 2.
 - **Test:** `tests/night/test_night_tables.py::test_changed_sums_are_followed_by_the_unchanged_later_table`, and `test_night_model.py`.
 - **Cost:** two more passes over a later table after such a replacement.
+- **Regressions of the first fix,** from an independent test of it: the whole table was read again under that night's rule, so two corrections of one sum were
+  added, `replace_periods` cleared the days between two files, and an added file replaced its sum. Now a file's record says whether it replaced sums, and only such
+  files are restored, in an append of their own. Planned values that an adding append revises now count as replaced too. Each has a test in the same file.
+  A file that 0.4.0 summed has no such record, so it is not restored until it has changed.

@@ -8,3 +8,4 @@
   A single file with a target that the dataset lacks is provably new, and is appended. The check ends once a run has appended all its `--data`.
 - **Test:** `tests/night/test_night_tables.py::test_first_night_after_an_upgrade_does_not_revert_a_correction`.
 - **Cost:** That night needs a decision. A correction that was appended with `prepare`, and not by a night, is not protected.
+- **Regression of the first fix:** it refused standing corrections that a changed history had just replaced. `test_standing_corrections_follow_a_changed_history_after_an_upgrade`.

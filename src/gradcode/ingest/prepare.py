@@ -260,7 +260,8 @@ class Preparation:
             self.config = config = replace(config, future_columns=self._select_history_columns())
         self._night_file_lists = self.old_pointer.night_file_lists if self.base else ()
         self._night_table: NightTable | None = None
-        self._rereads_files = options.replaces_values
+        self._is_overwritten = False  # An earlier table of the night has replaced some of its rows.
+        self.restores_sums = False  # self.files are only those that are to replace sums again.
         unchanged_indices = set[int]()
         if options.night_table_keys:
             with attribute_errors_to_table(options.appends):
@@ -294,6 +295,7 @@ class Preparation:
             return set()
         with self._attribute_errors_to_keys(FORMAT_KEYS):
             overwritten = table.list_overwritten_files(self.base.manifest.frequency)
+        self._is_overwritten = bool(overwritten)
         reformatted, has_new_keys = table.list_reformatted_files(), False
         if config.duplicates == "sum":
             if reformatted:
@@ -302,7 +304,9 @@ class Preparation:
                     "another data.time_format, data.decimal_mark or data.encoding. Prepare the "
                     "dataset again if those sums are wrong, or else remove that file from --data"
                 )
-            self._rereads_files = bool(overwritten) and config.overlap in REPLACING_RULES
+            if overwritten & (replacing := table.list_replacing_files()):
+                self.files, self.restores_sums = [self.files[i] for i in sorted(replacing)], True
+                return set()
             has_new_keys = any(
                 (getattr(config, k) or None) != getattr(self.old_pointer, k) for k in POINTER_KEYS
             )
@@ -313,9 +317,9 @@ class Preparation:
 
     def _may_revert_corrections(self) -> bool:
         """A dataset of sums has always recorded its files."""
-        table, is_declared = self._night_table, self._declares_overlap
+        table, is_due = self._night_table, self._declares_overlap or self._is_overwritten
         is_unknown = self.options.may_be_unrecorded and table and not table.record.files
-        return bool(is_unknown) and not (is_declared or self.config.duplicates == "sum")
+        return bool(is_unknown) and not (is_due or self.config.duplicates == "sum")
 
     def _check_unrecorded_table(self, dataset: Dataset, replaced_spans: TimeSpans) -> None:
         """Only a target that the dataset lacked shows that a file has not been appended before."""
@@ -502,8 +506,8 @@ class Preparation:
             parts.append(base_starts)
         return select_earliest_starts(merge_group_starts(parts))
 
-    def _count_later_targets(self, days: range) -> Counter[int]:
-        """Return the targets that the night's later tables have on each of days."""
+    def _count_later_targets(self, days: range, frequency: Frequency) -> Counter[int]:
+        """Return the targets that the night's valid later tables have on each of days."""
         counts = Counter[int]()
         for table in self.options.later_tables:
             # The table's own append reports such an error.
@@ -511,7 +515,11 @@ class Preparation:
                 source = TableSource(self._list_files(table, Path(directory)), self.config)
                 scanner = TableScanner(source, self.config, 0)
                 summary = scanner.scan_table(self._list_earlier_columns(), Part())
-                counts.update({d: n for d, n in summary.daily_target_counts.items() if d in days})
+                new_counts = {d: n for d, n in summary.daily_target_counts.items() if d in days}
+                if new_counts:  # Only a writer finds duplicate rows.
+                    plan = WritePlan(f"{directory}/dataset", self.config, frequency, None, ())
+                    PartWriter(source, summary, None, plan).write_part(Part(), self.memory_limit)
+                counts.update(new_counts)
         return counts
 
     def _check_rows(self, summary: TableSummary, times: TimeSummary, frequency: Frequency) -> None:
@@ -536,7 +544,7 @@ class Preparation:
                 if not (stored and self.options.later_tables):
                     raise
                 later_counts = self._count_later_targets(
-                    range(stored.last_day + 1, max(counts) + 1)
+                    range(stored.last_day + 1, max(counts) + 1), frequency
                 )
                 counts = Counter(counts) + later_counts
                 check_trailing_dates(counts, times.target_timestamps, *arguments)
@@ -629,13 +637,16 @@ class Preparation:
             timestamps = self._read_base_times(self.base).target_timestamps
             day_bounds = self._read_day_bounds()
             stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps, day_bounds)
-        rules = options.replaces_values, options.identical_files, self._rereads_files
+        rereads_files = options.replaces_values or self.restores_sums
+        rules = options.replaces_values, options.identical_files, rereads_files
         table = SummedTable(self.source, self.files, self.config, *rules)
         skipped, self._file_records = table.find_skipped_files(summary, records)
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
-        overlap = table.plan_overlap(summary, skipped, stored, frequency)
+        overlap = OverlapPlan()  # Restored files have passed the checks, and clear no other sum.
+        if not self.restores_sums:
+            overlap = table.plan_overlap(summary, skipped, stored, frequency)
         return replace(summary, splits=splits), replace(
             overlap, is_remembered=not self._declares_overlap
         )
@@ -663,8 +674,14 @@ class Preparation:
         pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
         replaced_spans = merge_time_spans(spans for part in parts for spans in part.replaced_spans)
         self._check_unrecorded_table(dataset, replaced_spans)
-        if self._night_table:
-            records = self._night_table.update_records(replaced_spans)
+        if table := self._night_table:
+            is_replacing = self.base and plan.overlap.rule in REPLACING_RULES
+            files = table.list_file_records(
+                {split.key[0] for split in summary.splits if is_replacing}
+            )
+            records = table.update_records(
+                table.record.files if self.restores_sums else files, replaced_spans
+            )
             self._night_file_lists = write_table_records(self.location, records)
         if checks_gaps := not (self.base or self._declares_missing):
             check_omitted_zeros(dataset, self._table)
@@ -679,7 +696,10 @@ class Preparation:
         ]
         encoding = self.config.encoding if is_key_set(self.config, "encoding", ()) else None
         profiles = [self.old_pointer.weekly_profile] if self.base else []
-        profiles += [summary.weekly_profile] if summary.splits else []
+        # Short tables that restate their days, such as a week to date, would favor some weekdays.
+        may_repeat_days = self.base and self.config.overlap in REPLACING_RULES
+        if (profile := summary.weekly_profile) and summary.splits:
+            profiles += [profile] if profile.get_row_counts().any() or not may_repeat_days else []
         pointer = Pointer(
             DATASET_FORMAT_VERSION,
             dataset.digest,
@@ -789,4 +809,8 @@ def prepare_dataset(
         summary, plan, times = preparation.plan_dataset(summary)
         writer = preparation.create_writer(summary, plan)
         part = writer.write_part(Part(), preparation.memory_limit, scanner.chunks)
-        return preparation.commit_dataset(summary, plan, times, [part])
+        prepared = preparation.commit_dataset(summary, plan, times, [part])
+    if preparation.restores_sums:  # The table's changed files follow in an append of their own.
+        with suppress(TableUnchanged):
+            return prepare_dataset(table, location, config, options)
+    return prepared

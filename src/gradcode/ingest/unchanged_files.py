@@ -5,7 +5,7 @@ part of the dataset's pointer, so they stay true if the dataset is restored or p
 """
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 
 import numpy as np
@@ -38,6 +38,7 @@ class FileRecord(Struct, frozen=True, array_like=True):
     path: str  # Relative to its table.
     digest: str
     formats: Formats  # With which it was read.
+    has_replaced_sums: bool = False  # Otherwise its append added to them, or skipped it.
 
 
 class TableRecord(Struct, frozen=True):
@@ -75,16 +76,21 @@ class NightTable:
             FileRecord(ascii(file.name.removeprefix(file.table_name)), digests[i], self._formats)
             for i, file in enumerate(files)
         ]
-        formats = {(item.path, item.digest): item.formats for item in self.record.files}
-        self._known_formats = {
-            index: formats[item.path, item.digest]
+        stored = {(item.path, item.digest): item for item in self.record.files}
+        self._known_records = {
+            index: stored[item.path, item.digest]
             for index, item in enumerate(self._file_records)
-            if (item.path, item.digest) in formats
+            if (item.path, item.digest) in stored
         }
+        self._known_formats = {index: item.formats for index, item in self._known_records.items()}
 
     def list_known_files(self) -> set[int]:
         """Return the indices of the files whose bytes were last appended from their paths."""
         return set(self._known_formats)
+
+    def list_replacing_files(self) -> set[int]:
+        """Return the known files whose append replaced stored sums."""
+        return {index for index, item in self._known_records.items() if item.has_replaced_sums}
 
     def _compute_checksums(self, indices: Sequence[int], formats: Formats) -> dict[int, int]:
         config = replace(self._config, **dict(zip(FORMAT_KEYS, formats, strict=True)))
@@ -129,12 +135,22 @@ class NightTable:
         summary = TableScanner(source, self._config, 0).scan_table(self._earlier, Part())
         return set(+map_chunks(source, summary, range(len(self._files)), count_overwritten_rows))
 
-    def update_records(self, replaced_spans: TimeSpans) -> dict[str, TableRecord]:
+    def list_file_records(self, replacing_indices: Set[int]) -> list[FileRecord]:
+        """Return record.files after an append in which replacing_indices have replaced sums."""
+        indices = self.list_replacing_files() | replacing_indices
+        paths = {item.path for item in self._file_records}
+        return [item for item in self.record.files if item.path not in paths] + [
+            replace(item, has_replaced_sums=index in indices)
+            for index, item in enumerate(self._file_records)
+        ]
+
+    def update_records(
+        self, files: list[FileRecord], replaced_spans: TimeSpans
+    ) -> dict[str, TableRecord]:
         """Return the records after an append that has replaced stored values in replaced_spans."""
-        records, paths = dict(self._records), {item.path for item in self._file_records}
+        records = dict(self._records)
         for key in self._table_keys[1:]:
             record = records.get(key, TableRecord())
             spans = merge_time_spans([record.replaced_spans, replaced_spans])
             records[key] = replace(record, replaced_spans=spans)
-        absent_files = [item for item in self.record.files if item.path not in paths]
-        return records | {self._table_keys[0]: TableRecord([*absent_files, *self._file_records])}
+        return records | {self._table_keys[0]: TableRecord(files)}

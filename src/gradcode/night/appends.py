@@ -115,7 +115,9 @@ class TableAppender:
         """Return the status of the first fault that is not a table's, or else ExitStatus.DONE."""
         recorded_file = self._state_directory / RECORDED_FILE
         is_recorded = recorded_file.exists() or not (self._state_directory / "appended").exists()
-        key_options = [f"--table-key={self._get_table_key(table)}" for table in sources.tables]
+        keys = list(map(self._get_table_key, sources.tables))
+        # URLs that differ only in their query have one key, so their order tells them apart.
+        key_options = [f"--table-key={key}#{keys[:i].count(key)}" for i, key in enumerate(keys)]
         status: int = ExitStatus.DONE
         for index, location in enumerate(sources.tables):
             options = [*key_options[index:], *["--may-be-unrecorded"] * (not is_recorded)]
