@@ -20,6 +20,7 @@ from simulation.cluster import Simulation
 from simulation.schedule import Fault, Schedule
 
 from gradcode.protocol.leader.grouping import MIN_ABSENT_COUNT, assign_home_groups
+from gradcode.protocol.leader.home_group_note import HOME_GROUPS_NOTE_KEY, encode_home_groups
 
 SCHEDULE = Schedule(
     coding=WORKER_AUDITS,
@@ -121,6 +122,15 @@ def test_groups_that_an_earlier_release_stored_become_home_groups():
     fail_over(simulation)
     control = finish_simulation(simulation).storage.control
     assert control.home_groups == groups != control.groups
+
+
+def test_job_that_is_resumed_after_another_job_has_its_home_groups():
+    simulation = start_reduced_fleet((2,) * 6)
+    storage, home_groups = simulation.storage, simulation.storage.control.home_groups
+    storage.notes[HOME_GROUPS_NOTE_KEY] = encode_home_groups({}, "job", home_groups)
+    storage.control = structs.replace(storage.control, groups={}, home_groups={})
+    fail_over(simulation)
+    assert finish_simulation(simulation).storage.control.home_groups == home_groups != {}
 
 
 def test_home_groups_start_with_the_sixth_group_and_stay_bounded():

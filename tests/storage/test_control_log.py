@@ -18,6 +18,7 @@ from gradcode.jobs.catalog import JobIndex, read_ledger
 from gradcode.jobs.retention import find_first_kept_index
 from gradcode.nodes.coordinator.control_log import ControlLog
 from gradcode.nodes.coordinator.revocation_log import RevocationLog, RevocationWriter
+from gradcode.protocol.leader.home_group_note import decode_home_groups
 from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState, Readmission
 from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.entry import LeadershipLost
@@ -66,6 +67,16 @@ async def test_deleted_ids_and_a_long_queue_keep_an_entry_small(cluster, monkeyp
     assert await ControlLog(cluster[0], await cluster[0].campaign()).read_state() == state
     with pytest.raises(InputError, match="has been deleted"):
         await read_ledger(JobIndex(cluster[1]), STREAM)
+
+
+async def test_home_groups_outlast_another_job_within_a_size_limit(cluster, monkeypatch):
+    monkeypatch.setattr("gradcode.protocol.leader.home_group_note.MAX_NOTE_BYTES", 30)
+    leadership = await cluster.bootstrap(entry_count=0)
+    for group, job_id in enumerate("abcad"):  # Each write is a new leader's first.
+        state = ControlState(create_job(job_id), home_groups={"worker-0": group})
+        await ControlLog(cluster[0], leadership).write_state(state, [])
+    home_groups = decode_home_groups(await leadership.read_notes())
+    assert home_groups == {"c": {"worker-0": 2}, "a": {"worker-0": 3}}
 
 
 async def test_denials_beyond_the_size_of_an_entry_are_stored(cluster, monkeypatch):

@@ -9,6 +9,9 @@
 - **Fix:** each worker keeps a home group, stored with the groups, and a shard also needs three signers of one home group.
   The scheduler reserves those audits. The home group may be any, so a group that was refilled from many others still has one.
   Home groups start with the sixth group: until then two liars in each are at most ten, which the count alone stops.
+- **A gap in that fix:** an independent test of the core resumed a job after another had run, and two forged versions were saved:
+  the other job had overwritten the note. The note `control/home-groups` now keeps those of earlier jobs. It has at most 2 MiB,
+  since every coordinator holds it in memory. The tests are `-k another_job` in `storage/test_control_log.py` and below.
 - **Rejected:**
   - *Three signers of one home group within the shard's group.* A refill takes about one worker from each donor, so after the
     loss of a site the leader would recompute a third of the shards in every step.

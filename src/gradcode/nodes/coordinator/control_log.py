@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gradcode.jobs.control_entry import encode_control_state, read_control_state
 from gradcode.jobs.reader import decode_entry
+from gradcode.protocol.leader.home_group_note import HOME_GROUPS_NOTE_KEY, encode_home_groups
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.replica import Leadership, Replica
 
@@ -72,6 +73,15 @@ class ControlLog:
         await self._write_groups_and_entry(state, blobs)
         self._written_state = state
 
+    async def _keep_home_groups(self, next_job_id: str | None) -> None:
+        """Copy those of the stored note before that of another job overwrites it."""
+        notes = await self._leadership.read_notes()
+        if data := notes.get(GROUPS_NOTE_KEY):
+            note = msgspec.msgpack.decode(data, type=GroupsNote)
+            if note.job_id and note.job_id != next_job_id and note.home_groups:
+                data = encode_home_groups(notes, note.job_id, note.home_groups)
+                await self._leadership.put_note(HOME_GROUPS_NOTE_KEY, data)
+
     async def _write_groups_and_entry(self, state: ControlState, blobs: list[bytes]) -> None:
         note = GroupsNote(_get_job_id(state), state.groups, state.home_groups)
         body, named_blobs = encode_control_state(state)
@@ -82,6 +92,8 @@ class ControlLog:
             blobs = blobs + [blob for key, blob in named_blobs.items() if key not in stored_digests]
         has_new_groups = note != self._written_note
         if has_new_groups:
+            if head and _get_job_id(decode_entry(head, ControlState)) != note.job_id:
+                await self._keep_home_groups(note.job_id)
             await self._leadership.put_note(GROUPS_NOTE_KEY, msgspec.msgpack.encode(note))
             self._written_note = note
         # An unchanged state is written too, so that a deposed leader cannot report success.

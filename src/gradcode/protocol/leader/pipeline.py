@@ -67,7 +67,7 @@ class Pipeline:
         self.retired: OrderedDict[bytes, RetiredAttempt] = OrderedDict()
         self.recent_records: deque[VersionRecord] = deque(maxlen=50)
         self.save_intervals = IntervalTotals()  # Of this term.
-        self.planner = Planner(services, control)
+        self.planner = Planner(services, control, notes)
         self.owner = OwnerCore(self._environment, numerics, services.name, lambda: self.saved)
         self.weights = WeightServer(self._environment, sum(numerics.chunk_sizes))
         self.is_started = self.is_committing = self.is_ended = False

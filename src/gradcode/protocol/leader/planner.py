@@ -1,5 +1,6 @@
 """Starts an attempt: places it on the fleet, and sends every role its part of the plan."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -8,6 +9,7 @@ from gradcode.protocol.leader.attempt import Attempt, Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.grouping import assign_groups, assign_home_groups, choose_group_count
+from gradcode.protocol.leader.home_group_note import decode_home_groups
 from gradcode.protocol.leader.placement import (
     SPARE_RELAY_COUNT,
     place_step,
@@ -48,10 +50,13 @@ def _has_moves(old_groups: dict[str, int], new_groups: dict[str, int]) -> bool:
 
 
 class Planner:
-    def __init__(self, services: Services, control: ControlWriter) -> None:
+    def __init__(
+        self, services: Services, control: ControlWriter, notes: Mapping[str, bytes]
+    ) -> None:
         self._services, self._control = services, control
         self._environment, self._fleet = services.environment, services.fleet
         self._spec, self._optimizer = services.job.spec, services.job.numerics.optimizer
+        self._earlier_home_groups = decode_home_groups(notes).get(self._spec.job_id, {})
         self.newest_plan: Plan | None = None
         self.announced_at = 0.0  # Of newest_plan.
         self.took_over_at = -inf  # From another leader, whose workers may still be reconnecting.
@@ -88,8 +93,9 @@ class Planner:
                 members = select_group_members(spec, fleet, latest.groups, stored_count, now)
                 if not isinstance(members, str):
                     groups, count = latest.groups, stored_count
+            home_groups = latest.home_groups or self._earlier_home_groups
             # Releases up to 0.4.0 stored groups without home groups.
-            home_groups = latest.home_groups or assign_home_groups(spec, {}, latest.groups)
+            home_groups = home_groups or assign_home_groups(spec, {}, latest.groups)
             if groups != latest.groups or home_groups != latest.home_groups:
                 home_groups = assign_home_groups(spec, home_groups, groups)
                 self._control.update(groups=groups, home_groups=home_groups)
