@@ -27,6 +27,7 @@ from gradcode.pki.credentials import Credentials
 from gradcode.pki.issuer import Issuer, list_signed_serials
 from gradcode.pki.position_file import PositionFile
 from gradcode.pki.replacement import replace_coordinator
+from gradcode.pki.signed_ca_file import sign_ca_file
 from gradcode.protocol.channels import CoordinatorInput
 from gradcode.protocol.messages import Dismissal, JobOffer
 from gradcode.schema.cluster import CoordinatorAddress
@@ -95,19 +96,45 @@ async def test_node_obeys_no_offer_of_a_replaced_key_that_it_reaches_first(direc
         assert obeyed_frames == [JobOffer(2)]
 
 
+def create_coordinator(directory, sign_for_peer=None):
+    replica = AsyncMock(is_ready=True, data_loss_id=None, founding_id="")
+    replica.read_head.return_value, replica.read_blob.return_value = None, b"data"
+    replica.get_local_head, replica.get_position = Mock(return_value=None), Mock()
+    replica.get_position.return_value = LogPosition((), {})
+    replica.fetch_peer_ca_file.side_effect = sign_for_peer or TimeoutError
+    replica.leader_name, credentials = "b", Credentials.load(directory)
+    coordinator = Mock(credentials=credentials, replica=replica, listen_host=HOST, control=None)
+    coordinator.revocations = CoordinatorRevocations(credentials, replica)
+    return coordinator
+
+
+@pytest.mark.parametrize(
+    ("signer", "signed_nonce", "message"),
+    [
+        ("old/a", None, "no second coordinator answers"),
+        ("old/worker", None, "no second coordinator answers"),
+        ("old/b", "of an earlier request", "no second coordinator answers"),
+        ("new/b", None, "its key is revoked"),
+    ],
+)
+@run_on_uvloop
+async def test_replaced_key_cannot_forward_a_list_that_lacks_it(
+    directory, signer, signed_nonce, message
+):
+    credentials = Credentials.load(directory / signer)
+    replaced = create_coordinator(
+        directory / "old/a", lambda nonce: sign_ca_file(credentials, signed_nonce or nonce)
+    )
+    cluster = RemoteCluster(directory / "old" / "operator")
+    async with serve_api(replaced):
+        with pytest.raises(ClusterUnavailable, match=message):
+            await asyncio.to_thread(cluster.read_blob, compute_digest(b"data"))
+    assert not replaced.replica.read_blob.called
+
+
 @run_on_uvloop
 async def test_operator_sends_no_request_to_a_replaced_key(directory):
-    def create_coordinator(path):
-        replica = AsyncMock(is_ready=True, data_loss_id=None, founding_id="")
-        replica.read_head.return_value, replica.read_blob.return_value = None, b"data"
-        replica.get_local_head, replica.get_position = Mock(return_value=None), Mock()
-        replica.get_position.return_value = LogPosition((), {})
-        replica.leader_name, credentials = "b", Credentials.load(directory / path)
-        coordinator = Mock(credentials=credentials, replica=replica, listen_host=HOST, control=None)
-        coordinator.revocations = CoordinatorRevocations(credentials, replica)
-        return coordinator
-
-    replaced, current = map(create_coordinator, ("old/a", "new/b"))
+    replaced, current = (create_coordinator(directory / path) for path in ("old/a", "new/b"))
     cluster = RemoteCluster(directory / "old" / "operator")
     read_blob = partial(cluster.read_blob, compute_digest(b"data"))
     async with serve_api(replaced):

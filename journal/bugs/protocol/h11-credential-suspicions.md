@@ -8,8 +8,9 @@ revocation list. That alone would not reach a worker that the holder reaches fir
 connection only after two coordinators, connected at the same time, have sent their lists. The test is
 `transport/test_replaced_coordinator.py`. The cost: a worker that reaches only one coordinator cannot join.
 Relays follow the same rule, and hold the leader's orders until then. A client reads the lists from the responses to
-three concurrent pings, before its first request and again after 10 s. So an operator that reaches only one coordinator
-is not served. A machine that meets the old keys of two coordinators still accepts them: they are a majority.
+three concurrent pings, before its first request and again after 10 s. At first an operator that reached only one coordinator
+was then not served, which an independent test of the core reported as a regression. That coordinator now forwards a peer's
+list, signed with the client's nonce; `cli/test_single_reachable_coordinator.py` shows it. A machine that meets the old keys of two coordinators still accepts them: they are a majority.
 
 **An old key stays valid after a name enrolls again:** Fixed for workers and relays with
 [B1](b1-second-key-excludes-honest-workers.md). An operator's earlier key is valid until the name is

@@ -3,6 +3,7 @@
 import base64
 import math
 import queue
+import secrets
 import threading
 import time
 from collections.abc import Mapping
@@ -11,8 +12,11 @@ from http import HTTPStatus
 from http.client import HTTPException
 from typing import NamedTuple
 
+import msgspec
+
 from gradcode.client.https import HttpsServer
 from gradcode.pki.issuer import list_signed_serials
+from gradcode.pki.signed_ca_file import SignedCaFile, find_signer_name
 from gradcode.schema.ledger import CA_FILE_HEADER
 
 PING_TIMEOUT_SECONDS = 5.0
@@ -20,6 +24,7 @@ MAX_LIST_AGE_SECONDS = 10.0
 
 
 class PingResult(NamedTuple):
+    name: str
     status: int | None  # None without a response.
     cause: str  # Names the server, and gives the error or the response's body.
 
@@ -43,25 +48,42 @@ class ServerTrust:
             threading.Thread(target=self._read_list, args=(name, result_queue), daemon=True).start()
         while 2 * sum(result.status is not None for result in results) <= len(self._servers):
             if len(results) == len(self._servers):
+                names = [result.name for result in results if result.status == HTTPStatus.OK]
+                if any(map(self._read_forwarded_list, names)):
+                    break
                 return results
             results.append(result_queue.get())
         self._refreshed_at = time.monotonic()
         return []
 
+    def _apply_list(self, ca_file: bytes) -> None:
+        serials = list_signed_serials(ca_file, self._ca_file)
+        for server in self._servers.values():
+            server.revoked_serials.update(serials)
+
+    def _read_forwarded_list(self, name: str) -> bool:
+        """Return whether the server name has forwarded the current list of another coordinator."""
+        nonce = secrets.token_hex()
+        with suppress(OSError, HTTPException, msgspec.DecodeError):
+            path = f"{self._ping_path}?nonce={nonce}"
+            _, data = self._servers[name].send_request("GET", path, None, PING_TIMEOUT_SECONDS)
+            item = msgspec.msgpack.decode(data, type=SignedCaFile)
+            if find_signer_name(item, nonce, self._ca_file) not in (None, name):
+                self._apply_list(item.ca_file)
+                return True
+        return False
+
     def _read_list(self, name: str, result_queue: queue.SimpleQueue[PingResult]) -> None:
-        server, result = self._servers[name], PingResult(None, f"{name}: no valid response")
+        server, result = self._servers[name], PingResult(name, None, f"{name}: no valid response")
         try:
             response, data = server.send_request("GET", self._ping_path, None, PING_TIMEOUT_SECONDS)
             with suppress(ValueError):
-                ca_file = base64.b64decode(response.getheader(CA_FILE_HEADER, ""))
-                serials = list_signed_serials(ca_file, self._ca_file)
-                for other in self._servers.values():
-                    other.revoked_serials.update(serials)
+                self._apply_list(base64.b64decode(response.getheader(CA_FILE_HEADER, "")))
             is_ok = response.status == HTTPStatus.OK
             text = "no second coordinator answers" if is_ok else data.decode(errors="replace")
-            result = PingResult(response.status, f"{name}: {text}")
+            result = PingResult(name, response.status, f"{name}: {text}")
         except (OSError, HTTPException) as error:
             host, port = server.endpoint
-            result = PingResult(None, f"{name} at {host}:{port}: {error}")
+            result = PingResult(name, None, f"{name} at {host}:{port}: {error}")
         finally:
             result_queue.put(result)

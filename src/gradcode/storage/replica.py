@@ -20,6 +20,7 @@ import uvloop
 from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.credentials import Credentials
+from gradcode.pki.signed_ca_file import SignedCaFile
 from gradcode.schema.position import LogPosition
 from gradcode.schema.status import CoordinatorStatus
 from gradcode.storage import retention
@@ -353,6 +354,10 @@ class Replica:
     async def check_position(self, position: LogPosition) -> None:
         """Raise Unavailable unless the cluster has position. If it is lost, the replicas stop."""
         await self._bridge.run(self._get_service().check_position(position))
+
+    async def fetch_peer_ca_file(self, nonce: str) -> SignedCaFile:
+        """Wait until a peer has signed its ca.pem for nonce."""
+        return await self._bridge.run(self._get_service().fetch_peer_ca_file(nonce))
 
     def get_pruned_before(self, stream: str) -> int:
         """Return the index below which this replica keeps no blobs of stream."""

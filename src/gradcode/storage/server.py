@@ -14,6 +14,7 @@ from aiohttp.typedefs import Handler
 
 from gradcode.errors import GradcodeError
 from gradcode.pki.credentials import Credentials
+from gradcode.pki.signed_ca_file import sign_ca_file
 from gradcode.storage.copier import BATCH_SIZE, Copier
 from gradcode.storage.entry import (
     DIGEST_PATTERN,
@@ -55,6 +56,7 @@ UPLOAD_IDLE_TIMEOUT_S = 30.0
 class StorageServer:
     def __init__(
         self,
+        credentials: Credentials,
         store: LocalStore,
         copier: Copier,
         membership: Membership,
@@ -74,6 +76,7 @@ class StorageServer:
             "status": (None, self._get_status),
             "inventory": (None, self._get_inventory),
             "stream-backlog": (int, lambda port: asyncio.to_thread(has_stream_backlog, port)),
+            "ca-file": (str, lambda nonce: asyncio.to_thread(sign_ca_file, credentials, nonce)),
             "entries": (EntryRange, self._read_entries),
             "stream": (str, copier.list_local_stream),
             "usages": (None, lambda _: inspect_store(store)),

@@ -14,6 +14,7 @@ from gradcode.common.hashing import Buffer
 from gradcode.errors import GradcodeError
 from gradcode.pki.credentials import Credentials
 from gradcode.pki.position_file import PositionFile
+from gradcode.pki.signed_ca_file import SignedCaFile
 from gradcode.schema.position import LogPosition
 from gradcode.storage.copier import Copier
 from gradcode.storage.election import Election
@@ -31,7 +32,7 @@ from gradcode.storage.link import LINK_SAMPLE_INTERVAL_S, LinkMonitor
 from gradcode.storage.majority import BlobData, MajorityWriter, hash_blob, list_buffers
 from gradcode.storage.membership import CYCLE_INTERVAL_S, RENEWAL_INTERVAL_S, Membership
 from gradcode.storage.messages import Status
-from gradcode.storage.peers import POLL_TIMEOUT_S, Peer, Traffic
+from gradcode.storage.peers import POLL_TIMEOUT_S, Peer, Traffic, call_fastest
 from gradcode.storage.pins import PinReplicator
 from gradcode.storage.positions import PositionTracker
 from gradcode.storage.raft_monitor import RAFT_SAMPLE_INTERVAL_S
@@ -108,7 +109,13 @@ class StorageService:
             store, peers, copier, self._writer, self.membership, self._monitor, link_monitor
         )
         self._server = StorageServer(
-            store, copier, self.membership, traffic, link_monitor, self.election.get_health
+            credentials,
+            store,
+            copier,
+            self.membership,
+            traffic,
+            link_monitor,
+            self.election.get_health,
         )
 
     @asynccontextmanager
@@ -233,6 +240,11 @@ class StorageService:
             for stream in position.entries:
                 await self.read_head(stream)
             await self.positions.check_positions([position])
+
+    async def fetch_peer_ca_file(self, nonce: str) -> SignedCaFile:
+        return await call_fastest(
+            self._peers, lambda peer: peer.call("ca-file", nonce, SignedCaFile)
+        )
 
     async def wait_for_entry(self, stream: str, index: int) -> Entry:
         while get_index(head := self.store.database.heads.get(stream)) < index:

@@ -19,7 +19,12 @@ from gradcode.jobs.catalog import read_job_status, read_ledger
 from gradcode.jobs.reader import read_input_blob, read_records, restore_weights
 from gradcode.jobs.retention import check_upload_space
 from gradcode.jobs.validation import read_best_weights, read_validations
-from gradcode.nodes.coordinator.authorization import PING_PATH, Authorizer, get_request_identity
+from gradcode.nodes.coordinator.authorization import (
+    PING_PATH,
+    PING_TIMEOUT_SECONDS,
+    Authorizer,
+    get_request_identity,
+)
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.position import list_position_streams
 from gradcode.pki.credentials import AUTHORITY_NAME, CA_FILE
@@ -179,6 +184,10 @@ class OperatorApi:
         return _encode_response(await read_job_status(self._coordinator.job_index, job_id))
 
     async def _answer_ping(self, request: web.Request) -> web.Response:
+        if nonce := request.query.get("nonce"):  # The client reaches no second coordinator.
+            with suppress(TimeoutError):
+                async with asyncio.timeout(PING_TIMEOUT_SECONDS):
+                    return _encode_response(await self._replica.fetch_peer_ca_file(nonce))
         return web.Response()
 
     async def _get_trace(self, request: web.Request) -> web.Response:
