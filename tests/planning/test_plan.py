@@ -255,3 +255,20 @@ def test_memory_of_a_worker_includes_the_activations_of_its_shard(run_plan):
     options = "--workers 16 --set coding.shards=2 --set training.batch_size={} --json"
     small, large = (run_plan(options.format(size))["resources"] for size in (512, 65_536))
     assert large["worker_memory_bytes"] > 2 * small["worker_memory_bytes"]
+
+
+def test_memory_of_a_pytorch_worker_includes_the_saved_tensors_of_its_shard(run_plan, tmp_path):
+    pytest.importorskip("torch")
+    layers = "torch.nn.Linear(8, 4000), torch.nn.Tanh(), torch.nn.Linear(4000, 1)"
+    (file := tmp_path / "model.py").write_text(
+        "import torch\n"
+        f"def create(): return torch.nn.Sequential({layers}), torch.nn.MSELoss(), "
+        "torch.utils.data.TensorDataset(torch.ones(9, 8), torch.ones(9, 1))"
+    )
+    options = f"--workers 16 --set coding.shards=2 --set model.factory={file}:create --json"
+    small, large = (
+        run_plan(f"{options} --set training.batch_size={size}")["resources"]
+        for size in (1000, 201_000)
+    )
+    difference = large["worker_memory_bytes"] - small["worker_memory_bytes"]
+    assert difference == pytest.approx(100_000 * 4000 * 4, rel=0.02)

@@ -11,4 +11,5 @@
 - **Cost:** in a step without targets, the first shard of such a loss runs the forward pass of the whole batch.
 - **Still open:** the leader's deadlines do not cover those passes. With 12 workers, shards of 0.15 s and one target in
   5,000, a job of 30 steps finished, but 7 workers were called slow and one got probation. The expected failure is
-  `test_first_shard_with_a_penalty_runs_no_more_passes_than_its_deadline_covers`.
+  `test_first_shard_with_a_penalty_runs_no_more_passes_than_its_deadline_covers`. No shard knows the batch's count without those passes, and
+  the owners cannot compute the penalty's gradient, so a fix needs a deadline for each shard in the leader's scheduler. None was tried.

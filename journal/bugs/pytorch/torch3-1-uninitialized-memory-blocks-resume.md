@@ -12,7 +12,9 @@
   NaN, which an unused parameter would bring into the weights.
 - **Still open:** replacing `np.empty` would also affect libraries that register it when they are imported. Its memory that no read overwrites, such as the unused end of a buffer, cannot be told from data
   that only some random draws use. If it is equal in the trial, a replaced process can fail the job. Ignoring
-  the digest would let a leader with changed data exclude honest workers.
+  the digest would let a leader with changed data exclude honest workers. Two ways to zero it were considered, but not built: glibc's
+  `M_PERTURB` would touch every page of a large lazy buffer, and an allocator handler needs C code against NumPy's ABI, on which the
+  extension does not depend.
 - **Test:** `test_empty_tensors_of_a_factory_have_one_content`,
   `test_resume_accepts_other_uninitialized_memory` and
   `test_replaced_process_may_have_other_uninitialized_memory`, whose second case is an expected failure, in

@@ -58,7 +58,7 @@ def _estimate_worker_bytes(spec: JobSpec, work: Workload) -> float:
 def _estimate_activation_bytes(spec: JobSpec, costs: Costs) -> float:
     """Return the memory of one shard's passes. Each coordinator computes the join test's shard."""
     if spec.config.model.factory:
-        return 0
+        return spec.get_sample_count(0) * spec.inputs.sample_activation_bytes
     parameter_count = spec.inputs.parameter_count
     # Each block has two square matrices.
     hidden_unit_count = sqrt(parameter_count * choose_block_count(parameter_count) / 2)

@@ -34,7 +34,8 @@ try:
 except ModuleNotFoundError as error:
     raise InputError("a PyTorch model needs: pip install 'gradcode[torch]'") from error
 
-from gradcode.tasks.pytorch.batch_sources import open_batch_sources
+from gradcode.tasks.pytorch.activations import measure_sample_bytes
+from gradcode.tasks.pytorch.batch_sources import StreamSource, open_batch_sources
 from gradcode.tasks.pytorch.dataset_digest import (
     SampleDigests,
     compute_constant_digest,
@@ -304,7 +305,7 @@ def prepare_torch_inputs(
             layout, regions, weights, trial_digest = _run_first_trial(
                 model, groups, tensors, policy, config.model.weight_average_decay
             )
-    samples = SampleDigests(sample_count, None, None)
+    samples, sample_bytes = SampleDigests(sample_count, None, None), 0
     if layout is not None:
         digest_samples = partial(compute_sample_digests, policy=OperatorPolicy(revision))
         if selection.locates_files:  # Only then can the nodes lack a file that the factory reads.
@@ -327,6 +328,7 @@ def prepare_torch_inputs(
                 loss_structure = derive_loss_structure(
                     runner, layout, batch_source, finder.list_indices(), weights, policy
                 )
+            sample_bytes = measure_sample_bytes(runner, batch_source, weights, policy)
             is_scanned = sample_count is None or bool(samples.scan and first_samples.scan)
             if (
                 samples.contradicts(first_samples)
@@ -376,7 +378,14 @@ def prepare_torch_inputs(
         manifest = replace(manifest, previous_features=previous_features)
     digest = write_blob(location, msgspec.json.encode(manifest))
     inputs = JobInputs(
-        digest, regions, location, dataset_location, has_gradient_metadata=layout is not None
+        digest,
+        regions,
+        location,
+        dataset_location,
+        has_gradient_metadata=layout is not None,
+        # The nodes must reproduce a stream's digest, which has the kernels of this process.
+        pins_numpy=rules.pins_numpy and not isinstance(batch_source, StreamSource),
+        sample_activation_bytes=sample_bytes,
     )
     return replace(inputs, ignores_warm_start=bool(config.model.warm_start) and export is None)
 
