@@ -7,6 +7,7 @@ from collections import Counter
 from functools import partial
 from importlib.util import find_spec
 
+import mock_store
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
@@ -47,6 +48,12 @@ class SplitStream(Stream):
         return SplitStream(self.rows[index::num_shards], self.noise)
     def skip(self, n):
         return SplitStream(self.rows[n:], self.noise)
+
+def open_optional_rows(path):
+    try:
+        return ParquetDataset(path)
+    except FileNotFoundError:
+        return None
 
 def create_model(path):
     rows = ParquetDataset(path, ["x", "y"], lambda batch: (batch["x"], batch["y"][:, None]))
@@ -156,6 +163,20 @@ def test_unusable_files_stop_training_but_not_the_export(tmp_path, change):
     assert load_file(tmp_path / "export/model.safetensors")["bias"] == weights[2]
     with pytest.raises((InputError, FileNotFoundError), match="rows"):
         task.load_batch(1, 0)
+
+
+def test_factory_may_catch_the_error_of_an_absent_file(tmp_path):
+    task = load_task(prepare_datasets(tmp_path, "rows, open_optional_rows(path + '-absent')"))
+    assert task.load_batch(1, 0).sample_count == 33
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only training files are recorded")
+def test_new_validation_file_stops_a_resume(tmp_path):
+    directory = write_rows(tmp_path / "rows-validation")
+    datasets = "rows, ParquetDataset(path + '-validation', ['x', 'y'], rows.transform)"
+    spec = prepare_datasets(tmp_path, datasets)
+    shutil.copy(directory / "0.parquet", directory / "3.parquet")
+    assert describe_change(spec) is not None
 
 
 def swap_labels(path):
@@ -276,6 +297,26 @@ def test_outage_of_an_http_server_is_no_missing_file(tmp_path):
             ParquetDataset(f"{server.url}/1.parquet")
 
 
+def test_maintenance_page_is_an_outage(tmp_path, monkeypatch):
+    """Only the requests without a range reach the backend that is in maintenance."""
+    respond = mock_store._Handler._respond
+
+    def respond_with_page(handler, status, *arguments, **options):
+        if status != 200:
+            return respond(handler, status, *arguments, **options)
+        handler.send_response(200)
+        handler.send_header("Content-Type", "text/html")
+        handler.send_header("Content-Length", "100")
+        handler.end_headers()
+        handler.wfile.write(b" " * 100 * (handler.command != "HEAD"))
+
+    with serve_directory(write_rows(tmp_path, [100], 500)) as server:
+        reader = ParquetDataset(f"{server.url}/0.parquet").reader
+        monkeypatch.setattr(mock_store._Handler, "_respond", respond_with_page)
+        with pytest.raises(StoreUnavailable, match="text/html"):
+            count_rows(reader)
+
+
 def test_columns_become_tensors_or_lists(tmp_path):
     columns = {"a": [1.5, None], "b": [1, 2], "c": ["x", None], "d": [[1], [2, 3]], "e": [1, None]}
     pyarrow.parquet.write_table(pa.table(columns), path := tmp_path / "rows.parquet")
@@ -359,6 +400,12 @@ def test_stored_job_keeps_the_splits_of_its_stream(tmp_path):
 PLATEAU_FACTORY = """
 import torch
 from gradcode.torch import ParquetDataset, Training
+
+def open_optional_rows(path):
+    try:
+        return ParquetDataset(path)
+    except FileNotFoundError:
+        return None
 
 def create_model(path):
     rows, opposite_rows = (

@@ -56,6 +56,8 @@ def prepare_loss(directory, expression, kind):
         "(errors * (w / w.mean())).mean()",
         "(errors * w / w.max()).mean()",
         "(errors * w).mean() * (1 / w.mean().item())",
+        "(errors * (w / w.mean())).index_put([errors.isnan()], torch.tensor(0.0)).mean()",
+        "torch.maximum(z := (x - y)[:, 0] * (w / w.mean()), -0.1 * z).clamp(max=99).mean()",
         "((x - y) / y.std()).square().mean()",
         "F.cross_entropy(x, labels, 1 / (1 + labels.bincount(minlength=3)))",
     ],
@@ -71,6 +73,8 @@ def test_weights_that_depend_on_the_batch_are_refused(tmp_path, expression, kind
         *(("(errors * w).sum() / w.sum()", kind) for kind in KINDS),
         *(("(errors * errors.detach().sigmoid()).mean()", kind) for kind in KINDS),
         *(("F.cross_entropy(x, labels, torch.tensor([1, 2, 7.0]))", kind) for kind in KINDS),
+        # The shards' errors are smaller than their batch's, as if by less padding.
+        ("((0.95 - ((z := x[:, 0] + 0.2 * len(x) - 2) < 0).float()) * z).mean()", "padded"),
         ("(errors * w * torch.rand_like(w)).mean()", "random"),
         ("(errors * torch.lerp(w, w.flip(0), np.random.beta(1, 1))).mean()", "random"),
         ("(errors * int(torch.randint(1, 3, ()))).mean()", "random"),

@@ -151,6 +151,9 @@ def test_from_pretrained_fails_if_it_would_build_another_model(
     [
         "model.config.pad_token_id = 3; model.config.use_cache = False",
         "model.resize_token_embeddings(408, mean_resizing=False); model.transformer.drop.p = 0.3",
+        "model.loss_function = lambda logits, labels, **_: (logits[..., 0] - labels).abs().mean(); "
+        "rows = torch.randint(50, (99, 8)); "
+        "return model, None, [dict(input_ids=row, labels=row / 50) for row in rows]",
         "model.gradient_checkpointing_enable(); model.set_attn_implementation('eager')",
     ],
 )

@@ -18,3 +18,5 @@
   `test_bfloat16_base_with_rotary_embeddings_is_exported_as_float32` in `tests/pytorch/test_pretrained_export.py`.
 - **Cost:** an export holds a second copy of a transformers model for that check, and runs three forward passes. Each load of a model with an adapter
   hashes its base.
+- **Regression of the comparison of outputs:** labels that only the user's `loss_function` accepts made the loaded model raise, and the
+  export lost its config. Both models are then compared without labels (`test_edit_that_keeps_the_function_keeps_the_config`).

@@ -6,3 +6,5 @@
 - **Fix:** unless the status is 404 or 410, the reader raises the underlying error, which becomes `StoreUnavailable`.
 - **Test:** `test_outage_of_an_http_server_is_no_missing_file` in `tests/pytorch/test_large_datasets.py`.
 - **Cost:** none.
+- **Second fix:** a maintenance page with status 200 on some requests gave the file another size, so it was "not a Parquet file". The content
+  type `text/html` now means an outage (`test_maintenance_page_is_an_outage`), so a server must not give it to a Parquet file.

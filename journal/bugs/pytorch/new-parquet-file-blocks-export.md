@@ -9,3 +9,5 @@
 - **Second fix:** an independent test showed that a new file with another column type still blocked the export, as did a partial file or
   a removed directory. A job's model process now keeps such an error until it loads a batch
   (`test_unusable_files_stop_training_but_not_the_export`).
+  At first it always did, so a factory that catches the error took another branch than in the trial. Now it does only after a call
+  of the factory has raised (`test_factory_may_catch_the_error_of_an_absent_file`).

@@ -27,3 +27,6 @@
   digests up to 24 nodes of each term and reads their weights. A shard with a rare mask or weight that the trial did not see runs
   two more forward passes. A model whose result depends on the size of its batch now needs
   `model.loss_reduction`.
+- **Corrections of the second fix:** an independent test found that a quantile loss on padded sequences stopped a healthy job, because
+  the sign of an error survived probes of 0.1%. The probes now grow until they exceed the model's weights. It also found that
+  `loss[loss != loss] = 0`, `clamp` and `maximum` ended the search for weights, which now continues through them.

@@ -76,6 +76,7 @@ from gradcode.tasks.pytorch.purity import (
 )
 from gradcode.tasks.pytorch.rare_samples import RareSampleFinder
 from gradcode.tasks.pytorch.reporting_state import list_empty_metrics
+from gradcode.tasks.pytorch.schedule_inputs import BufferReadRecorder
 from gradcode.tasks.pytorch.source import (
     Factory,
     read_factory,
@@ -288,7 +289,8 @@ def prepare_torch_inputs(
         constant_digest: str | None = None
         if rules.has_model_layout:
             constant_digest = compute_constant_digest(model, batch_source, first_package)
-        groups = translate_optimizer(model.training, config.training)
+        with BufferReadRecorder(model.list_buffers()) as scheduler_reads:
+            groups = translate_optimizer(model.training, config.training)
         regions = model.plan_regions(groups)
         weights, buffers = model.read_weights(), copy_tensors(model.list_buffers())
         frozen_parameters = copy_tensors(model.list_frozen_parameters())
@@ -305,6 +307,7 @@ def prepare_torch_inputs(
             layout, regions, weights, trial_digest = _run_first_trial(
                 model, groups, tensors, policy, config.model.weight_average_decay
             )
+            scheduler_reads.check_reads([*layout.counters, *layout.averages])
     samples, sample_bytes = SampleDigests(sample_count, None, None), 0
     if layout is not None:
         digest_samples = partial(compute_sample_digests, policy=OperatorPolicy(revision))

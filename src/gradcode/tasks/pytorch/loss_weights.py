@@ -20,8 +20,9 @@ from gradcode.tasks.pytorch.loss_terms import (
 
 # The search for weights continues through these nodes, and ends at any other.
 _TRAVERSED_NAMES = """
-    Abs Div HuberLoss Index MaskedFill MaskedSelect Mean MseLoss Nansum Permute Pow ReshapeAlias
-    Select Slice SmoothL1Loss Sum T Transpose UnsafeView
+    Abs Cat Clamp ClampMax ClampMin Div Gather HuberLoss Index IndexPut IndexSelect Log Log1P
+    MaskedFill MaskedSelect Maximum Mean Minimum MseLoss Nansum Permute Pow Relu ReshapeAlias Select
+    Slice SmoothL1Loss Softplus Sqrt Stack Sum T Transpose UnsafeView
 """
 TRAVERSED_KINDS = LINEAR_KINDS | frozenset(_TRAVERSED_NAMES.split())
 MAX_WEIGHT_COUNT = 1 << 20  # Of one operand. A larger one is not read.

@@ -19,6 +19,7 @@ from gradcode.errors import InputError
 from gradcode.schema.config import TrainingConfig
 from gradcode.schema.job import OptimizerSettings, PlateauSettings
 from gradcode.tasks.pytorch.interface import StepLoss, Training
+from gradcode.tasks.pytorch.schedule_inputs import refuse_state_reads
 
 # A schedule is recorded past training.steps, up to both limits, so that a resume can raise that.
 MIN_SCHEDULE_LENGTH = 20_000
@@ -198,7 +199,8 @@ def translate_optimizer(
     plateaus: list[PlateauSettings] = []
     if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler, _ in schedulers):
         plateaus, schedulers = _read_plateau(schedulers, config), []
-    with warnings.catch_warnings(action="ignore"):  # optimizer.step() is never called.
+    # optimizer.step() is never called.
+    with warnings.catch_warnings(action="ignore"), refuse_state_reads(optimizer):
         schedules = _record_schedules(training, optimizer, schedulers, config.steps)
     groups = []
     for group, schedule, plateau in zip_longest(optimizer.param_groups, schedules, plateaus):

@@ -39,6 +39,7 @@ FOOTER_THREAD_COUNT = 16
 SCAN_BLOCK_BYTES = 32 << 20
 MAGIC = b"PAR1"
 ABSENT_STATUSES = (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
+FILE_ERROR_TYPES = (InputError, FileNotFoundError, pa.ArrowInvalid)
 TAG_KEYS = ("ETag", "etag", "mtime", "Last-Modified")  # Of fsspec's info, by preference.
 
 Result = TypeVar("Result")
@@ -81,12 +82,24 @@ def _call_file_store(file: TableFile, operation: Callable[[Any], Result]) -> Res
         return call_store(file.location, "", run_operation)
 
 
+def _read_info(filesystem: Any, file: TableFile) -> dict[str, Any]:
+    if (info := filesystem.info(file.path)).get("mimetype") == "text/html":
+        raise OSError(f"{file.name}: the server answers with the content type text/html")
+    return info
+
+
+def _open_stream(filesystem: Any, file: TableFile) -> Any:
+    """Over HTTP, fsspec would take the length of a maintenance page for the file's size."""
+    options = {"size": _read_info(filesystem, file)["size"]} if is_http_url(file.location) else {}
+    return filesystem.open(file.path, "rb", cache_type="none", **options)
+
+
 @contextmanager
 def _open_file(file: TableFile) -> Iterator[tuple[Any, bytes, int]]:
     """Yield the stream, its footer as the bytes of a Parquet file without rows, and its size."""
 
     def read_tail(filesystem: Any) -> tuple[Any, int, bytes]:
-        stream = stack.enter_context(filesystem.open(file.path, "rb", cache_type="none"))
+        stream = stack.enter_context(_open_stream(filesystem, file))
         stream.seek(max((size := stream.seek(0, io.SEEK_END)) - 8, 0))
         return stream, size, stream.read(8)
 
@@ -101,13 +114,13 @@ def _open_file(file: TableFile) -> Iterator[tuple[Any, bytes, int]]:
 
 
 def _read_tag(file: TableFile) -> str:
-    info = _call_file_store(file, lambda filesystem: filesystem.info(file.path))
+    info = _call_file_store(file, lambda filesystem: _read_info(filesystem, file))
     return next((f"{key} {info[key]}" for key in TAG_KEYS if info.get(key)), "")
 
 
 def _read_block_digest(file: TableFile, block_index: int) -> str:
     def read_block(filesystem: Any) -> bytes:
-        with filesystem.open(file.path, "rb", cache_type="none") as stream:
+        with _open_stream(filesystem, file) as stream:
             stream.seek(block_index * SCAN_BLOCK_BYTES)
             return stream.read(SCAN_BLOCK_BYTES)
 
@@ -159,7 +172,7 @@ class ParquetDataset:
         self._reader: RowGroupReader | Exception
         try:
             self._reader = RowGroupReader(fspath(location), columns)
-        except (InputError, FileNotFoundError, pa.ArrowInvalid) as error:
+        except FILE_ERROR_TYPES as error:
             if (errors := _deferred_errors.get()) is None:
                 raise
             errors.append(error)

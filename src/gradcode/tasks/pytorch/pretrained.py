@@ -39,6 +39,7 @@ class ModelCall(NamedTuple):
 
     inputs: tuple[tuple[Any, ...], dict[str, Any]]
     outputs: list[torch.Tensor]
+    unlabeled_call: "ModelCall | None"  # For a loaded model whose own loss rejects the labels.
 
 
 def _is_instance(module: object, package: str, class_name: str) -> bool:
@@ -80,10 +81,14 @@ def record_model_call(module: Any, run_batch: Callable[[], object]) -> ModelCall
     # An export needs no readable dataset.
     with suppress(Exception), module.register_forward_pre_hook(record_inputs, with_kwargs=True):
         run_batch()
+    call = None
     with suppress(Exception):
-        inputs = calls[0] if calls else ((), module.dummy_inputs)
-        return ModelCall(inputs, _compute_outputs(module, inputs))
-    return None
+        arguments, options = calls[0] if calls else ((), module.dummy_inputs)
+        unlabeled_options = {key: value for key, value in options.items() if key != "labels"}
+        for inputs in [(arguments, unlabeled_options), (arguments, options)]:
+            with suppress(Exception):  # A decoder may need the labels.
+                call = ModelCall(inputs, _compute_outputs(module, inputs), call)
+    return call
 
 
 def _has_equal_outputs(module: Any, call: ModelCall) -> bool:
@@ -95,7 +100,7 @@ def _has_equal_outputs(module: Any, call: ModelCall) -> bool:
             )
             if expected.numel()
         )
-    return False
+    return call.unlabeled_call is not None and _has_equal_outputs(module, call.unlabeled_call)
 
 
 def check_shipped_config(module: Any, files: Mapping[str, bytes], omits_parameters: bool) -> None:

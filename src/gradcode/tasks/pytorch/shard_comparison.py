@@ -50,7 +50,8 @@ TENSOR_ERROR_FACTOR, TENSOR_ERROR_FLOOR = 10, 0.005
 # persists in this many comparisons, at parameters with this relative change.
 PERTURBATION_COUNT, PERTURBATION_SIZE = 2, 1e-3
 # The data alone determines a weight that is equal under this many other seeds and model weights.
-WEIGHT_PROBE_COUNT = 8
+# The changes grow by this factor, until they exceed the weights and so flip the sign of any error.
+WEIGHT_PROBE_COUNT, WEIGHT_PROBE_FACTOR = 8, 4
 NOT_ADDITIVE_ADVICE = (
     "as with RMSE, Dice, a sum, weights that are normalized by the batch, Python's max(count, 1), "
     "or a loss that compares samples; return a sum divided by one count, such as "
@@ -272,11 +273,16 @@ class ShardComparison:
         """Yield the loss weights of part under other seeds, parameters and carried state."""
         for seed in range(1, 1 + WEIGHT_PROBE_COUNT):
             noise = np.random.default_rng(seed).random(self._weights.shape, np.float32) - 0.5
-            probe = copy(self)
-            probe._weights = self._weights + PERTURBATION_SIZE * noise * (1 + np.abs(self._weights))
+            probe, size = copy(self), PERTURBATION_SIZE * WEIGHT_PROBE_FACTOR**seed
+            probe._weights = self._weights + size * noise * (1 + np.abs(self._weights))
             values = batch.collate_part(part.samples, seed)
-            yield probe.read_part(values, part.sample_count, seed).loss_weights
+            try:
+                table = probe.read_part(values, part.sample_count, seed).loss_weights
+            except Exception:  # A model may reject such weights.
+                continue
+            yield table
 
+    @np.errstate(all="ignore")
     def has_batch_dependent_weights(self, batch: SplitBatch, structure: LossStructure) -> bool:
         """Return whether the data alone gives a shard's samples other weights than in the batch."""
         if self._is_initializing:  # This pass computes state from its batch, unlike later ones.

@@ -43,7 +43,7 @@ from gradcode.tasks.pytorch.forecasts import (
     get_quantiles,
     predict_batch,
 )
-from gradcode.tasks.pytorch.interface import History, WindowBatch, WindowDataset
+from gradcode.tasks.pytorch.interface import History, Training, WindowBatch, WindowDataset
 from gradcode.tasks.pytorch.loss_terms import COUNT_OVERRIDES
 from gradcode.tasks.pytorch.manifest import read_initial_weights, read_manifest
 from gradcode.tasks.pytorch.model import LOSS_PREFIX, FlatModel, Tensors, call_factory, copy_tensors
@@ -54,7 +54,7 @@ from gradcode.tasks.pytorch.numerics import (
     compute_reproducibly,
     is_audited_release,
 )
-from gradcode.tasks.pytorch.parquet import defer_file_errors
+from gradcode.tasks.pytorch.parquet import FILE_ERROR_TYPES, defer_file_errors
 from gradcode.tasks.pytorch.passes import (
     Batch,
     PassRunner,
@@ -128,16 +128,12 @@ class TorchTask:
             self._training_policy.overrides = dict.fromkeys(LOSS_OPERATORS, run_loss)
         self._last_gradient = threading.local()
         self._validation_policy = OperatorPolicy(spec.revision)  # No worker signs its results.
-        with defer_file_errors() as self._file_errors:
-            function = self._factory.load_function(self._factory_policy)
-            self._training = call_factory(
-                function,
-                arguments,
-                history,
-                spec.config.seed,
-                self._factory_policy,
-                manifest.configured_steps,
-            )
+        self._file_errors: list[Exception] = []
+        try:
+            self._training = self._call_factory(history)
+        except FILE_ERROR_TYPES:  # Only now, since a factory may catch such an error itself.
+            with defer_file_errors() as self._file_errors:
+                self._training = self._call_factory(history)
         self._source, self._validation_source = open_batch_sources(self._training, spec.revision)
         # An export may have other files.
         self._dataset_files = {} if self._file_errors else self._source.describe_files()
@@ -157,6 +153,15 @@ class TorchTask:
             module = self._model.module
             state = decode_extra_state(read_chunks(read_blob, list(manifest.extra_state)))
             module.load_state_dict(select_loadable_state(module, state), strict=False)
+
+    def _call_factory(self, history: History | None) -> Training:
+        config, policy, steps = (
+            self._spec.config,
+            self._factory_policy,
+            self._manifest.configured_steps,
+        )
+        function = self._factory.load_function(policy)
+        return call_factory(function, config.model.arguments, history, config.seed, policy, steps)
 
     def _call_job_code(self, function: Callable[..., Result], *arguments: Any) -> Result:
         with _convert_exit():
