@@ -13,8 +13,9 @@ from data.data_fixtures import (
 )
 
 from gradcode.calendars.frequency import NAMED_FREQUENCIES
-from gradcode.dataset.windows import Windows
-from gradcode.tasks.forecaster.features import FeatureSpec
+from gradcode.dataset.windows import WindowReader, Windows
+from gradcode.tasks.forecaster.closures import add_earlier_evidence
+from gradcode.tasks.forecaster.features import FeatureSpec, filter_windows
 from gradcode.tasks.forecaster.means import estimate_means
 from gradcode.tasks.forecaster.network import Network
 
@@ -90,6 +91,16 @@ def test_idle_hours_of_the_week_are_forecast_as_zero(tmp_path, monkeypatch, day_
     rows = predict_scripted_hours(tmp_path, monkeypatch, targets, targets + 10)
     for column in ("forecast", "q90", "mean"):
         assert [float(row[column]) > 0 for row in rows] == (targets[-24:] > 0).tolist()
+
+
+def test_hourly_context_keeps_a_weekly_peak_day_but_no_single_one(tmp_path):
+    days = np.arange(24 * 63) // 24
+    factors = {"single": np.where(days == 58, 6, 1), "weekly": np.where(days % 7 == 2, 6, 1)}
+    rows = [(i, MONDAY + 60 * t, 100 * y) for i in factors for t, y in enumerate(factors[i])]
+    task = open_task(create_spec(tmp_path, write_csv(tmp_path / "table.csv", rows), horizon=24))
+    [windows] = WindowReader(task.dataset, 168, 24).iterate_forecast_windows()
+    windows = add_earlier_evidence(task.features, task.dataset, windows)
+    assert filter_windows(task.features, windows)[0].history.max(axis=1).tolist() == [100, 600]
 
 
 def test_monday_of_an_earlier_month_does_not_confirm_a_wrong_wednesday(tmp_path, monkeypatch):

@@ -20,7 +20,7 @@ from gradcode.tasks.forecaster.effects import (
     remove_effects,
 )
 from gradcode.tasks.forecaster.features import FeatureSpec
-from gradcode.tasks.forecaster.intraday_levels import choose_lookback_length, rescale_earlier_levels
+from gradcode.tasks.forecaster.intraday_levels import find_weekly_peaks, rescale_earlier_levels
 from gradcode.tasks.forecaster.levels import (
     PEAK_LOOKBACK_LENGTH,
     find_single_peaks,
@@ -122,6 +122,22 @@ def _mask_single_peaks(
     return replace(windows, history=history)
 
 
+def _replace_single_bursts(
+    features: FeatureSpec, windows: Windows, lookback: FloatArray
+) -> Windows:
+    """Return windows without the outliers that filter_windows keeps, unless they recur weekly."""
+    effects, history = features.covariate_effects, windows.history
+    adjusted = (remove_effects(effects, windows)[0] if effects else windows).history
+    replaced = features.replace_outliers(adjusted)
+    is_single = np.abs(replaced) < np.abs(adjusted)
+    is_single &= ~find_weekly_peaks(lookback, history.shape[1], features.frequency.week_length)
+    if effects and effects.form == "offset":
+        values = history + replaced - adjusted
+    else:
+        values = history * replaced / np.where(is_single, adjusted, 1)
+    return replace(windows, history=np.where(is_single, values, history))
+
+
 def add_earlier_evidence(
     features: FeatureSpec,
     dataset: Dataset,
@@ -130,7 +146,8 @@ def add_earlier_evidence(
 ) -> Windows:
     """Return the windows to forecast from. translate_windows gives them the model's indices.
 
-    A context of about one week gets the last level of its series' daily means.
+    A context of about one week gets the last level of its series' daily means, and loses
+    the bursts that its earlier weeks lack.
     A daily context loses last month's peak if that was a single one and the level has risen again.
     A series whose context has no small factor is marked if its earlier ones refute those factors.
     In revision 4, a series that reopens after a closed context gets its last open one.
@@ -143,12 +160,12 @@ def add_earlier_evidence(
         series, origins = dataset_windows.series[samples], dataset_windows.origins[samples]
         return translate_windows(reader.read_windows(series, origins))
 
-    lookback_length = choose_lookback_length(features.frequency, features.context_length)
-    if features.selects_lasting_levels and lookback_length:
+    if lookback_length := features.lookback_length:
         earlier = read_earlier_windows(np.arange(len(windows.series)), lookback_length)
         lookback = (remove_effects(effects, earlier)[0] if effects else earlier).history
         history = rescale_earlier_levels(windows.history, lookback, features.frequency)
         windows = replace(windows, history=history, lookback=earlier.history)
+        windows = _replace_single_bursts(features, windows, lookback)
     if features.selects_lasting_levels and is_daily(features.frequency):
         windows = _mask_single_peaks(features, effects, windows, read_earlier_windows)
     if effects is None:

@@ -1,5 +1,7 @@
 """Turns windows into the forecaster's inputs, with bit-reproducible operations only."""
 
+from functools import partial
+
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,8 +19,14 @@ from gradcode.tasks.forecaster.effects import (
     forecast_covariate_baseline,
     remove_values,
 )
+from gradcode.tasks.forecaster.intraday_levels import choose_lookback_length
 from gradcode.tasks.forecaster.levels import mask_earlier_levels, select_lasting_level
-from gradcode.tasks.forecaster.outliers import choose_burst_length, replace_outliers
+from gradcode.tasks.forecaster.outliers import (
+    MIN_BURST_LENGTH,
+    REPEATED_BURST_RATIO,
+    choose_burst_length,
+    replace_outliers,
+)
 
 MAX_INPUT = 6.0  # In scales. Keeps a spike from dominating the gradient.
 MAX_TARGET = 100.0
@@ -71,11 +79,21 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
         """Of the future_covariates whose last context value is repeated over the horizon."""
         return self.covariate_join.past_indices if self.covariate_join else ()
 
-    def replace_outliers(self, values: FloatArray) -> FloatArray:
-        if self.min_outlier_ratio is None:
+    @property
+    def lookback_length(self) -> int:
+        """The time steps that a forecast reads for a context of about one week, else 0."""
+        length = choose_lookback_length(self.frequency, self.context_length)
+        return length * self.selects_lasting_levels
+
+    def replace_outliers(self, values: FloatArray, keeps_peak_days: bool = False) -> FloatArray:
+        """One week cannot tell a weekly peak day from a single one; see find_weekly_peaks."""
+        if (ratio := self.min_outlier_ratio) is None:
             return values
         burst_length = choose_burst_length(self.frequency, self.context_length)
-        return replace_outliers(values, self.season_length, burst_length, self.min_outlier_ratio)
+        if keeps_peak_days and self.lookback_length:
+            values = replace_outliers(values, self.season_length, MIN_BURST_LENGTH, ratio)
+            ratio = max(ratio, REPEATED_BURST_RATIO)
+        return replace_outliers(values, self.season_length, burst_length, ratio)
 
     def select_level(self, history: FloatArray, factors: Float64Array | None = None) -> FloatArray:
         if self.selects_lasting_levels:
@@ -264,8 +282,9 @@ def build_batch(spec: FeatureSpec, windows: Windows) -> ForecastBatch:
 def filter_windows(spec: FeatureSpec, windows: Windows) -> tuple[Windows, FloatArray | None]:
     """Return windows without covariate effects, outliers and earlier levels, and the effects in the
     horizon, as [sample, horizon]."""
+    filter_outliers = partial(spec.replace_outliers, keeps_peak_days=True)
     if (effects := spec.covariate_effects) is None:
-        history = spec.select_level(spec.replace_outliers(windows.history))
+        history = spec.select_level(filter_outliers(windows.history))
         return replace(windows, history=history), None
     values = effects.compute_checked_values(windows)
     if effects.form == "offset":
@@ -273,13 +292,13 @@ def filter_windows(spec: FeatureSpec, windows: Windows) -> tuple[Windows, FloatA
         windows = replace(windows, history=spec.select_level(windows.history))
     is_zero, windows = windows.history == 0, remove_values(effects.form, values, windows)
     if effects.form == "factor":
-        history = spec.select_level(spec.replace_outliers(windows.history), values)
+        history = spec.select_level(filter_outliers(windows.history), values)
     elif spec.selects_lasting_levels:
         # Beside zeros minus an offset, each shipment of a sparse series would be an outlier.
-        history = spec.replace_outliers(np.where(is_zero, np.float32(0), windows.history))
+        history = filter_outliers(np.where(is_zero, np.float32(0), windows.history))
         history = np.where(is_zero, windows.history, history)
     else:
-        history = spec.replace_outliers(windows.history)
+        history = filter_outliers(windows.history)
     return replace(windows, history=history), values[:, history.shape[1] :].astype(np.float32)
 
 

@@ -49,3 +49,12 @@ def rescale_earlier_levels(
     is_nearer = np.abs(rescaled - expected) <= np.abs(history - expected)
     offsets = offsets.repeat(day_length, axis=1)[:, -length:]
     return np.where((offsets < -1) | (offsets <= 0) & is_nearer, rescaled, history)
+
+
+def find_weekly_peaks(lookback: FloatArray, length: int, week_length: int) -> np.ndarray:
+    """Return a mask of the last length time steps: those whose value is at most twice that of the
+    same time in most of the earlier weeks."""
+    lags = range(week_length, lookback.shape[1] - length + 1, week_length)
+    earlier = np.abs(np.stack([lookback[:, -length - lag : -lag] for lag in lags]))
+    counts = (2 * earlier >= np.abs(lookback[:, -length:])).sum(axis=0)
+    return np.asarray(2 * counts > (~np.isnan(earlier)).sum(axis=0))
