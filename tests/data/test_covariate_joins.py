@@ -4,7 +4,6 @@ import logging
 import random
 from contextlib import nullcontext, suppress
 from datetime import UTC, date, datetime, timedelta
-from itertools import product
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -22,7 +21,6 @@ from data.data_fixtures import (
     write_csv,
     write_table,
 )
-from data.test_appends import list_seeds
 from data.test_covariate_tables import join_table, read_column
 
 from gradcode.dataset.covariate_join import JoinedDataset
@@ -406,7 +404,7 @@ def write_nightly_table(path, days, last_target_day, planned_value):
 
 @pytest.mark.parametrize(
     ("days", "last_target_day", "period"),
-    [(range(71, 75), 71, "2024-03-11"), ([80], 0, "2024-03-18"), ([74], 0, "2024-03-11")],
+    [(range(71, 84), 71, "2024-03-11"), ([80], 0, "2024-03-18"), ([74], 0, "2024-03-11")],
 )
 def test_revision_of_a_part_of_a_summed_week_is_refused(tmp_path, days, last_target_day, period):
     first, location = (
@@ -477,36 +475,6 @@ def test_targets_replace_the_plan_of_a_week_day_by_day(tmp_path):
     append_days_of_a_varying_week(tmp_path, restates_plan=False)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset stores one mean a period")
 def test_unchanged_plan_that_varies_within_the_week_can_be_appended_again(tmp_path):
     append_days_of_a_varying_week(tmp_path, restates_plan=True)
-
-
-@pytest.mark.parametrize("frequency", ["week", "month"])
-@pytest.mark.parametrize("seed", list_seeds(1, 6))
-def test_nightly_plans_give_the_dataset_of_the_latest_rows(tmp_path, seed, frequency):
-    """Each depot's table has the next days, and a new plan. Some targets stay empty."""
-    generator, location, latest = random.Random(seed), tmp_path / "dataset", {}
-    data = {"frequency": frequency, "duplicates": "sum", "future_columns": ("x", "z")}
-    header = *HEADER, "x", "z"
-
-    def write_rows(ids, first_day, last_target_day):
-        rows = {}
-        for name, day in product(ids, range(first_day, last_target_day + 20)):
-            has_target = day <= last_target_day and (day % 7 != 3 or name in "ac")
-            values = generator.randrange(9), generator.randrange(2)
-            rows[name, day] = name, get_date(day), 1 + day if has_target else "", *values
-        latest.update(rows)
-        return write_csv(tmp_path / "table.csv", rows.values(), header)
-
-    prepare_table(write_rows("abcd", 0, last_day := generator.randrange(70, 77)), location, **data)
-    while last_day < 100:
-        first_day, last_day = last_day + 1, last_day + generator.choice([1, 1, 1, 3])
-        for ids in generator.choice([["abcd"], ["ab", "cd"]]):
-            options = write_rows(ids, first_day, last_day), location, "--set=data.overlap=add"
-            for stage in (
-                ["--scan=1/1", "--write=1/1", "--commit=1"] if last_day % 3 else ["--prune"]
-            ):
-                run_command("prepare", *options, "--append", stage)
-        table = write_csv(tmp_path / "all.csv", latest.values(), header)
-        expected = prepare_table(table, tmp_path / "expected", **data)
-        assert find_dataset(str(location)).digest == expected.digest, last_day

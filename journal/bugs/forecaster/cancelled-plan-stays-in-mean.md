@@ -9,7 +9,8 @@
 - **Test:** `tests/data/test_covariate_joins.py`: `test_revision_of_a_part_of_a_summed_week_is_refused`.
 - **Cost:** Such a plan must move to a covariate table. Means that earlier appends have mixed stay until their periods
   are replaced.
-- **Regression of that fix,** from an independent test of it: an unchanged plan that varies within the week was refused too, and with
-  it the day's shipments. The pointer now has, for the current period, each series' sums of the rows up to the last target, so a
-  table that restates the rest of the period replaces the plan exactly. That takes two numbers for each series and column, in memory too.
-  Test: `test_nightly_plans_give_the_dataset_of_the_latest_rows`.
+- **Open:** The mean cannot show that a plan is unchanged, so a plan that varies within the current period is refused too:
+  `test_unchanged_plan_that_varies_within_the_week_can_be_appended_again` is expected to fail.
+- **Failed attempt:** The pointer stored each series' sums up to the last target, and a table that had all planned times of the period replaced the plan.
+  That gave the digest of one `prepare` for complete tables. An independent test then showed that one lane's plan, or a skipped file's, deleted the plans
+  of the others with status 0, so it was undone. It would need the planned times of each series, from the rows that are written.

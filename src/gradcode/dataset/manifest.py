@@ -113,7 +113,6 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     static_spellings: tuple[tuple[str, ...], ...] = ()
     day_bounds: tuple[str, ...] = ()  # The chunks of calendars/day_bounds.py, from release 0.4.1.
     weekly_profile: WeeklyProfile | None = None  # Of the tables that release 0.4.1 has summed.
-    settled_sums: tuple[str, ...] = ()  # The chunks of ingest/settled_sums.py.
 
 
 class PanelHeader(Struct, frozen=True):

@@ -39,7 +39,6 @@ from gradcode.errors import InputError
 from gradcode.ingest.group_writer import GroupWriter, TimeSpans, WriteSettings
 from gradcode.ingest.overlap import OverlapPlan
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
-from gradcode.ingest.settled_sums import SettledPlan, SettledSums
 from gradcode.ingest.similar_ids import has_invisible_characters
 from gradcode.ingest.sorted_chunks import SortedChunk, collect_rows, sort_chunk
 from gradcode.ingest.table_scan import Part, TableSummary
@@ -75,7 +74,6 @@ class WritePlan(Struct, frozen=True):
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
     records_replacements: bool = False  # In PartSummary.replaced_spans.
-    settled: SettledPlan = SettledPlan()
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -92,8 +90,7 @@ class GroupSummary(Struct, frozen=True, array_like=True):
 class PartSummary(Struct, frozen=True):
     groups: list[GroupSummary]
     static_counts: list[dict[str, int]]  # Per column, the number of series with each value.
-    replaced_spans: list[TimeSpans] = []  # As in GroupWriter, like settled_sums.
-    settled_sums: list[SettledSums] = []
+    replaced_spans: list[TimeSpans] = []  # As in GroupWriter.
 
 
 class _GroupResult(Struct, frozen=True):
@@ -102,7 +99,6 @@ class _GroupResult(Struct, frozen=True):
     summary: GroupSummary | None  # After the group's last tile.
     static_counts: list[Counter[str]]
     replaced_spans: TimeSpans
-    settled_sums: SettledSums
 
 
 def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupSummary:
@@ -146,7 +142,6 @@ class PartWriter:
             span_starts,
             plan.revised_indices,
             plan.records_replacements,
-            plan.settled,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
@@ -198,7 +193,7 @@ class PartWriter:
         if not new.ids and rows.start == rows.stop:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
-        changes: tuple[TimeSpans, SettledSums] = {}, {}
+        spans: TimeSpans = {}
         if (
             entry is None
             or new.ids
@@ -214,15 +209,15 @@ class PartWriter:
             )
             writer = GroupWriter(key, group, rows, new, settings, write_data)
             entry, group = writer.write_group()
-            changes = writer.replaced_spans, writer.settled_sums
+            spans = writer.replaced_spans
             if replaced_digests := created.difference(list_group_blobs(entry, group.blocks)):
                 delete_blobs(plan.location, replaced_digests)
                 created -= replaced_digests
         if not is_final:
-            return _GroupResult(entry, created, None, [], *changes)
+            return _GroupResult(entry, created, None, [], spans)
         static_counts = list(map(Counter, group.static_values))
         summary = _summarize_group(entry, group, plan)
-        return _GroupResult(entry, set(), summary, static_counts, *changes)
+        return _GroupResult(entry, set(), summary, static_counts, spans)
 
     def _read_chunks(self, tile: Tile) -> list[SortedChunk]:
         splits, frequency = {split.key: split for split in tile.splits}, self._plan.frequency
@@ -270,8 +265,6 @@ class PartWriter:
         for index, result in zip(tile.groups, results, strict=True):
             if result and result.replaced_spans:
                 part.replaced_spans.append(result.replaced_spans)
-            if result and result.settled_sums:
-                part.settled_sums.append(result.settled_sums)
             if result and result.summary:
                 part.groups.append(result.summary)
                 for counts, counter in zip(part.static_counts, result.static_counts, strict=True):

@@ -7,11 +7,9 @@ from typing import Any
 
 import numpy as np
 from msgspec import UNSET, Struct, msgpack
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
-from gradcode.calendars.timestamps import convert_to_times, round_timestamps
 from gradcode.dataset.blocks import Block, Planes, encode_block, is_integral, pack_integers
 from gradcode.dataset.covariates import compute_moments
 from gradcode.dataset.groups import (
@@ -30,7 +28,6 @@ from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
 from gradcode.ingest.overlap import CLEARING_ADVICE, REPLACING_RULES, OverlapPlan
 from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
-from gradcode.ingest.settled_sums import SettledPlan, SettledSums, update_settled_cells
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
 from gradcode.tables.chunks import describe_static_conflict
@@ -52,13 +49,11 @@ class Records(Struct, frozen=True):
     indices: NDArray[Any]  # The time index.
     values: list[NDArray[np.floating]]  # As in Chunk.
     shifts: NDArray[np.floating] | None
-    timestamps: IntegerArray | None = None  # With sums of future columns, if a row has no target.
 
     def select_records(self, selection: Any) -> "Records":
         shifts = None if self.shifts is None else self.shifts[selection]
         values = [column[selection] for column in self.values]
-        timestamps = None if self.timestamps is None else self.timestamps[selection]
-        return Records(self.rows[selection], self.indices[selection], values, shifts, timestamps)
+        return Records(self.rows[selection], self.indices[selection], values, shifts)
 
 
 class NewRows(Struct, frozen=True):
@@ -76,7 +71,6 @@ class WriteSettings(Struct, frozen=True):
     span_starts: dict[int, int]  # See compute_block_bounds.
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     records_replacements: bool = False  # In GroupWriter.replaced_spans.
-    settled: SettledPlan = SettledPlan()
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -108,7 +102,6 @@ class GroupWriter:
         self._layout = get_plane_layout(settings.config, settings.frequency)
         self._old_blocks: dict[int, Block] = {}
         self.replaced_spans: TimeSpans = {}  # Contain each stored value that another has replaced.
-        self.settled_sums: SettledSums = {}  # Of the cells that have new rows.
         old_ids = old.ids[old_rows]
         self._is_split = len(old_ids) < len(old.ids) or key != old.key
         ids = sorted({*old_ids, *new.ids}) if old_ids and old_ids != new.ids else new.ids
@@ -118,7 +111,8 @@ class GroupWriter:
         )
         self._records = records = new.records
         if len(new.ids) < len(ids):
-            self._records = replace(records, rows=new_positions.take(records.rows))
+            rows = new_positions.take(records.rows)
+            self._records = Records(rows, records.indices, records.values, records.shifts)
 
         def inherit(values: IntegerArray, default: int) -> IntegerArray:
             result = np.full(len(ids), default)
@@ -249,36 +243,13 @@ class GroupWriter:
             index = row * length + offsets[position]
             self._raise_cell_error(index, start, length, problem, PARTIAL_REVISION_ADVICE)
 
-    def _update_settled_sums(
-        self, records: Records, planes: Planes, old_planes: Planes | None, start: int
-    ) -> None:
-        settings, plan, ids = self._settings, self._settings.settled, self._group.ids
-        for index in (index for index in plan.sums if 0 <= index - start < planes.shape[2]):
-            settled = records.select_records(records.indices == index)
-            rows = np.unique(settled.rows).tolist()
-            if settled.timestamps is not None:
-                timestamps = round_timestamps(settled.timestamps, settings.config.frequency)
-                times = convert_to_times(timestamps, settings.frequency)
-                settled = settled.select_records(times <= plan.last_target_time)
-            count = self._layout.plane_count - self._layout.has_shifts
-            new = planes[:count, :, index - start]
-            entries = update_settled_cells(
-                list(map(plan.sums[index].get, ids)),
-                new,
-                self._scatter_records(settled, index, 1)[:count, :, 0],
-                new * np.nan if old_planes is None else old_planes[:count, :, index - start],
-                settings.overlap.rule not in REPLACING_RULES,
-                index in plan.restated_indices,
-            )
-            self.settled_sums[index] = {ids[row]: entries[:, row].tolist() for row in rows}
-
-    def _read_old_planes(self, planes: Planes, start: int) -> Planes | None:
-        """Return the stored values of the cells of planes, if any block has some."""
-        old, length = self._old, planes.shape[2]
+    def _merge_old_values(self, planes: Planes, start: int) -> None:
+        """Combine planes with the stored values of the same cells, in place."""
+        old, length, layout = self._old, planes.shape[2], self._layout
         first = bisect_right(old.blocks, start, key=lambda block: block.stop)
         last = bisect_right(old.blocks, start + length - 1, key=lambda block: block.start)
         if first == last:
-            return None
+            return
         stored = np.full((len(planes), len(self._old_positions), length), np.nan, planes.dtype)
         self._old_blocks = {  # The last of them may reach into the next slab.
             index: self._old_blocks.get(index)
@@ -289,11 +260,6 @@ class GroupWriter:
             block.copy_values(stored, self._old_rows.start, start)
         old_planes = np.full_like(planes, np.nan)
         old_planes[:, self._old_positions] = stored
-        return old_planes
-
-    def _merge_old_values(self, planes: Planes, old_planes: Planes, start: int) -> None:
-        """Combine planes with the stored values of the same cells, in place."""
-        length, layout = planes.shape[2], self._layout
         self._group.negative_counts[:] -= np.count_nonzero(old_planes[0] < 0, axis=1)
         if layout.has_shifts and self._settings.frequency.utc_offset is UNSET:
             is_different = (planes[-1] != old_planes[-1]) & ~np.isnan(planes[0] + old_planes[0])
@@ -406,10 +372,7 @@ class GroupWriter:
         for slab, records in self._iterate_slabs():
             offset = slab[0][0]
             planes = self._scatter_records(records, offset, slab[-1][1] - offset)
-            old_planes = self._read_old_planes(planes, offset)
-            self._update_settled_sums(records, planes, old_planes, offset)
-            if old_planes is not None:
-                self._merge_old_values(planes, old_planes, offset)
+            self._merge_old_values(planes, offset)
             self._write_blocks(planes, slab)
         group.blocks.sort(key=lambda block: block.start)
         beginnings, starts, ends, negative_counts = map(

@@ -14,7 +14,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
-from msgspec import UNSET, Struct, msgpack
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from gradcode.calendars.calendar_check import check_absent_dates, check_shifted_dates
@@ -78,12 +78,6 @@ from gradcode.ingest.overlap import (
 )
 from gradcode.ingest.partial_revisions import find_partial_revisions
 from gradcode.ingest.row_sources import DatasetSource, TableSource
-from gradcode.ingest.settled_sums import (
-    SettledPlan,
-    SettledSums,
-    merge_settled_sums,
-    plan_settled_sums,
-)
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.summed_table import SummedTable, find_stored_times
@@ -157,7 +151,7 @@ class PreparedTable(Struct, frozen=True):
     def list_blobs(self) -> list[str]:
         file_lists = *self.pointer.file_lists, *self.pointer.night_file_lists
         times = *self.pointer.time_summary, *self.pointer.day_bounds
-        return [*self.dataset.list_blobs(), *times, *file_lists, *self.pointer.settled_sums]
+        return [*self.dataset.list_blobs(), *times, *file_lists]
 
 
 def convert_dataset(
@@ -410,25 +404,6 @@ class Preparation:
         bounds = find_day_bounds(np.append(self._read_day_bounds(), bounds))
         return tuple(write_chunks(self.location, bounds.astype("<i8").tobytes()))
 
-    def _plan_settled_sums(
-        self, new_times: TimeSummary, times: TimeSummary, frequency: Frequency, adds_rows: bool
-    ) -> SettledPlan:
-        sums, stored = SettledSums(), self._read_base_times(self.base) if self.base else None
-        if (
-            self.base
-            and self.base.manifest.frequency == frequency
-            and self.old_pointer.settled_sums
-        ):
-            data = read_chunks(self.base.read_blob, list(self.old_pointer.settled_sums))
-            sums = msgpack.decode(data, type=SettledSums)
-        plan = plan_settled_sums(sums, stored, new_times, times, frequency)
-        return plan if adds_rows else replace(plan, restated_indices=())
-
-    def _write_settled_sums(self, plan: WritePlan, parts: Sequence[PartSummary]) -> tuple[str, ...]:
-        changes = (sums for part in parts for sums in part.settled_sums)
-        sums = plan.settled.sums and merge_settled_sums(plan.settled, changes, plan.frequency)
-        return tuple(write_chunks(self.location, msgpack.encode(sums))) if sums else ()
-
     def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
 
@@ -609,24 +584,17 @@ class Preparation:
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
         revised: dict[int, int] = {}
         has_means = config.duplicates == "sum" and config.frequency and config.future_columns
-        settled, is_replacing = SettledPlan(), overlap.rule in REPLACING_RULES
-        if has_means and options.expects_appends and len(times.target_timestamps):
-            settled = self._plan_settled_sums(new_times, times, frequency, not is_replacing)
         if self.base and has_means and not options.replaces_values:
-            base_times = self._read_base_times(self.base)
+            base_times, is_replacing = (
+                self._read_base_times(self.base),
+                overlap.rule in REPLACING_RULES,
+            )
             revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
-            revised = {
-                i: limit for i, limit in revised.items() if i not in settled.restated_indices
-            }
         # A column of the dataset that is empty has been accepted before.
         settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
         plan = WritePlan(self.location, config, frequency, first, last, *settings)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
-        return (
-            summary,
-            replace(plan, records_replacements=records_replacements, settled=settled),
-            times,
-        )
+        return summary, replace(plan, records_replacements=records_replacements), times
 
     def _plan_sums(
         self, summary: TableSummary, frequency: Frequency
@@ -727,7 +695,6 @@ class Preparation:
             records_time_format=self.base is None or self.old_pointer.records_time_format,
             static_spellings=self._static_spellings,
             day_bounds=self._write_day_bounds(summary),
-            settled_sums=self._write_settled_sums(plan, parts),
             weekly_profile=merge_weekly_profiles(profiles),
             night_file_lists=self._night_file_lists,
             daily_row_count=self.old_pointer.daily_row_count

@@ -7,7 +7,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
@@ -152,6 +151,5 @@ def collect_rows(
     new = NewRows(ids, static_values, records)
     if config.duplicates == "sum" and config.future_columns and np.isnan(records.values[0]).any():
         parts = [c.timestamps[c.time_codes[c.row_bounds[a] : c.row_bounds[b]]] for c, a, b in spans]
-        _resolve_planned_values(new, timestamps := np.concatenate(parts), config, frequency)
-        return replace(new, records=replace(records, timestamps=timestamps))
+        _resolve_planned_values(new, np.concatenate(parts), config, frequency)
     return new
