@@ -264,3 +264,38 @@ def test_weeks_to_date_do_not_inflate_the_rows_of_early_weekdays(nights, tmp_pat
         assert nights.run_night(1, f"--data={table}") == 0
     counts = read_pointer(str(nights.state / "dataset")).weekly_profile.get_row_counts().sum(axis=1)
     assert counts.max() - counts.min() <= 1
+
+
+def test_restored_correction_of_a_week_to_date_drops_no_later_day(nights, tmp_path):
+    nights.job_file.write_text(SUMS.replace('"day"', '"week"'))
+    correction = write_csv(tmp_path / "c.csv", [("a", get_date(day), 777) for day in (56, 57)])
+    for night, (day_count, status) in enumerate([(58, 0), (63, 2)], 1):
+        history = write_csv(tmp_path / "history.csv", build_rows(days=range(day_count)))
+        assert nights.run_night(night, f"--data={history}", f"--data={correction}") == status
+    assert read_targets(nights.state / "dataset")["a", str(get_date(56))] == sum(range(56, 63))
+
+
+def test_only_files_with_the_times_of_an_overwritten_one_are_restored(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    (directory := tmp_path / "corrections").mkdir()
+    for name, days in {"1": [5], "2": [50, 55], "3": [50]}.items():
+        write_csv(directory / f"{name}.csv", [("a", get_date(day), 100) for day in days])
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    for night, days in enumerate([range(60), range(53, 61)], 1):
+        window = write_csv(tmp_path / "window.csv", build_rows(days=days))
+        assert nights.run_night(night, f"--data={window}", f"--data={directory}") == 0
+    targets = read_targets(nights.state / "dataset")
+    assert [targets["a", str(get_date(day))] for day in (5, 50, 55)] == [777, 200, 100]
+
+
+def test_shipments_that_agree_with_the_plan_do_not_restore_it(nights, tmp_path):
+    nights.job_file.write_text(SUMS + '\nfuture_columns = ["promo"]')
+    header = *HEADER, "promo"
+    plan = write_csv(tmp_path / "plan.csv", [("a", get_date(d), "", 1) for d in (60, 65)], header)
+    write_csv(nights.incoming / "cancel.csv", [("a", get_date(65), "", 0)], header)
+    for night, days in enumerate([range(60), [60, 60]], 1):
+        today = write_csv(tmp_path / "today.csv", [(*r, 1) for r in build_rows(days=days)], header)
+        assert nights.run_night(night, f"--data={today}", f"--data={plan}") == 0
+    dataset = find_dataset(str(nights.state / "dataset"))
+    index = dataset.manifest.start + 65
+    assert dataset.read_values(dataset.read_panel(0), slice(1), index, index + 1)[1].item() == 0

@@ -13,3 +13,5 @@
   added, `replace_periods` cleared the days between two files, and an added file replaced its sum. Now a file's record says whether it replaced sums, and only such
   files are restored, in an append of their own. Planned values that an adding append revises now count as replaced too. Each has a test in the same file.
   A file that 0.4.0 summed has no such record, so it is not restored until it has changed.
+- **Regressions of the second fix,** from another independent test: a restored week to date dropped the later days, unrelated files were restored too, and a new
+  count of rows passed for a replaced plan. Each restored file is now checked for whole periods, only files of the same times accompany it, and means are compared.

@@ -267,14 +267,15 @@ class GroupWriter:
                 self._raise_shift_error(is_different.argmax(), start, length)
         self._check_partial_revisions(planes, old_planes, start)
         self._apply_overlap_rule(planes[0], old_planes[0], start)
-        count, is_added = layout.plane_count - layout.has_shifts, np.zeros((), bool)
+        count, is_added = layout.plane_count - layout.has_shifts, np.zeros((1, 1, 1), bool)
         if layout.has_sums and self._settings.overlap.rule not in REPLACING_RULES:
             addends = old_planes[:count]
             # Future columns are averaged over rows with a target. Any other value is a revision.
             is_added = ~np.isnan(addends) & ~np.isnan(planes[0] + old_planes[0])
             np.add(planes[:count], addends, out=planes[:count], where=is_added)
         if self._settings.records_replacements:
-            differences = np.abs(planes - old_planes)[:count] * ~is_added
+            changes = layout.compute_channels(planes) - layout.compute_channels(old_planes)
+            differences = np.abs(changes) * ~is_added[: layout.channel_count]
             is_replaced = np.fmax.reduce(differences) > 0
             rows = np.flatnonzero(is_replaced.any(axis=1))
             self._record_replacements(

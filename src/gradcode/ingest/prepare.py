@@ -298,8 +298,8 @@ class Preparation:
                     "another data.time_format, data.decimal_mark or data.encoding. Prepare the "
                     "dataset again if those sums are wrong, or else remove that file from --data"
                 )
-            if overwritten & (replacing := table.list_replacing_files()):
-                self.files, self.restores_sums = [self.files[i] for i in sorted(replacing)], True
+            if restored := table.list_restored_files(overwritten):
+                self.files, self.restores_sums = [self.files[i] for i in restored], True
                 return set()
             has_new_keys = any(
                 (getattr(config, k) or None) != getattr(self.old_pointer, k) for k in POINTER_KEYS
@@ -612,8 +612,9 @@ class Preparation:
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
-        overlap = OverlapPlan()  # Restored files have passed the checks, and clear no other sum.
-        if not self.restores_sums:
+        if self.restores_sums:
+            overlap = table.plan_restoration(summary, stored, frequency)
+        else:
             overlap = table.plan_overlap(summary, skipped, stored, frequency)
         return replace(summary, splits=splits), replace(
             overlap, is_remembered=not self._declares_overlap

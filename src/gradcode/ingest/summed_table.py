@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from itertools import groupby
 
 import numpy as np
 from msgspec import Struct
@@ -107,6 +108,36 @@ class SummedTable(Struct, frozen=True):
         suffix = f" or {len(indices) - 1:,} more files" * (len(indices) > 1)
         return self.source.file_names[min(indices)] + suffix if indices else ""
 
+    def _check_periods(
+        self,
+        table: TargetRange,
+        summary: TableSummary,
+        stored: StoredTimes,
+        frequency: Frequency,
+        name: str,
+    ) -> None:
+        arguments, resolution = (
+            (frequency, self.config, name),
+            get_resolution(self.config.frequency),
+        )
+        check_replaced_periods(table, stored.timestamps, *arguments, resolution)
+        if has_times_of_day(np.array(summary.day_bounds, np.int64)):
+            timestamps = extend_to_declared_days(table.get_timestamps(), self.config)
+            days = find_target_range(timestamps) or table
+            check_replaced_periods(days, stored.day_bounds, *arguments, HOUR)
+
+    def plan_restoration(
+        self, summary: TableSummary, stored: StoredTimes | None, frequency: Frequency
+    ) -> OverlapPlan:
+        """Each file replaces its sums again, unless its periods have gained other rows."""
+        for index, splits in groupby(summary.splits, lambda split: split.key[0]):
+            table = merge_target_ranges(split.target_range for split in splits)
+            if table and stored and self.config.frequency:
+                self._check_periods(
+                    table, summary, stored, frequency, self.source.file_names[index]
+                )
+        return OverlapPlan()
+
     def plan_overlap(
         self,
         summary: TableSummary,
@@ -142,11 +173,6 @@ class SummedTable(Struct, frozen=True):
                     "files of the table, or append only the new files"
                 )
             # Without data.frequency, a cell has the rows of one time.
-            arguments = frequency, self.config, name
             if self.config.frequency or bounds:
-                check_replaced_periods(table, stored.timestamps, *arguments, resolution)
-            if has_times_of_day(np.array(summary.day_bounds, np.int64)):
-                timestamps = extend_to_declared_days(table.get_timestamps(), self.config)
-                days = find_target_range(timestamps) or table
-                check_replaced_periods(days, stored.day_bounds, *arguments, HOUR)
+                self._check_periods(table, summary, stored, frequency, name)
         return OverlapPlan(rule, bounds, name)

@@ -69,6 +69,7 @@ class NightTable:
     ) -> None:
         self._files, self._config, self._earlier = files, config, earlier
         self._records, self._table_keys = records, table_keys
+        self._index_bounds: dict[int, list[int]] = {}  # By file, from list_overwritten_files.
         self.record = records.get(table_keys[0], TableRecord())
         self._formats = tuple(getattr(config, key) for key in FORMAT_KEYS)
         digests = TableSource(files, config).compute_file_digests(range(len(files)))
@@ -88,7 +89,7 @@ class NightTable:
         """Return the indices of the files whose bytes were last appended from their paths."""
         return set(self._known_formats)
 
-    def list_replacing_files(self) -> set[int]:
+    def _list_replacing_files(self) -> set[int]:
         """Return the known files whose append replaced stored sums."""
         return {index for index, item in self._known_records.items() if item.has_replaced_sums}
 
@@ -133,11 +134,27 @@ class NightTable:
 
         source = TableSource(self._files, self._config)
         summary = TableScanner(source, self._config, 0).scan_table(self._earlier, Part())
+        for split in summary.splits:
+            indices = compute_time_indices(np.array(split.timestamp_range), frequency)
+            self._index_bounds.setdefault(split.key[0], []).extend(indices.tolist())
         return set(+map_chunks(source, summary, range(len(self._files)), count_overwritten_rows))
+
+    def list_restored_files(self, overwritten: Set[int]) -> list[int]:
+        """Return those of overwritten that have replaced sums, and all that may share a sum."""
+        runs, stop = list[list[int]](), 0
+        indices = self._list_replacing_files() & self._index_bounds.keys()
+        for index in sorted(indices, key=lambda index: min(self._index_bounds[index])):
+            bounds = self._index_bounds[index]
+            if not runs or min(bounds) >= stop:
+                runs.append([])
+                stop = min(bounds)
+            runs[-1].append(index)
+            stop = max(stop, max(bounds) + 1)
+        return sorted(index for run in runs if overwritten & set(run) for index in run)
 
     def list_file_records(self, replacing_indices: Set[int]) -> list[FileRecord]:
         """Return record.files after an append in which replacing_indices have replaced sums."""
-        indices = self.list_replacing_files() | replacing_indices
+        indices = self._list_replacing_files() | replacing_indices
         paths = {item.path for item in self._file_records}
         return [item for item in self.record.files if item.path not in paths] + [
             replace(item, has_replaced_sums=index in indices)
