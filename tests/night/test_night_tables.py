@@ -299,3 +299,23 @@ def test_shipments_that_agree_with_the_plan_do_not_restore_it(nights, tmp_path):
     dataset = find_dataset(str(nights.state / "dataset"))
     index = dataset.manifest.start + 65
     assert dataset.read_values(dataset.read_panel(0), slice(1), index, index + 1)[1].item() == 0
+
+
+def test_later_table_with_an_idle_lane_excuses_a_small_depot(nights):
+    nights.job_file.write_text('data.missing = "zero"')
+    ids, week = [f"lane-{index}" for index in range(12)], range(60, 67)
+    large = [*build_rows(ids[2:], week), (ids[1], get_date(60), "")]
+    for index, rows in enumerate([build_rows(ids, range(60)), build_rows(ids[:1], week), large]):
+        write_csv(nights.incoming / f"{index}.csv", rows)
+    assert nights.run_night(1) == 0
+    assert read_targets(nights.state / "dataset")[ids[0], str(get_date(66))] == 66
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's record is by its path")
+def test_renamed_corrections_of_sums_follow_a_changed_history(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    for day in (1, 2):
+        history = write_csv(tmp_path / "history.csv", rows := build_rows(days=range(60 + day)))
+        correction = write_csv(tmp_path / f"{day}.csv", CORRECTION)
+        nights.run_night(day, f"--data={history}", f"--data={correction}")
+    assert read_targets(nights.state / "dataset") == index_rows(rows, CORRECTION)

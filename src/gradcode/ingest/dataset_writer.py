@@ -74,6 +74,7 @@ class WritePlan(Struct, frozen=True):
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
     records_replacements: bool = False  # In PartSummary.replaced_spans.
+    requires_targets: bool = True  # In each series.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -102,7 +103,7 @@ class _GroupResult(Struct, frozen=True):
 
 
 def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupSummary:
-    if len(rows := np.flatnonzero(group.ends == NO_END)):
+    if plan.requires_targets and len(rows := np.flatnonzero(group.ends == NO_END)):
         target_column = plan.config.target_column
         raise InputError(f"series {group.ids[rows[0]]!r} has no value in {target_column!r}")
     start = NO_END if plan.first_incomplete is None else plan.first_incomplete + 1

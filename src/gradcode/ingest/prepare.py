@@ -493,6 +493,7 @@ class Preparation:
                 new_counts = {d: n for d, n in summary.daily_target_counts.items() if d in days}
                 if new_counts:  # Only a writer finds duplicate rows.
                     plan = WritePlan(f"{directory}/dataset", self.config, frequency, None, ())
+                    plan = replace(plan, requires_targets=False)
                     PartWriter(source, summary, None, plan).write_part(Part(), self.memory_limit)
                 counts.update(new_counts)
         return counts
