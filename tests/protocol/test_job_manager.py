@@ -244,3 +244,52 @@ def test_revocation_during_a_load_fails_the_queued_job_in_the_same_term():
         return leader.control.saved.dequeued
 
     assert "ana are revoked" in asyncio.run(start_job())[0].message
+
+
+@pytest.mark.parametrize(
+    ("first_id", "is_first_refused", "expected_id"),
+    [
+        ("direct", False, "direct"),
+        ("queued", False, "queued"),
+        ("direct", True, "queued"),
+        ("queued", True, "direct"),
+    ],
+)
+def test_direct_and_queued_submission_with_one_id_create_one_job(
+    monkeypatch, first_id, is_first_refused, expected_id
+):
+    monkeypatch.setattr(jobs, "SUBMISSION_POLL_SECONDS", 0.01)
+
+    async def submit_both():
+        leader, manager = create_manager(ControlState(), AsyncMock())
+
+        async def check_job_fits(record):
+            if record.spec.job_id == first_id:
+                await asyncio.sleep(0.1)  # The second call does no I/O, so it would end first.
+                if is_first_refused:
+                    raise InputError("the job does not fit")
+
+        async def start_job(record, *_):
+            leader.control.update(job=record)
+
+        async def find_submitted_job(submission_id):
+            return next((job.spec.job_id for job in leader.control.saved.list_jobs()), None)
+
+        async def poll_submission(job_id):
+            send_job = manager.submit_job if job_id == "direct" else manager.enqueue_job
+            record = replace(create_job(job_id, "running"), submission_id="one")
+            with suppress(InputError):
+                while (submitted_id := await send_job(record)) is None:
+                    pass
+                return submitted_id
+
+        leader.submit_job, manager.find_submitted_job = start_job, find_submitted_job
+        manager._retention.check_job_fits = check_job_fits
+        manager._retention.read_submission_times.return_value = {}
+        second_id = "queued" if first_id == "direct" else "direct"
+        results = await asyncio.gather(poll_submission(first_id), poll_submission(second_id))
+        return results, [job.spec.job_id for job in leader.control.saved.list_jobs()]
+
+    results, job_ids = asyncio.run(submit_both())
+    assert job_ids == [expected_id]
+    assert results == [None if is_first_refused else expected_id, expected_id]

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any
+from weakref import WeakValueDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -99,6 +100,8 @@ class JobManager:
         self._index = index
         self._submissions: dict[str, asyncio.Task[str]] = {}  # By JobRecord.submission_id.
         self._polled_at: dict[str, float] = {}  # Likewise.
+        # Likewise. A direct and a queued submission with one id exclude each other.
+        self._submission_locks = WeakValueDictionary[str, asyncio.Lock]()
         # By job id and submitted_at, because a resume may read another store.
         self._outage_started_at: dict[tuple[str, float | None], float] = {}
         self._archive_retry_times: dict[str, float] = {}  # By job id.
@@ -148,7 +151,7 @@ class JobManager:
         A further call with the same submission_id returns the outcome of the first.
         """
         if (key := record.submission_id) not in self._submissions:
-            self._submissions[key] = asyncio.create_task(self._start_job(record))
+            self._submissions[key] = asyncio.create_task(self._start_job_once(record))
         task, self._polled_at[key] = self._submissions[key], time.monotonic()
         await asyncio.wait([task], timeout=SUBMISSION_POLL_SECONDS)
         if not task.done():
@@ -165,9 +168,15 @@ class JobManager:
         await self._index.read_control(get_index(await self._replica.read_head(CONTROL_STREAM)))
         return self._index.submitted_job_ids.get(submission_id) if submission_id else None
 
+    def _get_submission_lock(self, submission_id: str) -> asyncio.Lock:
+        return self._submission_locks.setdefault(submission_id, asyncio.Lock())
+
+    async def _start_job_once(self, record: JobRecord) -> str:
+        async with self._get_submission_lock(record.submission_id):
+            submitted_id = await self.find_submitted_job(record.submission_id)
+            return submitted_id or await self._start_job(record)
+
     async def _start_job(self, record: JobRecord) -> str:
-        if submitted_id := await self.find_submitted_job(record.submission_id):
-            return submitted_id
         job_id, operator = record.spec.job_id, record.owner
         queue.check_direct_start(self._control.latest, job_id)
         async with self._load_lock:
@@ -189,9 +198,15 @@ class JobManager:
             await self._leader.submit_job(record, operator, earlier, has_client)
         return job_id
 
-    async def enqueue_job(self, record: JobRecord) -> str:
-        """Return the job's id. Repeating the call changes nothing, even if it has run since."""
-        async with self._queue_lock:
+    async def enqueue_job(self, record: JobRecord) -> str | None:
+        """Return the job's id, or None while a direct submission with its submission_id loads.
+
+        Repeating the call changes nothing, even if the job has run since.
+        """
+        if (task := self._submissions.get(record.submission_id)) and not task.done():
+            await asyncio.wait([task], timeout=SUBMISSION_POLL_SECONDS)
+            return None
+        async with self._get_submission_lock(record.submission_id), self._queue_lock:
             if submitted_id := await self.find_submitted_job(record.submission_id):
                 return submitted_id
             if record.spec.job_id not in await self._retention.read_submission_times():
