@@ -1,6 +1,7 @@
 """A running cluster whose coordinators have small file systems, which another program fills."""
 
 import errno
+import json
 import os
 import shutil
 import subprocess
@@ -97,3 +98,32 @@ def test_cluster_with_full_disks_is_stopped_and_cleaned_by_commands(
         (cluster.get_data_directory(name) / "filler").unlink()
     wait_until(lambda: not list_full_names())
     call_main(*submit, "--steps=5", "--wait")
+
+
+def test_version_at_a_stop_on_full_disks_stays_the_best_after_a_resume(
+    cluster, job_file, tmp_path, call_main
+):
+    client, directory = cluster.client, cluster.directory
+    client.timeout = 120
+    submit = ["submit", job_file, f"--cluster={directory}", f"--workers={WORKER_COUNT}"]
+    submit += ["--steps=100000", "--set=training.validation_interval=50000"]
+    submit.append("--set=storage.keep_versions=4")
+    call_main(*submit)
+    next(client.watch_versions(3))
+    full_directories = [cluster.get_data_directory(name) for name in COORDINATOR_NAMES[:2]]
+    for path in full_directories:
+        fill_disk(path)
+    wait_until(lambda: "is full" in client.get_status().activity)
+    client.stop()
+    ledger = client.wait_for_verdict(timeout=60)
+    assert ledger.job.quality_gate and ledger.validation.version == ledger.saved_version
+    export = ["export", directory, "--best", "--json", f"--output-dir={tmp_path / 'best'}"]
+    exported = json.loads(call_main(*export).out)
+    assert exported["model_digest"] == ledger.head.model_digest
+    for path in full_directories:
+        (path / "filler").unlink()
+    wait_until(lambda: all(c.free_bytes > 520e6 for c in client.get_status().coordinators))
+    call_main(*submit, "--resume")
+    wait_until(lambda: client.list_jobs()[0].first_exportable_version > ledger.saved_version)
+    assert json.loads(call_main(*export).out) == exported
+    assert client.list_validations() == [ledger.validation]

@@ -15,15 +15,15 @@ VERDICT_TIMEOUT_SECONDS, POLL_SECONDS = 10.0, 0.2
 REFRESH_SECONDS = 3.5
 
 
-def wait_for_page_readers(client: Client, status_urls: Iterable[str]) -> None:
-    """Return at once unless a browser shows one of status_urls."""
+def wait_for_page_readers(client: Client, status_urls: Iterable[str], timeout: float) -> None:
+    """Return at once unless a browser shows one of status_urls, and within timeout seconds."""
     if not any(map(_has_readers, status_urls)):
         return
-    deadline = time.monotonic() + VERDICT_TIMEOUT_SECONDS
+    deadline = time.monotonic() + min(VERDICT_TIMEOUT_SECONDS, timeout - REFRESH_SECONDS)
     with suppress(ClusterUnavailable):
         while not _has_verdict(client.get_status()) and time.monotonic() < deadline:
             time.sleep(POLL_SECONDS)
-        time.sleep(REFRESH_SECONDS)
+        time.sleep(min(REFRESH_SECONDS, timeout))
 
 
 def _has_verdict(status: ClusterStatus) -> bool:

@@ -107,13 +107,14 @@ def run_versions(args: argparse.Namespace) -> int:
 
 def run_export(args: argparse.Namespace) -> int:
     from gradcode.client import Client
+    from gradcode.client.export import find_best_version
 
     use_all_cores()
     client = Client(args.cluster, single_replica=args.single_replica)
     version, job_id = args.version, args.job
     if args.best:
         ledger = client.wait_for_verdict(job_id)
-        version, job_id = ledger.get_best_version(), ledger.get_job().spec.job_id
+        version, job_id = find_best_version(client, ledger), ledger.get_job().spec.job_id
     record = client.export(args.output_dir, version, job_id)
     path = str(args.output_dir.absolute())
     if args.json:

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager, suppress
+from math import inf
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from gradcode.cli.verdict import conclude_job, preload_export_task, print_result
 from gradcode.client import submission
 from gradcode.client.base import RETRY_SECONDS, create_request_id
 from gradcode.client.client import Client, ClusterUnavailable
+from gradcode.client.export import compute_store_deadline
 from gradcode.client.export_directory import check_export_directory
 from gradcode.client.provenance import Provenance
 from gradcode.client.verification import check_resumed_run
@@ -48,6 +50,7 @@ from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.etcd_process import EXIT_PREFIX
 from gradcode.storage.offline import OfflineLog, UnreadableLog
 from gradcode.storage.run_directory import COORDINATOR_NAMES, RunDirectory
+from gradcode.stores.blobs import has_remote_dataset
 from gradcode.tasks.registry import prepare_new_inputs
 
 if TYPE_CHECKING:
@@ -57,6 +60,7 @@ LOG_TAIL_LINE_COUNT = 12
 INJECTOR_EXIT_SECONDS = 2.0
 SLOW_START_SECONDS = 15.0
 START_TIMEOUT_SECONDS = 600.0
+VERDICT_TIMEOUT_SECONDS = 600.0
 MIN_SNAPSHOT_TIMEOUT_SECONDS = 3.0
 SNAPSHOT_SECONDS_PER_PARAMETER = 2e-7
 
@@ -214,17 +218,31 @@ def _run_job(
 
             task = preload_export_task(cluster.client, job)
             status = wait_for_job(client, job, earlier_events, check_health)
-        if status and status.saved_version and status.job and status.job.state != "running":
-            if job.spec.config.training.validation_interval:  # The last version may be the best.
-                Client(cluster.run.credentials).wait_for_verdict()
-            # Without this snapshot, every export applies the payloads since the previous one.
-            seconds = SNAPSHOT_SECONDS_PER_PARAMETER * job.spec.inputs.parameter_count
-            timeout = MIN_SNAPSHOT_TIMEOUT_SECONDS + seconds
-            cluster.wait_for_snapshot(job.spec.job_id, status.saved_version, timeout)
         if status and status.job and status.job.state != "running":
-            names = [item.name for item in status.coordinators if item.state in HEALTHY_STATES]
-            wait_for_page_readers(client, map(cluster.get_status_url, names))
+            _wait_before_shutdown(cluster, client, job, status)
         return status, task
+
+
+def _wait_before_shutdown(
+    cluster: LocalCluster, client: Client, job: JobRecord, status: ClusterStatus
+) -> None:
+    """These waits leave the export half of the time that training.deadline reserves for it."""
+
+    def get_seconds_left() -> float:
+        return max((compute_store_deadline(job) or inf) - time.time(), 0)
+
+    spec, version = job.spec, status.saved_version
+    if version and spec.config.training.validation_interval:  # The last version may be the best.
+        # The export needs this validation too, and can save time only by giving up on a store.
+        timeout = get_seconds_left() if has_remote_dataset(spec.inputs) else inf
+        timeout = min(VERDICT_TIMEOUT_SECONDS, timeout)
+        Client(cluster.run.credentials).wait_for_verdict(spec.job_id, timeout)
+    if version:  # Without this snapshot, every export applies the payloads since the previous one.
+        seconds = SNAPSHOT_SECONDS_PER_PARAMETER * spec.inputs.parameter_count
+        timeout = min(MIN_SNAPSHOT_TIMEOUT_SECONDS + seconds, get_seconds_left())
+        cluster.wait_for_snapshot(spec.job_id, version, timeout)
+    names = [item.name for item in status.coordinators if item.state in HEALTHY_STATES]
+    wait_for_page_readers(client, map(cluster.get_status_url, names), get_seconds_left())
 
 
 def _submit_when_available(

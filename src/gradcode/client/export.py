@@ -18,6 +18,7 @@ from gradcode.client.remote import ClusterUnavailable
 from gradcode.common.parallel import ComputationCancelled, cancel_on
 from gradcode.errors import find_store_error
 from gradcode.jobs.export_archive import open_export_reader
+from gradcode.jobs.validation import create_validation_record
 from gradcode.redaction import redact_text
 from gradcode.schema.job import JobSpec
 from gradcode.schema.ledger import Ledger
@@ -94,6 +95,34 @@ def judge_version(
             return {}, QualityVerdict("unchecked", f"the job's data is unavailable: {cause}")
         return {}, stored or judge_missing_validation(training, version, cause)
     return metrics, judge_quality(training, version, metrics)
+
+
+def is_last_validation_due(ledger: Ledger) -> bool:
+    """Return whether the last version may be the best one, but no leader has validated it yet."""
+    job, version = ledger.get_job(), ledger.saved_version
+    is_due = job.has_ended and job.state != "failed" and job.quality_gate is None
+    has_interval = job.spec.config.training.validation_interval is not None
+    is_missing = version > 0 and ledger.get_validation_metrics(version) is None
+    return is_due and has_interval and is_missing
+
+
+def rank_last_version(client: BaseClient, ledger: Ledger, metrics: dict[str, float]) -> Ledger:
+    """Return ledger with the validation that a leader would store for the last version."""
+    if not metrics:
+        return ledger
+    records = client.list_validations(ledger.get_job().spec.job_id)
+    record = create_validation_record(records, ledger.saved_version, metrics)
+    return msgspec.structs.replace(ledger, validation=record)
+
+
+def find_best_version(client: BaseClient, ledger: Ledger) -> int:
+    if is_last_validation_due(ledger):
+        spec, version = ledger.get_job().spec, ledger.saved_version
+        task, weights = load_export_task(client, spec), client.restore_weights(spec, version)
+        with cancel_validation_at(None):
+            metrics, _ = judge_version(client, ledger, version, task, weights)
+        ledger = rank_last_version(client, ledger, metrics)
+    return ledger.get_best_version()
 
 
 def export_model(

@@ -13,8 +13,10 @@ from gradcode.client.export import (
     cancel_validation_at,
     compute_store_deadline,
     export_model,
+    is_last_validation_due,
     judge_version,
     load_export_task,
+    rank_last_version,
 )
 from gradcode.client.outage import OUTAGE_TIMEOUT_SECONDS, retry_during_outage
 from gradcode.client.summary import compute_summary
@@ -73,6 +75,8 @@ def collect_results(
         with suppress(StoreUnavailable):
             read_blob = open_export_reader(spec.inputs, client.open_input_reader(spec))
             examples = get_validation_examples(spec, read_blob, weights, EXAMPLE_COUNT)
+    if is_last_validation_due(ledger):
+        ledger = rank_last_version(client, ledger, validation)
     ledger = replace(ledger, job=replace(job, quality_gate=verdict))
     measured_records = records[first_version - 1 :] or _select_last_run(status, records)
     status = _apply_results(status, ledger, validation)

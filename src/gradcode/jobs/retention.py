@@ -16,7 +16,7 @@ from gradcode.storage.copier import RESERVED_BYTES
 from gradcode.storage.decisions import MAJORITY
 from gradcode.storage.entry import Entry
 from gradcode.storage.retention import StreamUsage
-from gradcode.storage.space import compute_extra_reserve
+from gradcode.storage.space import DiskFull, compute_extra_reserve
 
 STATE_BYTES_PER_PARAMETER = 12  # Weights, two optimizer moments and error feedback.
 PAYLOAD_EXTRA_BITS = -0.5  # Measured, per parameter, beyond the bits of a symbol.
@@ -209,6 +209,10 @@ def plan_retention(
     if not (current and _is_compactable(current)) or current.spec.config.storage.keep_versions:
         return RetentionPlan(compacted_ids, False)
     return RetentionPlan(compacted_ids, free_bytes < max(payload_bytes, needed_bytes))
+
+
+def describe_shortage(error: DiskFull) -> str:
+    return f"{error}; free space, or delete a job with `gradcode jobs --delete ID`"
 
 
 def check_upload_space(coordinators: Sequence[CoordinatorStatus], upload_bytes: int) -> None:

@@ -1,6 +1,7 @@
 """A job's stored validations: the best version, early stopping and rate reductions."""
 
 from collections.abc import Mapping, Sequence
+from itertools import groupby
 from math import inf, isfinite
 
 import numpy as np
@@ -30,7 +31,8 @@ def create_validation_record(
     """Return the record that follows earlier. Of equal versions, the first is the best."""
     if earlier:
         last = earlier[-1]
-        if get_ranking_value(metrics) >= get_ranking_value(earlier[last.best_index - 1].metrics):
+        best = next(record for record in earlier if record.version == last.best_version)
+        if get_ranking_value(metrics) >= get_ranking_value(best.metrics):
             return ValidationRecord(version, metrics, last.best_version, last.best_index)
     return ValidationRecord(version, metrics, version, len(earlier) + 1)
 
@@ -86,11 +88,18 @@ def decide_rate_reduction(spec: JobSpec, records: Sequence[ValidationRecord]) ->
     return None if old == new else reduced
 
 
-async def read_validations(log: Log, job_id: str) -> list[ValidationRecord]:
+async def read_validation_entries(log: Log, job_id: str) -> list[ValidationRecord]:
+    """Return the record of each entry. An entry that adds the best weights repeats a version."""
     stream = job_id + VALIDATION_SUFFIX
     head = await log.read_head(stream)
     entries = await log.read_entries(stream, 1, head.index) if head else []
     return [decode_entry(entry, ValidationRecord) for entry in entries]
+
+
+async def read_validations(log: Log, job_id: str) -> list[ValidationRecord]:
+    """Return the first record of each validated version."""
+    records = await read_validation_entries(log, job_id)
+    return [next(group) for _, group in groupby(records, lambda record: record.version)]
 
 
 async def read_best_weights(log: Log, job_id: str, version: int) -> FloatArray | None:

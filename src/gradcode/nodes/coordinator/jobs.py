@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -21,14 +21,18 @@ from gradcode.common.parallel import cancel_on
 from gradcode.errors import GradcodeError, InputError, find_store_error
 from gradcode.jobs import queue
 from gradcode.jobs.catalog import JobIndex
+from gradcode.jobs.reader import decode_entry, read_input_blob, restore_weights
+from gradcode.jobs.retention import describe_shortage
 from gradcode.jobs.validation import (
     RANKING_METRICS,
     create_validation_record,
     decide_early_stop,
     decide_rate_reduction,
+    read_validation_entries,
     read_validations,
 )
 from gradcode.nodes.coordinator.cancellation import OperationCancelled, await_while
+from gradcode.nodes.coordinator.leader import Leader
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.nodes.coordinator.revocations import has_all_records
 from gradcode.nodes.coordinator.standby import Standby
@@ -42,15 +46,13 @@ from gradcode.schema.records import (
     JobState,
     ValidationRecord,
 )
+from gradcode.schema.task import FloatArray
 from gradcode.storage.entry import get_index
 from gradcode.storage.replica import Leadership, LeadershipLost, Replica, Unavailable
 from gradcode.storage.space import DiskFull
 from gradcode.stores.blobs import has_remote_dataset
 from gradcode.tasks.validation import compute_validation_metrics
 from gradcode.training.numerics import TrainingState
-
-if TYPE_CHECKING:
-    from gradcode.nodes.coordinator.leader import Leader
 
 logger = logging.getLogger(__name__)
 POLL_SECONDS = 0.02
@@ -86,7 +88,7 @@ class JobManager:
 
     def __init__(
         self,
-        leader: "Leader",
+        leader: Leader,
         leadership: Leadership,
         replica: Replica,
         standby: Standby,
@@ -194,6 +196,8 @@ class JobManager:
             queue.check_start_size(state, record)
             await self._check_storage(record)
             has_client = partial(self._has_client, record.submission_id)
+            if stored and job_id not in state.deleted_job_ids:
+                await self._store_missing_best_weights(stored, record, has_client)
             record = replace(record, previous_job_id=None)
             await self._leader.submit_job(record, operator, earlier, has_client)
         return job_id
@@ -471,24 +475,64 @@ class JobManager:
             return records
         validation = self._validate_version(job, version)
         metrics, state = await await_while(is_needed, validation, "the validation")
-        record, blobs = create_validation_record(records, version, metrics), []
+        entries = await read_validation_entries(self._replica, job.spec.job_id)
+        record, weights = create_validation_record(entries, version, metrics), None
         if record.best_version == version and job.spec.config.training.validation_interval:
-            data = state.weights.data.cast("B")
-            offsets = range(0, len(data), WEIGHTS_BLOB_SIZE)
-            blobs = [data[offset : offset + WEIGHTS_BLOB_SIZE] for offset in offsets]
-            await await_while(
-                is_needed, self._wait_for_space(2 * len(data)), "the wait for disk space"
-            )
-        body = msgspec.msgpack.encode(record)
-        await self._leadership.append(job.spec.job_id + VALIDATION_SUFFIX, body, blobs)
+            if job.has_ended:
+                # Retention keeps a job's last version, so only a resume needs the copy.
+                with suppress(DiskFull):
+                    await self._check_weights_fit(job)
+                    weights = state.weights
+            else:
+                await await_while(is_needed, self._wait_for_space(job), "the wait for disk space")
+                weights = state.weights
+        await self._append_validation(job, record, weights)
         self._outage_started_at.pop((job.spec.job_id, job.submitted_at), None)
         return [*records, record]
 
-    async def _wait_for_space(self, size: int) -> None:
+    async def _store_missing_best_weights(
+        self, stored: JobRecord, resumed: JobRecord, is_needed: Callable[[], bool]
+    ) -> None:
+        """If the last version is the best one, store its weights before the job moves past it."""
+        spec = stored.spec
+        if not resumed.spec.config.training.validation_interval:
+            return
+        head = await self._replica.read_head(spec.job_id + VALIDATION_SUFFIX)
+        if head is None or head.blobs:
+            return
+        record = decode_entry(head, ValidationRecord)
+        version = get_index(await self._replica.read_head(spec.job_id))
+        if not record.best_version == version < resumed.target_version:
+            return
+        read_blob = partial(read_input_blob, self._replica, asyncio.get_running_loop(), spec.inputs)
+        restore = restore_weights(spec, read_blob, self._replica, version)
+        weights = await await_while(is_needed, restore, "the restore of the best weights")
+        try:
+            await self._check_weights_fit(stored)
+        except DiskFull as error:
+            raise InputError(
+                f"job {spec.job_id} cannot be resumed before its best weights are stored: "
+                f"{describe_shortage(error)}"
+            ) from None
+        await self._append_validation(stored, replace(record, best_index=head.index + 1), weights)
+
+    async def _append_validation(
+        self, job: JobRecord, record: ValidationRecord, weights: FloatArray | None
+    ) -> None:
+        data = memoryview(b"") if weights is None else weights.data.cast("B")
+        offsets = range(0, len(data), WEIGHTS_BLOB_SIZE)
+        blobs = [data[offset : offset + WEIGHTS_BLOB_SIZE] for offset in offsets]
+        body = msgspec.msgpack.encode(record)
+        await self._leadership.append(job.spec.job_id + VALIDATION_SUFFIX, body, blobs)
+
+    async def _check_weights_fit(self, job: JobRecord) -> None:
         """An append that does not fit would end this term and the next, and so block `stop`."""
+        await self._leadership.check_space(2 * 4 * job.spec.inputs.parameter_count)
+
+    async def _wait_for_space(self, job: JobRecord) -> None:
         while True:
             try:
-                return await self._leadership.check_space(size)
+                return await self._check_weights_fit(job)
             except DiskFull as error:
                 logger.warning("the best weights wait for space: %s", error)
             await asyncio.sleep(RETRY_SECONDS)
