@@ -90,3 +90,21 @@ def test_resume_first_stores_the_best_weights_that_did_not_fit(monkeypatch):
         assert [record.version for record in await read_validations(log, "job")] == [3, 5, 10]
 
     asyncio.run(resume_job())
+
+
+def test_status_names_the_disks_for_which_the_best_weights_wait():
+    async def wait_for_space():
+        leader, manager, log = create_full_cluster("running", 5)
+        leader._sessions.by_name = {}
+        task = asyncio.create_task(manager._perform_due_work())
+        while not manager._leadership.check_space.await_count:
+            await asyncio.sleep(0)
+        status = leader.get_status()
+        assert status.waiting and not log.entries
+        assert str(SHORTAGE) in status.activity and "jobs --delete" in status.activity
+        manager._leadership.check_space.side_effect = None
+        await task
+        assert "full" not in leader.get_status().activity
+        assert (await read_best_weights(log, "job", 5) == WEIGHTS).all()
+
+    asyncio.run(asyncio.wait_for(wait_for_space(), 20))

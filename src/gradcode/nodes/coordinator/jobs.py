@@ -32,7 +32,7 @@ from gradcode.jobs.validation import (
     read_validations,
 )
 from gradcode.nodes.coordinator.cancellation import OperationCancelled, await_while
-from gradcode.nodes.coordinator.leader import Leader
+from gradcode.nodes.coordinator.leader import SPACE_POLL_SECONDS, Leader
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.nodes.coordinator.revocations import has_all_records
 from gradcode.nodes.coordinator.standby import Standby
@@ -530,12 +530,15 @@ class JobManager:
         await self._leadership.check_space(2 * 4 * job.spec.inputs.parameter_count)
 
     async def _wait_for_space(self, job: JobRecord) -> None:
-        while True:
-            try:
-                return await self._check_weights_fit(job)
-            except DiskFull as error:
-                logger.warning("the best weights wait for space: %s", error)
-            await asyncio.sleep(RETRY_SECONDS)
+        try:
+            while True:
+                try:
+                    return await self._check_weights_fit(job)
+                except DiskFull as error:
+                    self._leader.space_shortage = error
+                await asyncio.sleep(SPACE_POLL_SECONDS)
+        finally:
+            self._leader.space_shortage = None
 
     async def _validate_version(
         self, job: JobRecord, version: int

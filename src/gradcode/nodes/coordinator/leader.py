@@ -16,7 +16,7 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.jobs.queue import check_control_size, remove_job
 from gradcode.jobs.reader import check_checkpoint, decode_entry
 from gradcode.jobs.resume_check import check_saved_step
-from gradcode.jobs.retention import estimate_payload_bytes
+from gradcode.jobs.retention import describe_shortage, estimate_payload_bytes
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.denials import UNMERGED, list_aliases
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment, TrafficMeter
@@ -110,6 +110,7 @@ class Leader:
         self._core: LeaderCore | None = None
         self._final_status: ClusterStatus | None = None  # Of the job that ended last.
         self._load_error: Exception | None = None  # Why the running job has no core.
+        self.space_shortage: DiskFull | None = None  # While the best weights wait for space.
         self._validation = FollowerReport(0, 0)
         self._probe_checks: dict[str, str] = {}  # What the workers of the job must report.
         self._probe_blobs: dict[str, Buffer] = {}
@@ -356,6 +357,8 @@ class Leader:
                 status.activity = "loading the job"
             final = self._final_status or status
             status.steps_per_hour, status.nodes = final.steps_per_hour, self._list_idle_nodes(final)
+        if self.space_shortage:
+            status.activity, status.waiting = describe_shortage(self.space_shortage), True
         if not has_all_records(self._replica, state):
             status.activity, status.waiting = UNMERGED.reason, True
         if state.job and self._validation.job_id == state.job.spec.job_id:
@@ -516,7 +519,7 @@ class Leader:
 
     def _describe_load_error(self, error: Exception) -> str:
         if isinstance(error, DiskFull):
-            return f"{error}; free space, or delete a job with `gradcode jobs --delete ID`"
+            return describe_shortage(error)
         return f"{self._name} cannot load the job: {error}"
 
     async def _check_space(self) -> None:
