@@ -2,9 +2,9 @@
 
 - **Found by:** `benchmarks/known_mean.py`.
 - **How it showed:** On seeds 900 to 971, 8 of 47,039 series whose last change is over two horizons old; 0.4.0 has 6.
-- **Cause:** Six rules, below. What remains has no wrong rule behind it that I could find.
-- **Fix:** Each rule is narrower. Those of the context and the effects belong to job revision 6; the check and the mean
-  also apply to stored exports.
+- **Cause:** Five rules, below. What remains has no wrong rule behind it that I could find.
+- **Fix:** Each rule is narrower. Those of the context and the effects belong to job revision 6; the check
+  also applies to stored exports.
 - **Test:** In `tests/data/`, as listed. `tests/benchmarks/test_known_mean.py` has two expected failures:
   `test_table_has_no_settled_gross_error[large_monthly]` and `test_gross_errors_of_a_large_monthly_table_are_rare`.
 - **Cost:** A table with offsets searches each context for a change of level twice.
@@ -19,7 +19,6 @@ gains and harms are those of forecasts from unchanged weights.
 | One change of level lies in 12 annual differences, which passed as 12 agreeing events. Two lanes got a price factor of 760, and 22 for 225. | The pooled score applies only if most differences have no effect. | 2 settled errors | None seen | `test_change_of_level_gives_no_series_its_own_effect_of_a_price` |
 | The F statistic took chance runs of zeros for changes: 0 for 21. | If both sides are intermittent and their shipments have similar sizes, the frequency must differ by a chi-squared of 12. | 3 settled errors; masks of intermittent lanes fell from 257 to 114 | Masks of changed lanes fell from 7,046 to 7,033 | `test_random_zeros_are_rarely_a_change_of_level` |
 | The check let one last shipment support a high forecast: 87 for 13. | Not if the series' shipments are mostly followed by a zero. | 2 settled errors | None seen | `test_last_shipment_of_a_sparse_series_supports_no_level_but_a_reopening_does` |
-| With two seasons, 18 zeros were no improbable run, so a stopped lane kept a mean. | Under four seasons, the chance ignores the phase. | 1 settled error of `mean` | It exposed more of the next row | `test_mean_of_a_discontinued_weekly_series_follows_its_quantiles` |
 | Zeros minus an offset are not zero, so each shipment of a sparse lane was an outlier (a mean of 2 for 705), and a stopped lane had a scale. | Outliers are sought with the zeros intact, and a stopped lane is idle. | 16 settled errors of `mean`, in one table | None seen | `test_offset_makes_no_shipment_an_outlier_and_gives_a_stopped_series_no_scale` |
 | After many promotions, the ordinary factor differed from the mean one, and 38 weeks of a new level were masked as an event: 780 for 4,220. | The median factors are compared. | 2 settled errors | None seen | `test_level_with_ordinary_factors_is_no_event_after_earlier_promotions` |
 
@@ -53,3 +52,6 @@ that is right for the likelier lane is wrong for these.
 - **Keeping two extreme months at the end of a context,** which are now outliers, lowered the monthly gross errors of the
   unused seeds from 134 to 110, or 0.32% in all. That still misses the goal, and two months in a wrong unit, which the sweep
   lacks, would reach the forecast.
+- **Ignoring the phase in the mean's test for a stop,** under four seasons, removed one settled error of `mean`. An independent
+  test found that each weekend then stopped a sparse hourly lane (74 for 350), so I removed it:
+  `test_weekend_is_no_stop_of_a_sparse_hourly_series`.

@@ -66,8 +66,6 @@ def _compute_zero_fractions(seasons: FloatArray) -> np.ndarray:
 
 def _find_stopped_series(seasons: FloatArray) -> np.ndarray:
     """Return [sample, 1]: whether the last run of zeros is too long to be chance."""
-    if seasons.shape[1] < MIN_SEASON_COUNT:  # Too few values give no rate for a phase.
-        seasons = seasons.reshape(len(seasons), -1, 1)
     is_nonzero, is_known = np.abs(seasons) > 0, ~np.isnan(seasons)
     later_counts = is_nonzero.reshape(len(seasons), -1)[:, ::-1].cumsum(axis=1)[:, ::-1]
     is_in_run = (later_counts == 0).reshape(seasons.shape)
