@@ -301,6 +301,7 @@ def test_workers_that_claim_a_wide_first_message_falsely_get_probation(liar_coun
 def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay():
     relay, spec, byte_budget = Relay(Mock()), HOSTED.create_spec(), 100_000
     relay.environment = environment = Mock()
+    relay._coordinators = Mock(has_leader=True)
     relay._handle_coordinator_frame(LEADER, JobOffer(1, spec), b"")
     order = SumOrder(b"step", 1, (b"step",), byte_budget, 0, (), (), ())
     relay._handle_coordinator_frame(LEADER, order, b"")
