@@ -37,3 +37,25 @@ def test_later_change_of_a_constant_column_is_a_bounded_input(tmp_path, revision
     future, static, _ = dataset.build_tensors(batch)
     assert (future[0, -1, 0], static[0, 0]) == (-expected, expected)
     assert future[0, -1, 1] > 13  # A rare event has been trained on, and keeps its size.
+
+
+def test_warm_start_rescales_a_column_that_has_begun_to_vary(tmp_path):
+    def load_model(prices, **options):
+        lines = ["unique_id,ds,y,price"]
+        for day in range(200):
+            date = np.datetime64("2024-01-01") + day
+            lines.append(f"a,{date},{10 + day % 7},{prices[day % len(prices)]}")
+        (tmp_path / "table.csv").write_text("\n".join(lines))
+        data = {"path": str(tmp_path / "table.csv"), "horizon": 7, "future_columns": ["price"]}
+        return load_task(prepare_job(tmp_path, "create_model", file=file, data=data, **options))
+
+    (file := tmp_path / "model.py").write_text(FACTORY)
+    first = load_model([2000])
+    first.export(first.create_weights(), tmp_path / "export")
+    task = load_model([2000, 1980, 1900], warm_start=tmp_path / "export")
+    assert len(task.load_batch(1, 0).values[0].unique()) == 3
+    # The previous model is scored with its own encoding, in which both discounts are equal.
+    inputs = []
+    task._training.model.register_forward_hook(lambda _, items, __: inputs.append(items[0]))
+    task.evaluate_previous_model()
+    assert inputs[-1].unique().tolist() == [-6, 0]

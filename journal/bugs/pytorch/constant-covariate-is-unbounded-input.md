@@ -6,5 +6,7 @@
 - **Fix:** a column with that deviation is clipped to 6, like the built-in forecaster's inputs. Stored jobs and their exports are unchanged.
 - **Rejected:** clipping every column, which would make the deep and the shallow discounts of a rare promotion equal. An input of 0,
   with which no warm start could learn the column once it varies.
+- **Regression of the fix:** an independent test found that every later warm start kept the deviation 1, so all discounts stayed equal.
+  A warm start now refits a deviation that has more than tripled, as the built-in forecaster does, and scores the previous model with the old one.
 - **Test:** `tests/pytorch/test_constant_covariates.py`.
 - **Cost:** none.

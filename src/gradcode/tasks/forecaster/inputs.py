@@ -116,7 +116,7 @@ def _list_settings(
     }
 
 
-def _refit_deviations(
+def refit_deviations(
     trained: tuple[Covariate, ...], fitted: tuple[Covariate, ...]
 ) -> tuple[Covariate, ...]:
     """Return trained, with the new deviation of each column that was constant or nearly so.
@@ -172,8 +172,8 @@ def _adapt_model(
     uses_effects |= rules.adds_effects_to_warm_starts
     future_covariates = trained.future_covariates
     if rules.adds_effects_to_warm_starts:
-        static_covariates = _refit_deviations(static_covariates, features.static_covariates)
-        future_covariates = _refit_deviations(future_covariates, features.future_covariates)
+        static_covariates = refit_deviations(static_covariates, features.static_covariates)
+        future_covariates = refit_deviations(future_covariates, features.future_covariates)
     features = replace(
         trained,
         frequency=features.frequency,

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from gradcode.dataset.covariates import encode_static_covariate, standardize_covariate
 from gradcode.dataset.reader import Covariate
@@ -31,6 +32,12 @@ def list_static_names(covariates: Sequence[Covariate]) -> list[str]:
         for item in covariates
         for name in [f"{item.name}={category}" for category in item.categories] or [item.name]
     ]
+
+
+def restore_covariates(features: FeatureSpec, trained: FeatureSpec) -> FeatureSpec:
+    """Return features with an earlier model's encoding of the covariates."""
+    static, future = trained.static_covariates, trained.future_covariates
+    return replace(features, static_covariates=static, future_covariates=future)
 
 
 def _limit_values(covariate: Covariate, values: FloatArray, clips_constants: bool) -> FloatArray:

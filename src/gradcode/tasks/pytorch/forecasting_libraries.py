@@ -35,19 +35,19 @@ class UnscaledWindows(WindowDataset):
     def __init__(self, windows: WindowDataset, standardizes_covariates: bool) -> None:
         clips_constants = windows._clips_constants and standardizes_covariates
         super().__init__(windows._dataset, windows.features, (), clips_constants)
-        self._temporal = windows.features.future_covariates
-        self._static = windows.features.static_covariates
-        if not standardizes_covariates:
-            self._temporal = tuple(replace(x, mean=0.0, deviation=1.0) for x in self._temporal)
-            self._static = tuple(replace(x, mean=0.0, deviation=1.0) for x in self._static)
+        self._standardizes_covariates = standardizes_covariates
 
     def build_tensors(self, batch: WindowBatch) -> list[torch.Tensor]:
-        windows = batch.windows
+        windows, features = batch.windows, batch.feature_spec
+        temporal, static = features.future_covariates, features.static_covariates
+        if not self._standardizes_covariates:
+            temporal = tuple(replace(x, mean=0.0, deviation=1.0) for x in temporal)
+            static = tuple(replace(x, mean=0.0, deviation=1.0) for x in static)
         has_context = (~np.isnan(windows.history)).mean(1, keepdims=True) >= MIN_CONTEXT_FRACTION
         arrays = [
             windows.history,
-            encode_temporal_covariates(self._temporal, windows, self._clips_constants),
-            encode_static_covariates(self._static, windows, self._clips_constants),
+            encode_temporal_covariates(temporal, windows, self._clips_constants),
+            encode_static_covariates(static, windows, self._clips_constants),
             np.where(has_context & (batch.has_target != 0), windows.targets, np.float32("nan")),
         ]
         return [torch.from_numpy(array.copy()) for array in arrays]

@@ -99,7 +99,9 @@ def compute_probe_forecast(training: Training, policy: OperatorPolicy) -> list[f
     windows = Windows(
         series, series, inputs[:, :length], targets, covariates, static_values, ["", ""], series > 0
     )
-    batch = WindowBatch(inputs, series, 0 * ones, ones, targets, targets, windows=windows)
+    batch = WindowBatch(
+        inputs, series, 0 * ones, ones, targets, targets, windows=windows, feature_spec=features
+    )
     forecast = predict_batch(training, batch, policy)
     return [] if forecast is None else np.nan_to_num(forecast).reshape(-1).tolist()
 

@@ -24,7 +24,7 @@ from gradcode.tasks.forecast_model import ForecastModel
 from gradcode.tasks.forecaster.covariates import join_job_covariates
 from gradcode.tasks.forecaster.effect_fit import fit_covariate_effects
 from gradcode.tasks.forecaster.features import FeatureSpec, restore_input_filters
-from gradcode.tasks.forecaster.inputs import choose_features, may_lack_covariates
+from gradcode.tasks.forecaster.inputs import choose_features, may_lack_covariates, refit_deviations
 from gradcode.tasks.forecaster.outliers import fit_outlier_ratio
 from gradcode.tasks.forecaster.regularization import estimate_table_size
 
@@ -36,6 +36,7 @@ except ModuleNotFoundError as error:
 
 from gradcode.tasks.pytorch.activations import measure_sample_bytes
 from gradcode.tasks.pytorch.batch_sources import StreamSource, open_batch_sources
+from gradcode.tasks.pytorch.covariates import restore_covariates
 from gradcode.tasks.pytorch.dataset_digest import (
     SampleDigests,
     compute_constant_digest,
@@ -250,7 +251,11 @@ def prepare_torch_inputs(
         features = choose_features(config, dataset)
         if rules.joins_covariates:
             dataset, features = join_job_covariates(config.data, dataset, features, work_directory)
-        features = _inherit_features(features, export, dataset)
+        fitted, features = features, (inherited := _inherit_features(features, export, dataset))
+        if rules.clips_constant_covariates:
+            static = refit_deviations(inherited.static_covariates, fitted.static_covariates)
+            future = refit_deviations(inherited.future_covariates, fitted.future_covariates)
+            features = replace(features, static_covariates=static, future_covariates=future)
         if rules.filters_outliers:
             ratio = fit_outlier_ratio(dataset, features.context_length)
             features = replace(features, min_outlier_ratio=ratio)
@@ -378,6 +383,7 @@ def prepare_torch_inputs(
         manifest = replace(manifest, file_versions=batch_source.dataset.reader.list_file_versions())
     if export and export.history and features and rules.describes_previous_model:
         previous_features = restore_input_filters(features, export.history.features)
+        previous_features = restore_covariates(previous_features, inherited)
         manifest = replace(manifest, previous_features=previous_features)
     digest = write_blob(location, msgspec.json.encode(manifest))
     inputs = JobInputs(

@@ -86,6 +86,7 @@ class SeriesEmbedding(torch.nn.Embedding):
 
 class WindowBatch(ForecastBatch, frozen=True, kw_only=True):
     windows: Windows
+    feature_spec: FeatureSpec
 
 
 class _ColumnNames:
@@ -119,11 +120,11 @@ class WindowDataset(_ColumnNames):
         return WindowReader(self._dataset, self.context_length, self.features.horizon)
 
     def build_batch(self, windows: Windows, features: FeatureSpec | None = None) -> WindowBatch:
-        batch = build_batch(features or self.features, windows)
-        return WindowBatch(**asdict(batch), windows=windows)
+        batch = build_batch(features := features or self.features, windows)
+        return WindowBatch(**asdict(batch), windows=windows, feature_spec=features)
 
     def _build_input(self, name: str, batch: WindowBatch) -> np.ndarray:
-        features, length = self.features, self.context_length
+        features, length = batch.feature_spec, self.context_length
         if name == "static_covariates":
             return encode_static_covariates(
                 features.static_covariates, batch.windows, self._clips_constants

@@ -34,6 +34,7 @@ from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
 from gradcode.tasks.pytorch.batch_sources import open_batch_sources
 from gradcode.tasks.pytorch.batches import PartCollator, compute_loss
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
+from gradcode.tasks.pytorch.covariates import restore_covariates
 from gradcode.tasks.pytorch.dataset_digest import READ_TIMEOUT_SECONDS, compute_dataset_digest
 from gradcode.tasks.pytorch.divisor import get_sample_divisor, prepare_revision_5_divisor
 from gradcode.tasks.pytorch.export import HistoryDescription, list_frozen_digests, write_export
@@ -327,7 +328,8 @@ class TorchTask:
         total_loss, sample_count, validation = 0.0, 0, ForecastValidation(features)
 
         if previous_features:  # The manifest lacks the context_length that the factory chose.
-            previous_features = restore_input_filters(features, previous_features)
+            filtered_features = restore_input_filters(features, previous_features)
+            previous_features = restore_covariates(filtered_features, previous_features)
 
         def build_inputs(windows: Windows) -> WindowBatch:
             if previous_features and not previous_features.hides_sparse_covariates:
