@@ -53,6 +53,7 @@ simulate: install
 
 search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000000 1000  # With regrouping.
 
 check-promises: install
 	PYTHONPATH=tests $(BIN)/python -m promises

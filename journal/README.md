@@ -205,24 +205,17 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 The [README](../README.md#known-issues) describes these for users, and [another page](../docs/known-issues.md) those that
 only cost time. An inherent limit is on the page of the manual that it concerns.
 
-- [A coordinator that rejoined after a power loss ended the leader's term (open in part)](bugs/storage/rejoin-ends-the-term.md)
 - [ci-2: five long tests fail on an overloaded machine (open in part)](bugs/tests/ci-2-tests-fail-under-overload.md)
 - [ci-6: probation kept a liar from its exclusion (open in part)](bugs/tests/ci-6-probation-kept-a-liar-from-its-exclusion.md)
 - [D1: a calendar without an interval was accepted; short tables (open)](bugs/data/d1-irregular-calendar.md)
 - [H3: honest workers could be excluded (open in part)](bugs/protocol/h3-unjust-exclusions.md)
 - [H5: some lies lead to no exclusion (open in part)](bugs/protocol/h5-lies-without-exclusion.md)
-- [The last liar on a shard was not judged (open in part)](bugs/protocol/last-liar-is-not-judged.md)
 - [H8: faults that slow every step (open in part)](bugs/protocol/h8-suspected-slowdowns.md)
 - [H11: suspicions about credentials (open in part)](bugs/protocol/h11-credential-suspicions.md)
-- [H12a: an outage penalizes workers if the leader has cached their batch (open)](bugs/protocol/h12a-outage-penalizes-workers.md)
 - [H13: suspicions about the gate and the forecasts (open in part)](bugs/forecaster/h13-forecast-suspicions.md)
 - [H15: suspicions about PyTorch jobs (open in part)](bugs/pytorch/h15-pytorch-suspicions.md)
 - [K6: one token's holder got a forged version saved (open in part)](bugs/security/k6-token-holder-forges-version.md)
-- [ops3-4: a preempted machine never rejoined after its address was reused (open in part)](bugs/jobs/ops3-4-preempted-machine-keeps-replaced-key.md)
-- [protocol4-2: a wide first message over its budget penalizes honest senders (open)](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
 - [protocol-1: a dispute is dropped if its parent version was pruned (open)](bugs/protocol/protocol-1-dispute-with-pruned-parent.md)
-- [R7: plan said that the 200M job fits into six hours (open in part)](bugs/jobs/r7-plan-promises-six-hours.md)
-- [recheck-torch-9: huge days in the holdout let any model pass (open in part)](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [review2-1: a shard's first copies can share a host (open in part)](bugs/protocol/review2-1-team-shares-a-host.md)
 - [S3: a firewall between the workers blocked the first version (open in part)](bugs/protocol/s3-firewall-between-workers.md)
 - [S16: a save came 22 s after an election (open)](bugs/storage/s16-late-save-after-power-loss.md)
@@ -230,28 +223,16 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
-- [Z4: `jobs` lists a version whose payload every replica has lost (open in part)](bugs/jobs/z4-lost-payload-is-listed.md)
-- [Open: a window that starts inside a week's first day drops that day's earlier rows](bugs/data/rows-18-window-inside-first-day-of-week.md)
-- [The ids of over 30,000 deleted jobs block `submit` for good (open)](bugs/jobs/deleted-job-ids-block-submissions.md)
-- [4.19: `plan` and the memory check omit activations (open)](bugs/jobs/plan-omits-activations.md)
-- [3.13: without a majority, the page gives the version of its last view (open)](bugs/monitoring/page-without-majority-shows-old-version.md)
-- [3.15, 3.16: pages misstate a job's history, and a backtest's page lacks labels (open)](bugs/monitoring/pages-misstate-history.md)
-- [Open: the first night after an upgrade reverts corrections once](bugs/operations/night-upgrade-reverts-corrections.md)
-- [4.9, 4.10: reports and relays exceed their bit budgets (open)](bugs/protocol/attempts-renew-bit-budgets.md)
-- [Workers that rejoin a new leader late get their groups drawn again (open)](bugs/protocol/late-rejoin-merges-groups.md)
-- [4.11: the relay that reported a liar in an overflowing attempt lost its duty (open in part)](bugs/protocol/liar-in-overflow-disqualifies-relay.md)
-- [A zero gradient is refined eight times (open)](bugs/protocol/zero-gradient-is-refined-eight-times.md)
-- [Open: a hook can change a weight through another library's function](bugs/pytorch/lightning-hook-changes-weights-in-another-library.md)
-- [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
+- [A window that starts inside a week's first day dropped that day's earlier rows (open in part)](bugs/data/rows-18-window-inside-first-day-of-week.md)
+- [The first night after an upgrade reverts corrections once (open in part)](bugs/operations/night-upgrade-reverts-corrections.md)
+- [Other NumPy kernels removed honest workers (open for streams)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
 - [A masked or weighted term that the trial's samples lack is averaged over shards (open in part)](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
-- [A rewritten Parquet file with an equal footer passes a resume (open in part)](bugs/pytorch/rewritten-parquet-file-passes-resume.md)
 - [A few settled series are off by over 5 times (open)](bugs/forecaster/settled-series-are-grossly-wrong.md)
-- [A new file of a `--data` directory replaces a row of an unchanged file (open)](bugs/operations/night-new-file-replaces-row-of-skipped-file.md)
-- [An older waiting table overwrites a corrected first table (open)](bugs/operations/night-older-table-overwrites-corrected-first-table.md)
-- [The weekly file of a small depot is rejected if it comes first (open)](bugs/operations/night-rejects-week-of-small-depot.md)
-- [Skipped files no longer show the decimal mark of a new file (open)](bugs/operations/night-skipped-files-hide-decimal-mark.md)
-- [With sums, a changed history reverts the corrections of a later `--data` (open)](bugs/operations/night-sums-skip-standing-corrections.md)
-- [A valid first table is rejected for the next table of its name (open)](bugs/operations/night-takes-next-day-for-correction.md)
+- [The level mask removed the season, and took temporary levels for changes (open in part)](bugs/forecaster/level-mask-hides-season.md)
+- [A slow restore of the authority withdrew its tokens for good (open in part)](bugs/security/restore-withdraws-live-tokens.md)
+- [A full disk blocked the commands that free it (open in part)](bugs/storage/full-disk-stops-the-cluster.md)
+- [With sums, standing corrections are lost after a rename or an upgrade (open)](bugs/operations/night-forgets-renamed-corrections-of-sums.md)
+- [Changed validation files pass a resume (open)](bugs/pytorch/changed-validation-files-pass-resume.md)
 
 ### Fixed or refuted
 
@@ -401,7 +382,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A half-hourly Monday was forecast as zero](bugs/forecaster/half-hourly-context-is-two-days.md)
 - [An hourly forecast ignored a change of level in the last week](bugs/forecaster/hourly-context-detects-no-level-change.md)
 - [A large series kept the offsets of small ones](bugs/forecaster/large-series-keeps-shared-offset.md)
-- [The level mask removed the season, and took temporary levels for changes](bugs/forecaster/level-mask-hides-season.md)
 - [The mean of a discontinued lane kept its old volume](bugs/forecaster/mean-ignores-level-under-offsets.md)
 - [Covariates were averaged before their default applied](bugs/forecaster/mean-precedes-default.md)
 - [The mean took too much or too little from the context](bugs/forecaster/mean-takes-wrong-share-of-context.md)
@@ -414,9 +394,15 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [Hourly totals in CSV had one row for each time zone](bugs/forecaster/totals-split-by-utc-offset.md)
 - [A column that was constant on the first night never got an effect](bugs/forecaster/warm-start-never-fits-new-effect.md)
 - [A lane that ships on Thursdays ignored holidays](bugs/forecaster/weekly-schedule-refutes-holiday.md)
+- [A small hourly table forecast volume on an idle weekend](bugs/forecaster/hourly-weekend-is-not-idle.md)
 
 #### Jobs
 
+- [ops3-4: a preempted machine never rejoined after its address was reused](bugs/jobs/ops3-4-preempted-machine-keeps-replaced-key.md)
+- [R7: plan said that the 200M job fits into six hours](bugs/jobs/r7-plan-promises-six-hours.md)
+- [Z4: `jobs` lists a version whose payload every replica has lost](bugs/jobs/z4-lost-payload-is-listed.md)
+- [The ids of over 30,000 deleted jobs blocked `submit` for good](bugs/jobs/deleted-job-ids-block-submissions.md)
+- [4.19: `plan` and the memory check omitted activations](bugs/jobs/plan-omits-activations.md)
 - [A compacted job lost the inputs of its deferred verdict](bugs/jobs/lead-deferred-verdict-loses-inputs.md)
 - [C1: export deleted every other file of its directory](bugs/jobs/c1-export-deletes-other-files.md)
 - [C3: jobs showed an older version](bugs/jobs/c3-job-list-goes-back.md)
@@ -511,9 +497,13 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A stop during a load or a validation logs a traceback](bugs/jobs/stop-logs-a-traceback.md)
 - [`submit` returned `running` for a queued job, and refused a repeated `submission_id`](bugs/jobs/submit-returns-unstored-record.md)
 - [An error with a Latin-1 file name ended every worker and every leader's term](bugs/jobs/surrogate-in-error-stops-cluster.md)
+- [One `submission_id` started a direct and a queued job](bugs/jobs/direct-and-queued-submission-share-an-id.md)
+- [`train` waited for its cluster past the deadline](bugs/jobs/train-waits-past-the-deadline.md)
 
 #### Monitoring
 
+- [3.13: without a majority, the page gave the version of its last view](bugs/monitoring/page-without-majority-shows-old-version.md)
+- [3.15, 3.16, 8.9: pages misstated a job's history, and a backtest's page lacked labels](bugs/monitoring/pages-misstate-history.md)
 - [S13: the status page did not name a late relay](bugs/monitoring/s13-late-relay-is-not-named.md)
 - [M1: slow saves were shown as the optimizer](bugs/monitoring/m1-slow-saves-shown-as-optimizer.md)
 - [M2: a slow dataset was shown as fingerprints and audits](bugs/monitoring/m2-slow-dataset-shown-as-audit.md)
@@ -533,6 +523,12 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 #### Operations
 
+- [A new file of a `--data` directory replaces a row of an unchanged file](bugs/operations/night-new-file-replaces-row-of-skipped-file.md)
+- [An older waiting table overwrites a corrected first table](bugs/operations/night-older-table-overwrites-corrected-first-table.md)
+- [The weekly file of a small depot is rejected if it comes first](bugs/operations/night-rejects-week-of-small-depot.md)
+- [Skipped files no longer show the decimal mark of a new file](bugs/operations/night-skipped-files-hide-decimal-mark.md)
+- [With sums, a changed history reverts the corrections of a later `--data`](bugs/operations/night-sums-skip-standing-corrections.md)
+- [A valid first table is rejected for the next table of its name](bugs/operations/night-takes-next-day-for-correction.md)
 - [data4-4: two late rows refused a whole file](bugs/operations/data4-4-late-rows-refuse-the-night.md)
 - [G1: the night published an unchecked model](bugs/operations/g1-night-publishes-unchecked-model.md)
 - [G6: the night archived a table that it had not read](bugs/operations/g6-night-archives-unread-table.md)
@@ -580,9 +576,17 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A stage outlived a killed night](bugs/operations/night-stage-outlives-sigkill.md)
 - [`run_night` checked no option, and `--token` no quoting](bugs/operations/run-night-accepts-invalid-options.md)
 - [Adding `data.overlap` discarded or blocked a running night](bugs/operations/upgrade-step-discards-running-night.md)
+- [A `--data` URL with status 404 held back `incoming/`](bugs/operations/night-absent-url-holds-back-deliveries.md)
 
 #### Protocol
 
+- [The last liar on a shard was not judged](bugs/protocol/last-liar-is-not-judged.md)
+- [H12a: an outage penalizes workers if the leader has cached their batch](bugs/protocol/h12a-outage-penalizes-workers.md)
+- [protocol4-2: a wide first message over its budget penalizes honest senders](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
+- [4.9, 4.10: reports and relays exceed their bit budgets](bugs/protocol/attempts-renew-bit-budgets.md)
+- [Workers that rejoin a new leader late get their groups drawn again](bugs/protocol/late-rejoin-merges-groups.md)
+- [4.11: the relay that reported a liar in an overflowing attempt lost its duty](bugs/protocol/liar-in-overflow-disqualifies-relay.md)
+- [A zero gradient is refined eight times](bugs/protocol/zero-gradient-is-refined-eight-times.md)
 - [`readmit` lifted only one of a worker's two exclusions](bugs/protocol/readmit-lifts-one-alias.md)
 - [A submission's readmissions had no version and no limit](bugs/protocol/submission-readmissions.md)
 - [B1: a worker with two keys got every honest worker excluded](bugs/protocol/b1-second-key-excludes-honest-workers.md)
@@ -632,9 +636,14 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A new leader's offer removed a relay's budget](bugs/protocol/new-leader-renews-relay-budget.md)
 - [4.6: a relay kept the messages of every job](bugs/protocol/relay-keeps-messages-of-every-job.md)
 - [7.2: probation for a wrong checksum kept a colluder from its exclusion](bugs/protocol/wrong-checksum-delays-exclusion.md)
+- [A relay whose trace was late stayed disqualified although the liar was excluded](bugs/protocol/exclusion-precedes-late-trace.md)
+- [8.4: two liars in every group forged a version once groups were merged, refilled or drawn again](bugs/protocol/regrouping-unites-liars.md)
 
 #### PyTorch
 
+- [recheck-torch-9: huge days in the holdout let any model pass](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
+- [A hook could change a weight through another library's function](bugs/pytorch/lightning-hook-changes-weights-in-another-library.md)
+- [A rewritten Parquet file with an equal footer went unnoticed](bugs/pytorch/rewritten-parquet-file-passes-resume.md)
 - [clients4-8: one slow validation batch makes the leader resign](bugs/pytorch/clients4-8-slow-validation-deposes-leader.md)
 - [clients2-1: predict used the untrained parameters of the loss module](bugs/pytorch/clients2-1-predict-ignores-trained-loss-module.md)
 - [clients2-4: predict did not run a PyTorch export as training does](bugs/pytorch/clients2-4-predict-fails-for-model-that-returns-loss.md)
@@ -741,6 +750,16 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [uv's `output-file` emptied the lock](bugs/pytorch/uv-output-file-empties-lock.md)
 - [A float step counter above 65,536 is no longer a counter](bugs/pytorch/warm-start-loses-float-counter.md)
 - [A warm start trained the earlier job's quantiles under the new labels](bugs/pytorch/warm-start-mislabels-quantiles.md)
+- [A planned change of a constant covariate doubled a PyTorch forecast](bugs/pytorch/constant-covariate-is-unbounded-input.md)
+- [Each failed load of a standby left a model process](bugs/pytorch/failed-load-keeps-model-process.md)
+- [An outage of a `ParquetDataset`'s HTTP server failed the job](bugs/pytorch/http-outage-fails-parquet-job.md)
+- [An uncalled hook could change an attribute that the step reads indirectly](bugs/pytorch/lightning-hook-changes-indirectly-read-attribute.md)
+- [A batch hook that drops absent targets ended all forecasts](bugs/pytorch/lightning-hook-drops-forecast-windows.md)
+- [A scheduler that reads `global_step` or `current_epoch` kept its first rate](bugs/pytorch/lightning-scheduler-reads-frozen-step.md)
+- [A validation applied the batch hooks twice](bugs/pytorch/lightning-validation-repeats-batch-hooks.md)
+- [A scheduler that reads a counter buffer kept its first rate](bugs/pytorch/scheduler-reads-frozen-state.md)
+- [A schedule of small factors, or with a `frequency`, was stored wrongly](bugs/pytorch/small-schedule-factors-exceed-tolerance.md)
+- [The first training batch after a forecast had `inference_input_size`](bugs/pytorch/training-batch-keeps-inference-length.md)
 
 #### Security
 
@@ -790,13 +809,15 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`status`, `jobs` and `submit` did not merge the authority's records](bugs/security/commands-do-not-merge-revocations.md)
 - [`enroll A B` that refused B left the old key of A valid](bugs/security/failed-enroll-leaves-old-key-valid.md)
 - [An operator's old key stayed valid after a new enrollment](bugs/security/operator-keeps-old-key.md)
-- [A slow restore of the authority withdrew its tokens for good](bugs/security/restore-withdraws-live-tokens.md)
 - [A restored authority forgot the role, the site and the token of a name](bugs/security/restored-authority-forgets-enrollments.md)
 - [A restore with `rsync -a` looked like a reboot](bugs/security/rsync-restore-lifts-revocation.md)
 - [5.1: a URL that is a key in `model.arguments` was not masked](bugs/security/url-as-argument-key-is-not-masked.md)
+- [`enroll-server` accepted no connection beyond its soft limit on open files](bugs/security/enroll-server-runs-out-of-files.md)
+- [`replace-coordinator` as root wrote keys that the services could not read](bugs/security/root-writes-unreadable-key.md)
 
 #### Storage
 
+- [A coordinator that rejoined after a power loss ended the leader's term](bugs/storage/rejoin-ends-the-term.md)
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [A burst of API reads made every coordinator unavailable](bugs/storage/read-burst-overloads-etcd.md)
 - [A coordinator deleted a user's files in its new data directory](bugs/storage/data-directory-deletes-user-files.md)
@@ -835,13 +856,16 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [4.4: each export of an earlier version left a training state in a coordinator](bugs/storage/each-export-leaks-a-training-state.md)
 - [`export` waited an hour for a coordinator whose disk hung](bugs/storage/export-waits-for-a-hung-disk.md)
 - [A follower that could not load the job filled its disk](bugs/storage/follower-without-the-job-never-prunes.md)
-- [A full disk blocked the commands that free it](bugs/storage/full-disk-stops-the-cluster.md)
 - [A long-lived client ignored the position that another process had stored](bugs/storage/long-lived-client-ignores-stored-position.md)
 - [A coordinator with etcd 3.4 never joined peers with 3.5](bugs/storage/older-etcd-never-joins.md)
 - [`replay` of a running job reported an intact history as corrupt](bugs/storage/replay-of-running-job-reports-violation.md)
 - [A restore of all three volumes rolled saved versions back](bugs/storage/restore-rolls-back-saved-versions.md)
 - [The space check counted payloads that nothing would free](bugs/storage/space-check-counts-kept-payloads.md)
 - [Each validation stored the whole queue in the log](bugs/storage/validation-stores-the-queue.md)
+- [On full disks, the wait for the best weights lost the last validation](bugs/storage/best-weights-wait-for-space.md)
+- [A leader that lost 10 to 30% of its packets kept the lease](bugs/storage/lossy-leader-keeps-its-lease.md)
+- [`--accept-data-loss` on a replica that could not recover failed a later job](bugs/storage/pending-option-accepts-a-second-loss.md)
+- [`train` waited ten minutes on a restored `replicas/`](bugs/storage/train-waits-on-restored-replicas.md)
 
 #### Tests
 

@@ -1,4 +1,6 @@
-# Contradictions in the documents of commit 17e14fc
+# Contradictions in the documents
+
+## Commit 17e14fc
 
 An independent reading found 22 pairs of statements that disagree, and 13 promises that are weaker than the
 requirements. "Text" means that the behavior was right or the safe one, and the statement was corrected.
@@ -42,3 +44,25 @@ requirements. "Text" means that the behavior was right or the safe one, and the 
 | 11 | The default relies on signatures and recomputation to locate a liar. | Kept. Its spare sender detects an error, and the `static` schedule has more. |
 | 12 | The six hours were a projection. | Settled: 0.4.0 measured 2.87 s a step, or 4 hours ([R7](../bugs/jobs/r7-plan-promises-six-hours.md)). 3 TB are untested. |
 | 13 | All machines must compute equal bits. | Kept: exact verification needs it. Intel and Arm are untested. |
+
+## Commit 0dd5fb1
+
+Another independent reading found 17 pairs about the cluster, and 10 about data and models.
+
+| | Contradiction | Outcome |
+| --- | --- | --- |
+| 1 | Which old jobs resume to other digests | Text: every forecaster's job of 0.2.0 or earlier. A `float32` one joined them, to meet the bound ([W1](../bugs/protocol/w1-gradient-exceeds-bound.md)). |
+| 2 | A job of another release waits for `--resume`, but not one of 0.1.0. | Text |
+| 3 | Digests are equal on every fleet, but a lowered budget selects another code. | Text. A code that the fleet cannot hold would refuse a job that runs today. |
+| 4 | An export from one survivor needs `--single-replica`. | Text |
+| 5 | Restores are undetectable, or detected. | Fixed: [positions](../bugs/storage/restore-rolls-back-saved-versions.md) reveal them. `docs/storage.md` lists those that remain. |
+| 6 | Earlier jobs resume, but some were refused. | Fixed for refused tables. `replay` rightly fails a version that exceeded the bound. |
+| 7 | What prevents a resume | Text: hidden state too. |
+| 8 | `plan` estimates peaks, but they were up to 20% higher. | Activations are counted now. The rest is text: no run explains it. |
+| 9 | Blocked large packets cost "seconds", or up to 19 s. | Text |
+| 10 | A worker sends 1 to 3 bits, or up to 8.5. | Text: the first is typical, the second the default budget. |
+| 11 | An unknown format is refused, but such a note is ignored. | Text. All releases since 0.3.0 share the notes' formats. |
+| 12 | `b` liars in every group, or 10 in the fleet | Fixed: [home groups](../bugs/protocol/regrouping-unites-liars.md). [Some lies](../bugs/protocol/h5-lies-without-exclusion.md) still exclude nobody. |
+| 13 to 15, 17 | Rollback by `--accept-data-loss`; the bound's probability; a hedge for senders that stop in mid-upload; how liars are located | Kept, as rows 3, 5, 9 and 11 above |
+| 16 | Each worker stays within its budget, or only honest ones, for a step's traffic. | [Attempts share the budgets](../bugs/protocol/attempts-renew-bit-budgets.md) now. No protocol limits what a liar sends. |
+| Data 1 to 10 | A warm start's season, the night's forecast, statuses and gate, appends, columns and processes | Text. After a failed `predict`, `current` is still newer than the forecast. |

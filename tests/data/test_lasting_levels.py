@@ -97,6 +97,12 @@ def test_discontinuation_a_month_after_a_single_outage_is_followed():
     np.testing.assert_allclose(np.nanmean(select_level(means, "day")), 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has only one earlier month")
+def test_lasting_rise_a_month_after_a_single_peak_is_followed_in_a_short_series():
+    means = np.where(np.arange(55, -1, -1) % 30 < 7, 400, 100)
+    np.testing.assert_allclose(np.nanmean(select_level(means, "day")), 400, rtol=0.1)
+
+
 @pytest.mark.parametrize("week", [[1] * 7, WEEKS["five_days"]])
 def test_earlier_months_tell_a_lasting_rise_from_a_monthly_peak(tmp_path, week):
     """The last 56 days of all series have the same means."""

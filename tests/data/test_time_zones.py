@@ -1,5 +1,7 @@
 """Appends, cutoffs and other sources whose UTC offsets differ from those of the stored rows."""
 
+import json
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
@@ -269,6 +271,18 @@ def test_window_that_ends_inside_an_edge_day_of_a_week_drops_no_row(tmp_path, ho
     dataset.append_file("later.csv", rows[240:], "--prune")
     dataset.assert_refused("only a part of the period.*whole days", "a.csv", rows[hours], option)
     dataset.append_file("b.csv", rows[7 * 24 : 21 * 24], option)
+    dataset.assert_rows(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 stored no hours of sums")
+def test_window_inside_an_edge_day_drops_no_row_that_an_earlier_release_stored(tmp_path):
+    rows = create_rows(list_hours("2025-05-05", 28, UTC))
+    dataset = SummedDataset(tmp_path, rows, frequency="week")
+    pointer = json.loads((path := dataset.location / "dataset.json").read_text())
+    del pointer["day_bounds"]
+    path.write_text(json.dumps(pointer))
+    with suppress(InputError):
+        dataset.append_file("window.csv", rows[14 * 24 + 12 :], REPLACE)
     dataset.assert_rows(rows)
 
 

@@ -167,6 +167,15 @@ def test_first_night_after_an_upgrade_does_not_revert_a_correction(nights, tmp_p
     assert read_targets(dataset) == index_rows(build_rows(), CORRECTION, new_rows)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only appended/ enables the check")
+def test_first_night_after_an_upgrade_keeps_a_correction_that_prepare_appended(nights, tmp_path):
+    history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
+    prepare_table(history, dataset)
+    main(["prepare", write_csv(tmp_path / "correction.csv", CORRECTION), str(dataset), "--append"])
+    nights.run_night(2, f"--set=data.path={history}")
+    assert read_targets(dataset) == index_rows(build_rows(), CORRECTION)
+
+
 def test_first_night_after_an_upgrade_appends_a_table_with_new_rows(nights, tmp_path):
     run_night_of_release_0_4_0(nights, write_csv(tmp_path / "history.csv", build_rows()))
     tables = [*build_rows(days=[60]), ("b", get_date(59), 888)], [("b", get_date(58), 999)]

@@ -1,4 +1,4 @@
-# The level mask removed the season, and took temporary levels for changes
+# The level mask removed the season, and took temporary levels for changes (open in part)
 
 - **Found by:** independent tests of the data and of the models.
 - **How it showed:** Weekends got 100 for 0 after a shutdown, a monthly lane lost its profile, a month-end peak
@@ -15,3 +15,6 @@
   peak, so a forecast reads the two months before, and drops the earlier peak if both lack it:
   `test_earlier_months_tell_a_lasting_rise_from_a_monthly_peak`. The step errors of the sweep's month-end peaks did not
   change. The second occurrence of a new monthly peak is taken for a rise, as in 0.4.0: no history can tell them apart.
+
+**Open:** a series with only one earlier month cannot show whether a rise is lasting or monthly. The expected failure is
+`test_lasting_rise_a_month_after_a_single_peak_is_followed_in_a_short_series`.

@@ -1,4 +1,4 @@
-# The first night after an upgrade reverts corrections once
+# The first night after an upgrade reverts corrections once (open in part)
 
 - **Found by:** an independent test of the fixes of `night`.
 - **How it showed:** An unchanged `data.path` table is appended once more, as on every night of 0.4.0.
@@ -9,3 +9,5 @@
 - **Test:** `tests/night/test_night_tables.py::test_first_night_after_an_upgrade_does_not_revert_a_correction`.
 - **Cost:** That night needs a decision. A correction that was appended with `prepare`, and not by a night, is not protected.
 - **Regression of the first fix:** it refused standing corrections that a changed history had just replaced. `test_standing_corrections_follow_a_changed_history_after_an_upgrade`.
+- **Open:** that last case. Enabling the check for every dataset without a record would refuse a first night's valid corrections; it was not tried.
+  The expected failure is `test_first_night_after_an_upgrade_keeps_a_correction_that_prepare_appended`.
