@@ -372,7 +372,7 @@ class Leader:
 
     def handle_join(self, session: Session) -> None:
         job, peer = self.control.latest.job, session.connection.peer
-        if peer.role == "coordinator":
+        if peer.role == "coordinator" or session.unchecked_positions:  # It joins after the check.
             return
         if self._core and session.address and (difference := check_release(session.release)):
             message = f"{session.name}: {difference}"
