@@ -16,7 +16,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - With 4M parameters, 480 four-core machines take a median of 0.67 s a step (goal 0.25). Churn and slow links have run
   only on 48 one-core machines.
 - A leader with a slow disk hands over after 11 s (goal 10).
-- `gradcode plan` is fitted to three runs, one of them at 477 workers, and no other has checked it. Small
+- `gradcode plan` is fitted to three runs, one of them at 480 workers, and no other has checked it. Small
   models have no calibration.
 - Each time that the leader takes over further bundles, all terms are sent again: up to 16 bytes a parameter
   in a simulated step whose workers stall for seconds, against 2.6. It could wait and take them over at once.

@@ -16,6 +16,13 @@ followers delivered its 8 MiB or less within 2 s, so no follower was measurably 
 rightly stayed. Without those processes, probes reached 137 to 175 MB/s where about 40 are needed, and
 4 of 4 handovers came after 7.2 to 7.9 s of the 20 s allowed.
 
+**Repeated on 12dcf56,** 20 times each on 32 cores at a load average of 100 to 550: `slow_disks`, `machine_dependent_function`,
+`replays_with_other_kernels`, `test_three_nights_without_an_operator`, `model_larger_than_the_frame_limit`, the silent site, the
+IPv6 cluster and the ten colluders of `one_group-16` passed every time. `hands_over_once` failed once, at a load near 400. Its followers'
+link is a Python proxy, which needs a core to be three times as fast as the limited one. The
+[rejoin after a power loss](../storage/rejoin-ends-the-term.md) was a bug of the product. In `.ci/run`, each of these tests has four
+cores of its own.
+
 **Test.** Those five.
 
 **Cost.** None measured.
