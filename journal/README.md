@@ -233,6 +233,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A full disk blocked the commands that free it (open in part)](bugs/storage/full-disk-stops-the-cluster.md)
 - [With sums, standing corrections are lost after a rename or an upgrade (open)](bugs/operations/night-forgets-renamed-corrections-of-sums.md)
 - [Changed validation files pass a resume (open)](bugs/pytorch/changed-validation-files-pass-resume.md)
+- [A leader that lost 10 to 30% of its packets keeps the lease (open)](bugs/storage/lossy-leader-keeps-its-lease.md)
 
 ### Fixed or refuted
 
@@ -863,7 +864,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [The space check counted payloads that nothing would free](bugs/storage/space-check-counts-kept-payloads.md)
 - [Each validation stored the whole queue in the log](bugs/storage/validation-stores-the-queue.md)
 - [On full disks, the wait for the best weights lost the last validation](bugs/storage/best-weights-wait-for-space.md)
-- [A leader that lost 10 to 30% of its packets kept the lease](bugs/storage/lossy-leader-keeps-its-lease.md)
 - [`--accept-data-loss` on a replica that could not recover failed a later job](bugs/storage/pending-option-accepts-a-second-loss.md)
 - [`train` waited ten minutes on a restored `replicas/`](bugs/storage/train-waits-on-restored-replicas.md)
 

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from gradcode.storage import election, health, packet_loss
+from gradcode.storage import election, health
 from gradcode.storage.decisions import decide_takeover
 from gradcode.storage.handover import (
     Handover,
@@ -238,34 +238,3 @@ def test_ten_workers_cause_no_handover_while_the_job_can_run(
         for count in (leader_count, follower_count)
     )
     assert bool(decide_handover("a", leader, {"b": follower, "c": follower})) is expected
-
-
-@pytest.mark.parametrize(
-    ("losses", "expected"),
-    [
-        ({"ab": 0.1, "ac": 0.1}, True),
-        ({"ba": 0.1, "ca": 0.3, "bc": 0.02}, True),
-        ({"ab": 0.03, "ac": 0.03}, False),
-        ({"ab": 0.3, "ba": 0.3}, False),
-        ({"ab": 0.3, "cb": 0.3}, False),
-        ({"ab": 0.1, "ac": 0.1, "bc": 0.1}, False),
-    ],
-)
-def test_packet_loss_causes_a_handover_only_if_it_is_the_leaders(losses, expected):
-    def create_health(name):
-        fractions = {link[1]: fraction for link, fraction in losses.items() if link[0] == name}
-        return Health(8, link=LinkHealth(loss_fractions=fractions))
-
-    followers = {name: create_health(name) for name in "bc"}
-    assert bool(decide_handover("a", create_health("a"), followers)) is expected
-
-
-def test_loss_fraction_covers_the_recent_segments_of_all_connections(monkeypatch):
-    clock, monitor = SimpleNamespace(now=0.0), packet_loss.LossMonitor()
-    monkeypatch.setattr(packet_loss, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    monitor.add_sample("b", 1, packet_loss.SegmentCounts(1000, 500))
-    clock.now = 11.0
-    assert monitor.compute_loss_fractions() == {}
-    for name, port, counts in [("b", 1, (1030, 502)), ("b", 2, (10, 2)), ("c", 3, (10, 2))]:
-        monitor.add_sample(name, port, packet_loss.SegmentCounts(*counts))
-    assert monitor.compute_loss_fractions() == {"b": 0.1}

@@ -4,7 +4,6 @@ journal/design/leader-handover.md has the measurements behind the constants.
 """
 
 from collections.abc import Mapping
-from itertools import permutations
 from typing import NamedTuple
 
 from gradcode.storage.messages import Health
@@ -22,7 +21,6 @@ SLOWDOWN_FACTOR = 4
 MIN_STEAL_FRACTION = 0.15
 MIN_STEAL_SHARE = 0.4
 STEAL_SHARE_FACTOR = 2
-MIN_LOSS_FRACTION = 0.04  # Of the segments. With 10%, a job ran at 0.7 of its speed.
 MIN_LINK_FRACTION = 0.5
 LINK_RATE_FACTOR = 3  # Between a lower bound for the follower and an upper bound for the leader.
 MIN_LINK_RATE = 1e6  # Bytes per second. A lower rate is below the resolution of the counters.
@@ -130,39 +128,16 @@ def describe_disadvantage(own: Health, other: Health, link_rate: float | None = 
     return _describe_slowness(own, other, link_rate)
 
 
-def _describe_packet_loss(name: str, healths: Mapping[str, Health]) -> str | None:
-    """Return a reason if both links of name lose far more than the link between the other two."""
-
-    def get_loss_fraction(*names: str) -> float:
-        links = [(healths[source].link, target) for source, target in permutations(names)]
-        return max(link.loss_fractions.get(target, 0.0) if link else 0.0 for link, target in links)
-
-    if len(other_names := healths.keys() - {name}) < 2:
-        return None
-    own = min(get_loss_fraction(name, other) for other in other_names)
-    others = get_loss_fraction(*other_names)
-    if own < max(MIN_LOSS_FRACTION, SLOWDOWN_FACTOR * others):
-        return None
-    return f"loses {own:.0%} of the packets to or from each peer, not {others:.0%}"
-
-
 def decide_handover(
     leader_name: str, leader: Health, followers: Mapping[str, Health]
 ) -> Handover | None:
     """Return the follower that should take the lease, or None if the leader should keep it."""
     link_rate = _estimate_link_rate(leader, followers)
-    packet_loss = _describe_packet_loss(leader_name, {**followers, leader_name: leader})
-
-    def find_reason(follower: Health) -> str | None:
-        is_loss_decisive = packet_loss and not describe_disadvantage(follower, leader)
-        reason = describe_disadvantage(leader, follower, link_rate)
-        return reason or (packet_loss if is_loss_decisive else None)
-
     reasons = {
         name: reason
         for name, health in followers.items()
         if health.is_eligible
-        and (reason := find_reason(health))
+        and (reason := describe_disadvantage(leader, health, link_rate))
         and (not health.is_in_cooldown or 2 * leader.reached_count < health.reached_count)
     }
     for name in sorted(reasons):

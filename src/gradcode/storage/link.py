@@ -23,7 +23,6 @@ from gradcode.storage.handover import (
 )
 from gradcode.storage.health import BusyTimer, RateWindow
 from gradcode.storage.messages import LinkHealth
-from gradcode.storage.packet_loss import LossMonitor
 from gradcode.storage.peers import Peer
 from gradcode.storage.upload import CHUNK_SIZE
 
@@ -62,7 +61,6 @@ async def measure_upload_rate(peer: Peer, plan: ProbePlan) -> float:
 
 class LinkMonitor:
     def __init__(self, disk_timer: BusyTimer) -> None:
-        self.loss_monitor = LossMonitor()
         self._disk_timer = disk_timer
         self._window = RateWindow()
         self._uploads: list[tuple[float, int]] = []  # Start time and size, the oldest first.
@@ -127,5 +125,4 @@ class LinkMonitor:
             blob_count=round(mean_count / waiting_fraction) if waiting_fraction else 0,
             blob_size=round(mean_bytes / mean_count) if mean_count else 0,
             probe_rate=self._probe.rate if is_probe_valid else 0.0,
-            loss_fractions=self.loss_monitor.compute_loss_fractions(),
         )

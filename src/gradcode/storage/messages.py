@@ -24,7 +24,6 @@ class LinkHealth(Struct, frozen=True):
     blob_count: int = 0  # The mean number of unacknowledged blobs while it waited.
     blob_size: int = 0  # Their mean size.
     probe_rate: float = 0.0  # To the other follower; 0 without a recent probe.
-    loss_fractions: dict[str, float] = {}  # By peer: of the TCP segments that it has sent there.
 
 
 class Health(Struct, frozen=True):

@@ -40,7 +40,6 @@ from gradcode.storage.messages import (
     NoteWrite,
     Status,
 )
-from gradcode.storage.packet_loss import read_segment_counts
 from gradcode.storage.peers import READ_BUFFER_SIZE, Traffic
 from gradcode.storage.retention import inspect_store
 from gradcode.storage.store import LocalStore
@@ -149,10 +148,6 @@ class StorageServer:
     async def _receive_probe(self, request: web.Request) -> web.Response:
         sender_name, _ = msgspec.msgpack.decode(await request.read(), type=tuple[str, bytes])
         self._membership.record_probe(sender_name)
-        if (transport := request.transport) and not transport.is_closing():
-            address, connection = map(transport.get_extra_info, ("peername", "socket"))
-            counts = read_segment_counts(connection)
-            self._link_monitor.loss_monitor.add_sample(sender_name, address, counts)
         return web.Response(body=msgspec.msgpack.encode(None))
 
     async def _get_status(self, _: None) -> Status:
