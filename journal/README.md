@@ -225,7 +225,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
 - [A window that starts inside a week's first day dropped that day's earlier rows (open in part)](bugs/data/rows-18-window-inside-first-day-of-week.md)
 - [The first night after an upgrade reverts corrections once (open in part)](bugs/operations/night-upgrade-reverts-corrections.md)
-- [Other NumPy kernels removed honest workers (open for streams)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
+- [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
 - [A masked or weighted term that the trial's samples lack is averaged over shards (open in part)](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
 - [A few settled series are off by over 5 times (open)](bugs/forecaster/settled-series-are-grossly-wrong.md)
 - [The level mask removed the season, and took temporary levels for changes (open in part)](bugs/forecaster/level-mask-hides-season.md)
@@ -234,6 +234,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [With sums, standing corrections are lost after a rename or an upgrade (open)](bugs/operations/night-forgets-renamed-corrections-of-sums.md)
 - [Changed validation files pass a resume (open)](bugs/pytorch/changed-validation-files-pass-resume.md)
 - [A leader that lost 10 to 30% of its packets keeps the lease (open)](bugs/storage/lossy-leader-keeps-its-lease.md)
+- [A model that divides by its padded length is refused (open)](bugs/pytorch/padded-length-is-taken-for-loss-weight.md)
 
 ### Fixed or refuted
 
@@ -578,6 +579,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`run_night` checked no option, and `--token` no quoting](bugs/operations/run-night-accepts-invalid-options.md)
 - [Adding `data.overlap` discarded or blocked a running night](bugs/operations/upgrade-step-discards-running-night.md)
 - [A `--data` URL with status 404 held back `incoming/`](bugs/operations/night-absent-url-holds-back-deliveries.md)
+- [A night refused to restore corrections of a week that spans two files](bugs/operations/night-refuses-week-in-two-files.md)
 
 #### Protocol
 

@@ -1,6 +1,6 @@
 # Changed tests and weaker promises
 
-The last commit reviewed is 403f8ba. The verdicts are those of a model that wrote none of the changes. They come from
+Each section names the commits that it covers. The verdicts are those of a model that wrote none of the changes. They come from
 reading the diffs, except where a row gives a measurement.
 
 ## Tests changed from 17e14fc to 47cc9fb
@@ -318,3 +318,64 @@ The three promises are repaired as proposed; `protocol/node_decisions` tests the
 `storage/partial_faults`, `protocol/bad_machines`, `protocol/owners` and `cluster/coordinators` have the proposed
 form. Those of `protocol/budgets`, `history/planted_bugs` and `cluster/arithmetic` are still weaker, and the fixtures
 still pin their shards.
+
+## Tests and promises changed since 12dcf56
+
+An independent review read every changed test, fixture and guarantee up to 6256b82, and ran 18 replaced test cases in their former form against 97585e1, without a cluster ("Run").
+
+### Weaker tests
+
+| Test | How | Smallest fix |
+| --- | --- | --- |
+| `night/night_appends`: corrected delivery replaces a bad first table | It passed, and was deleted with the feature. Run: it fails, and no dataset is created. | None: the feature stored wrong values, and the changelog names the change. |
+| `night/night_tables`: older waiting table | The test now deletes the refused table by hand, and runs the night again. Run: the former case creates no dataset, but stores no wrong value. | As above |
+| `transport/repeated_enrollment`: previous address of a connected machine | The expected failure required another name for the newcomer. Now the newcomer takes the name and invalidates the connected machine's key, until that machine enrolls again. | Keep the former assertion as an expected failure. |
+| `cluster/partial_faults`: leader that loses a tenth of its packets | New since 12dcf56. It got a non-strict `xfail` when its fix was undone. The mark covers `job.finish()`, so it also hides a wrong digest. | Finish the job first, and call `pytest.xfail` only if the leader stayed. |
+
+### Weaker promises
+
+| Promise | How | Smallest fix |
+| --- | --- | --- |
+| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | None; the changelog names it. |
+| `night.md`: a night appends its `--data` | New exits with status 2: after an upgrade, for a new format with sums, and for a restored file with a part of a period. | Add the last one to the changelog. |
+| `night.md`: the forecast is always made with `current` | Now with the model that was published at that time. Only the text changed: after a failed `predict` the two links disagree. | List it as a known issue. |
+| `night.md`: an unpublished night has status 3 | A failed or stopped job gives 1, and a night without a gate never publishes. Only the text changed. | None |
+| `guarantees.md`, P6: all attempts at a version share the budget | Two stated exceptions: a resume renews both budgets, and a request for weights that does not fit counts toward the next version. | None |
+| `guarantees.md`, P2, and `storage.md`: three limits on what readers see | A fourth names undetected restores. Deleting `position-*.txt` is now the documented way to let `train` continue from restored replicas. | None |
+| `retention.md`: commands and a resume work on full disks | A program that keeps writing takes the reserve, and commands then fail (a known issue). A resume exits 2 while the last version's best weights do not fit. | None |
+| `data.md`: `replace` accepts whole days of a week | It now exits 2 if they lack the first or last stored hour, unless `data.first_complete` and `last_complete` are set. It prevents lost rows. | None |
+| `pytorch.md`: library models train with their own step | `FEDformer` is excluded. `Autoformer`, `TimesNet`, `xLSTMTime`, `RMSE` and `FreDF` need `shard_mean`, so their gradient is not the whole batch's. | List them as known issues. |
+| `pytorch.md`: other hooks warn; any scheduler of the step; files over HTTP | More is refused: a hook that passes a weight to another library, a scheduler that reads `optimizer.state` or a buffer, `text/html`, and a new modification time of an unscanned file with equal bytes. Each prevents a wrong result. | None; the changelog names them. |
+| `pytorch.md`: a changed or new Parquet file stops a resume | Not a validation file (a known issue). The behavior is as before. | Record those files' footers too. |
+| `deployment.md`: an address whose node is connected cannot enroll | It can if that node has moved, whose key then becomes invalid. | Give the newcomer another name. |
+| `upgrading.md`: an old `float32` job keeps its digests | Only until a floor or a tie applies. In return it meets the error bound. | None |
+| `forecaster.md`: 0.26% gross errors | 0.37 to 0.42% on new seeds, against 0.23 to 0.25% on the former ones; fewer are in settled series. The figures of `mean` were measured with a rule that has since been removed, which only the journal says. | Measure again, with both releases on equal seeds. |
+| `README.md`, `protocol.md`, `python-api.md`, `commands.md` | Only the text changed: 1 to 3 bits hold "in a typical step"; equal digests on every fleet exclude a PyTorch job with a lowered budget; a PyTorch `predict` uses one process; hidden state can prevent a resume. | None |
+
+No promise of `security.md` is weaker.
+
+### As strict
+
+| Test | Change and reason |
+| --- | --- |
+| `storage/partial_faults`; marks in `cli/offline_reads`, `data/branches`, `protocol/{bad_machines,budgets,control_size,elastic_groups,endless_steps,fleet,late_evidence}`, `planning/plan` | An `xfail` went, and the assertions stayed. |
+| `night/night_tables`: upgrade; `data/lasting_levels`: rise after a peak; `data/time_zones`: edge day | Their expected failures were first replaced by easier cases. cd2124a keeps what remains of each bug as a strict expected failure: a correction by `prepare`, a short series, rows that 0.4.0 stored. |
+| `testing/history`, `simulation/{history,promises}` | Budgets count all attempts at a version, and the simulation checks relays too. |
+| `simulation/{adversary,mutation,nodes}` | Earlier seeds draw the same attacks. Parts of an overflowing segment count as false, as the protocol now judges them. |
+| `protocol/{open_budgets,open_bugs}`, `monitoring/open_bugs`, the rest of `night/open_appends` | Moved, with equal or further assertions. Run: the former cases of budgets and appends pass. |
+| `pytorch/rare_losses`: normalized weights | More losses and steps. Run: both former cases pass. |
+| `data/calendar_cycles`: mean of a sparse series | `pytorch/forecast_means` checks it through an export. Run: the former unit test fails, since it passes no fitted effects. |
+| `transport/open_credentials`: handshake with a replaced key | The handshake still succeeds. `transport/replaced_coordinator` requires that no relay obeys that key and no operator sends it a request. |
+| `planning/plan`: 480 workers | The lower limit follows the measurement, 2.87 s for 5.3 s, and there are upper limits now. |
+| `cluster/join_test`, `cli/client_failover`, `protocol/control_size`, `transport/relay_access` | They restore a precondition: unpinned NumPy, a first ping, a full control entry, no leader. |
+| `cli/report_of_faults`, `monitoring/server` | The pages' new scope and text, with further assertions |
+| `numerics/refinement`, `data/covariate_joins`, `pytorch/{lightning_hooks,large_datasets,task_process}`, `benchmarks/known_mean` | The former cases and seeds pass, or a further input is refused. |
+| New expected failures: `benchmarks/known_mean` (2), `night/night_tables`, `pytorch/{large_datasets,loss_weights,task_process}`, `storage/disk_space`, `transport/open_credentials` | All are strict, name their exception, and mark new cases. No test that passed at 12dcf56 got a mark. |
+| `storage/handover`: packet loss; `data/calendar_cycles`: weekly stop | Added and deleted since 12dcf56, with fixes that were undone. The weekly stop has no expected failure. |
+| Others | Further cases, signatures and mocks. No timeout or seed changed. |
+
+### After this review
+
+The test of a lossy leader now checks the digests before it reports its expected failure. The pinned NumPy kernels were undone, which
+restored `cluster/join_test` and `pytorch/task_process`. `cluster/defaults` runs the default shards and audits, streamed parts and shared
+moments on real processes under faults, and `cluster/arithmetic` has a supplied bundle at a budget of 3 bits again.

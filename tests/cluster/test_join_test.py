@@ -22,7 +22,6 @@ import gradcode
 from gradcode.cli.main import main
 from gradcode.client.verification import verify_directory
 from gradcode.errors import InputError
-from gradcode.schema import job_rules
 
 pytestmark = pytest.mark.long
 STARTUP_STATES = ("gone", "joining", "hung")  # An emulated import delays the heartbeats.
@@ -117,12 +116,7 @@ NUMPY_JOB |= SMALL_CODE | {"training.batch_size": 32}
 @pytest.mark.timeout(900)
 @pytest.mark.skipif(not find_spec("torch"), reason="needs PyTorch")
 @pytest.mark.parametrize("is_emulated", [False, True])
-def test_worker_whose_numpy_differs_after_the_join_test_is_incompatible(
-    start_job, monkeypatch, is_emulated
-):
-    # As in a stored job of 0.4.0, or in one that reads a stream.
-    rules = replace(job_rules.JobRules(), pins_numpy=False)
-    monkeypatch.setitem(job_rules._RULES, job_rules.JOB_REVISION, rules)
+def test_worker_whose_numpy_differs_after_the_join_test_is_incompatible(start_job, is_emulated):
     features = np.show_config("dicts")["SIMD Extensions"]["found"]
     if not (features := [name for name in features if name.startswith(("AVX512", "X86_V4"))]):
         pytest.skip("needs AVX-512")

@@ -328,3 +328,17 @@ def test_renamed_corrections_of_sums_follow_a_changed_history(nights, tmp_path):
         correction = write_csv(tmp_path / f"{day}.csv", CORRECTION)
         nights.run_night(day, f"--data={history}", f"--data={correction}")
     assert read_targets(nights.state / "dataset") == index_rows(rows, CORRECTION)
+
+
+def test_corrections_of_a_week_that_spans_two_files_are_restored(nights, tmp_path):
+    nights.job_file.write_text(
+        '[data]\nfrequency = "week"\nduplicates = "sum"\noverlap = "replace"'
+    )
+    (directory := tmp_path / "corrections").mkdir()
+    for month, days in {"january": range(7, 31), "february": range(31, 56)}.items():
+        write_csv(directory / f"{month}.csv", [("a", get_date(day), 100) for day in days])
+    for night, day_count in enumerate([63, 70], 1):
+        history = write_csv(tmp_path / "history.csv", build_rows(days=range(day_count)))
+        status = nights.run_night(night, f"--data={history}", f"--data={directory}")
+        targets = read_targets(nights.state / "dataset")
+        assert (status, {targets["a", str(get_date(day))] for day in range(7, 56, 7)}) == (0, {700})

@@ -262,41 +262,27 @@ def test_recomputation_of_a_checked_version_has_a_longer_timeout(tmp_path):
 NUMPY_MODEL = """
 import numpy as np, torch
 
-class Stream(torch.utils.data.IterableDataset):
-    def __iter__(self):
-        return iter([0] * 50)
-
-    def skip(self, count):
-        return [0] * (50 - count)
-
-def create(kind):
+def create():
     def collate_samples(samples):
-        values = np.random.rand(len(samples), 500) @ np.random.rand(500, 500) / 100
-        inputs = torch.from_numpy(np.exp(values))
+        inputs = torch.from_numpy(np.exp(np.random.rand(len(samples), 500)))
         return (1e12 * inputs % 1).float(), torch.ones(len(samples), 1)
 
-    dataset = Stream() if kind == "stream" else range(50)
-    loader = torch.utils.data.DataLoader(dataset, collate_fn=collate_samples)
+    loader = torch.utils.data.DataLoader(range(50), collate_fn=collate_samples)
     return torch.nn.Linear(500, 1), torch.nn.MSELoss(), loader
 """
-UNPINNED_STREAM = pytest.mark.xfail(
-    strict=True, raises=GradcodeError, reason="a stream keeps each machine's kernels"
-)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("kind", ["map", pytest.param("stream", marks=UNPINNED_STREAM)])
-def test_gradient_does_not_depend_on_the_kernels_of_numpy(tmp_path, monkeypatch, kind):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy selects kernels by CPU")
+def test_gradient_does_not_depend_on_the_kernels_of_numpy(tmp_path, monkeypatch):
     introspection = pytest.importorskip("numpy.lib.introspect")
     target = introspection.opt_func_info("^exp$", "float64")["exp"]["dd"]["current"]
     if "512" not in target and "V4" not in target:
         pytest.skip("needs AVX-512")
     write_files(tmp_path, {"model.py": NUMPY_MODEL})
-    spec = prepare_job(tmp_path, "create", {"kind": kind}, file=tmp_path / "model.py")
-    gradients = []
-    for features, core_type in [("", "SkylakeX"), (target, "Haswell")]:
+    spec, gradients = prepare_job(tmp_path, "create", file=tmp_path / "model.py"), []
+    for features in ("", target):
         monkeypatch.setenv("NPY_DISABLE_CPU_FEATURES", features)
-        monkeypatch.setenv("OPENBLAS_CORETYPE", core_type)
         with closing(create_task(spec, open_input_reader(spec.inputs))) as task:
             gradients.append(compute_gradient(task, task.create_weights())[1])
     assert np.array_equal(*gradients)

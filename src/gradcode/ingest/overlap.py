@@ -179,6 +179,18 @@ def _match_outside_instants(
     return np.asarray((earliest + resolution <= instants.min()) | (latest > instants.max()))
 
 
+def group_overlapping_files(bounds: dict[int, tuple[int, int]]) -> list[list[int]]:
+    """Return the runs of files that share periods, given each one's start and stop time index."""
+    runs, run_stop = list[list[int]](), 0
+    for index, (start, stop) in sorted(bounds.items(), key=lambda item: item[1]):
+        if not runs or start >= run_stop:
+            runs.append([])
+            run_stop = stop
+        runs[-1].append(index)
+        run_stop = max(run_stop, stop)
+    return runs
+
+
 def check_replaced_periods(
     table: TargetRange,
     stored_timestamps: IntegerArray,

@@ -25,6 +25,7 @@ from gradcode.ingest.overlap import (
     TargetRange,
     check_replaced_periods,
     find_target_range,
+    group_overlapping_files,
     merge_target_ranges,
 )
 from gradcode.ingest.row_sources import TableSource
@@ -129,13 +130,18 @@ class SummedTable(Struct, frozen=True):
     def plan_restoration(
         self, summary: TableSummary, stored: StoredTimes | None, frequency: Frequency
     ) -> OverlapPlan:
-        """Each file replaces its sums again, unless its periods have gained other rows."""
-        for index, splits in groupby(summary.splits, lambda split: split.key[0]):
-            table = merge_target_ranges(split.target_range for split in splits)
+        """The files replace their sums again, unless their periods have gained other rows."""
+        ranges = {
+            index: table
+            for index, splits in groupby(summary.splits, lambda split: split.key[0])
+            if (table := merge_target_ranges(split.target_range for split in splits))
+        }
+        bounds = {index: table.compute_index_bounds(frequency) for index, table in ranges.items()}
+        for run in group_overlapping_files(bounds):
+            table = merge_target_ranges(ranges[index] for index in run)
             if table and stored and self.config.frequency:
-                self._check_periods(
-                    table, summary, stored, frequency, self.source.file_names[index]
-                )
+                name = self.source.file_names[run[0]]
+                self._check_periods(table, summary, stored, frequency, name)
         return OverlapPlan()
 
     def plan_overlap(

@@ -17,6 +17,7 @@ from gradcode.calendars.timestamps import compute_time_indices
 from gradcode.errors import InputError
 from gradcode.ingest.added_files import map_chunks, sum_row_hashes
 from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
+from gradcode.ingest.overlap import group_overlapping_files
 from gradcode.ingest.row_sources import TableSource
 from gradcode.ingest.table_scan import Part, TableScanner
 from gradcode.schema.config import DataConfig
@@ -141,15 +142,9 @@ class NightTable:
 
     def list_restored_files(self, overwritten: Set[int]) -> list[int]:
         """Return those of overwritten that have replaced sums, and all that may share a sum."""
-        runs, stop = list[list[int]](), 0
         indices = self._list_replacing_files() & self._index_bounds.keys()
-        for index in sorted(indices, key=lambda index: min(self._index_bounds[index])):
-            bounds = self._index_bounds[index]
-            if not runs or min(bounds) >= stop:
-                runs.append([])
-                stop = min(bounds)
-            runs[-1].append(index)
-            stop = max(stop, max(bounds) + 1)
+        bounds = {i: (min(self._index_bounds[i]), max(self._index_bounds[i]) + 1) for i in indices}
+        runs = group_overlapping_files(bounds)
         return sorted(index for run in runs if overwritten & set(run) for index in run)
 
     def list_file_records(self, replacing_indices: Set[int]) -> list[FileRecord]:

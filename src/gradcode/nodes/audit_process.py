@@ -51,11 +51,7 @@ class AuditProcess:
     """For one thread at a time. The child ends with the thread that creates this object."""
 
     def __init__(
-        self,
-        weights_descriptor: int,
-        result_size: int,
-        readers: Mapping[str, Callable[..., Any]],
-        variables: dict[str, str],
+        self, weights_descriptor: int, result_size: int, readers: Mapping[str, Callable[..., Any]]
     ) -> None:
         """readers holds the functions "read_blob" and "load_batch", which the child calls."""
         self._readers = readers
@@ -65,9 +61,7 @@ class AuditProcess:
             file.truncate(result_size)
             self._result_memory = map_memory(file.fileno())
             descriptors = (child_end.fileno(), weights_descriptor, file.fileno())
-            self.process = start_model_process(
-                __name__, descriptors, SINGLE_THREAD_BLAS | variables
-            )
+            self.process = start_model_process(__name__, descriptors, SINGLE_THREAD_BLAS)
 
     def run_join_test(self, request: JoinRequest, digest: str, checks: Mapping[str, str]) -> None:
         """Load the job in the child. Raise unless its probe has this digest and these checks."""

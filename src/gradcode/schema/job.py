@@ -96,7 +96,6 @@ class JobInputs(Struct, frozen=True):
     export_archive: tuple[str, ...] = ()
     ignores_warm_start: bool = False  # The weights of model.warm_start did not fit the job.
     has_gradient_metadata: bool = False  # The task is a schema.task.MetadataTask.
-    pins_numpy: bool = False  # The job's code runs with common.numpy_kernels.
     sample_activation_bytes: int = 0  # Of a PyTorch model; only for estimates.
 
     @property

@@ -72,7 +72,6 @@ class JobRules(Struct, frozen=True, kw_only=True):
     zeroes_empty_tensors: bool = True  # In the factory.
     splits_streams: bool = False  # Each shard reads IterableDataset.shard, which has other samples.
     runs_lightning_hooks: bool = True  # Such as configure_optimizers, on each node and in predict.
-    pins_numpy: bool = True  # See JobInputs.pins_numpy.
     clips_constant_covariates: bool = True  # A later value of a column that was constant.
     checks_library_models: bool = True  # Refuses an option of a library that changes the forecast.
 
@@ -92,7 +91,6 @@ _RULES[5] = replace(  # Release 0.4.0.
     zeroes_empty_tensors=False,
     runs_lightning_hooks=False,
     checks_library_models=False,
-    pins_numpy=False,
     clips_constant_covariates=False,
     selects_lasting_levels=False,
     refines_covariate_effects=False,

@@ -26,7 +26,6 @@ import numpy as np
 from gradcode.common.hashing import compute_parallel_digest
 from gradcode.common.memory_files import create_memory_file
 from gradcode.common.model_process import map_memory, start_model_process
-from gradcode.common.numpy_kernels import create_kernel_variables
 from gradcode.common.parallel import get_cancellation, get_thread_count, raise_if_cancelled
 from gradcode.errors import GradcodeError
 from gradcode.release import VERSION
@@ -49,10 +48,7 @@ EVALUATION_METHODS = ("evaluate_weights", "evaluate_previous_model", "export_wei
 
 
 class TaskProcess:
-    def __init__(
-        self, memory_descriptor: int, read_blob: BlobReader, variables: dict[str, str]
-    ) -> None:
-        self._variables = variables
+    def __init__(self, memory_descriptor: int, read_blob: BlobReader) -> None:
         self._socket, child_socket = socket.socketpair()
         connection = Connection(os.dup(self._socket.fileno()))
         self.channel = Channel(connection, lambda _, digest: bytes(read_blob(digest)))
@@ -67,9 +63,7 @@ class TaskProcess:
     def _run_process(self, *descriptors: int) -> None:
         """The kernel kills the child when the thread that started it ends."""
         try:
-            process = start_model_process(
-                SERVER_MODULE, descriptors, self._variables, process_group=0
-            )
+            process = start_model_process(SERVER_MODULE, descriptors, process_group=0)
         except Exception as error:
             self._process.set_exception(error)
             return
@@ -174,8 +168,7 @@ class ProcessTask:
                 raise GradcodeError(f"job {self._spec.job_id} has ended")
             process = self._process
             if process is None or process.get_exit_status() is not None:
-                variables = create_kernel_variables() if self._spec.inputs.pins_numpy else {}
-                process = self._process = TaskProcess(self._descriptor, self._read_blob, variables)
+                process = self._process = TaskProcess(self._descriptor, self._read_blob)
                 weakref.finalize(self, process.kill_group)
             if process.load is None or (process.load.done() and process.load.exception()):
                 arguments = (get_thread_count(), self._spec, VERSION, self._checks.copy())

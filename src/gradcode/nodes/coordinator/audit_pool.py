@@ -23,7 +23,6 @@ import psutil
 from gradcode.common.limits import get_available_memory
 from gradcode.common.memory_files import create_memory_file
 from gradcode.common.model_process import map_memory
-from gradcode.common.numpy_kernels import create_kernel_variables
 from gradcode.common.parallel import ComputationCancelled, cancel_on, get_cancellation
 from gradcode.common.spans import measure_span
 from gradcode.errors import GradcodeError
@@ -126,15 +125,12 @@ class AuditPool:
             "load_batch": task.encode_batch if isinstance(task, ProcessTask) else task.load_batch,
         }
         result_size = 3 * job.layout.padded_length  # Only written pages take memory.
-        variables = create_kernel_variables() if job.spec.inputs.pins_numpy else {}
         self.children: list[AuditProcess] = []
         self.idle_children: deque[AuditProcess] = deque()
         self._is_closed = False
         try:
             for _ in range(process_count):
-                self.children.append(
-                    AuditProcess(self._weights.descriptor, result_size, readers, variables)
-                )
+                self.children.append(AuditProcess(self._weights.descriptor, result_size, readers))
         except OSError as error:
             logger.warning("cannot start an audit process: %s", error)
 

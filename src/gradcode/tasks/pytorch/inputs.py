@@ -35,7 +35,7 @@ except ModuleNotFoundError as error:
     raise InputError("a PyTorch model needs: pip install 'gradcode[torch]'") from error
 
 from gradcode.tasks.pytorch.activations import measure_sample_bytes
-from gradcode.tasks.pytorch.batch_sources import StreamSource, open_batch_sources
+from gradcode.tasks.pytorch.batch_sources import open_batch_sources
 from gradcode.tasks.pytorch.covariates import restore_covariates
 from gradcode.tasks.pytorch.dataset_digest import (
     SampleDigests,
@@ -392,8 +392,6 @@ def prepare_torch_inputs(
         location,
         dataset_location,
         has_gradient_metadata=layout is not None,
-        # The nodes must reproduce a stream's digest, which has the kernels of this process.
-        pins_numpy=rules.pins_numpy and not isinstance(batch_source, StreamSource),
         sample_activation_bytes=sample_bytes,
     )
     return replace(inputs, ignores_warm_start=bool(config.model.warm_start) and export is None)

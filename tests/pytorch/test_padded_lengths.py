@@ -1,0 +1,40 @@
+"""A model's padding may differ between shards."""
+
+import pytest
+from torch_jobs import prepare_job
+
+from gradcode.errors import InputError
+
+SOURCE = """
+import torch
+from torch import nn
+from torch.nn.utils.rnn import pad_sequence
+
+class Model(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.convolution, self.head = nn.Conv1d(2, 16, 3, padding=1), nn.Linear(16, 1)
+
+    def forward(self, sequences):
+        scores = self.head(self.convolution(sequences.mT).relu().mT).squeeze(2)
+        return nn.functional.softplus(scores.sum(1) / scores.shape[1])
+
+def collate_samples(samples):
+    sequences, targets = zip(*samples)
+    return pad_sequence(sequences, batch_first=True), torch.stack(targets)
+
+def create_model():
+    sequences = [torch.randn(int(n), 2) + torch.randn(2) for n in torch.randint(3, 60, (1000,))]
+    samples = [(item, item[:, 0].mean().abs()) for item in sequences]
+    loader = torch.utils.data.DataLoader(samples, 32, collate_fn=collate_samples)
+    return Model(), nn.MSELoss(), loader
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the length counts as a loss weight")
+def test_model_may_divide_by_the_padded_length(tmp_path):
+    (file := tmp_path / "model.py").write_text(SOURCE)
+    try:
+        prepare_job(tmp_path, "create_model", file=file)
+    except InputError as error:
+        raise AssertionError(error) from error
