@@ -868,6 +868,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [On full disks, the wait for the best weights lost the last validation](bugs/storage/best-weights-wait-for-space.md)
 - [`--accept-data-loss` on a replica that could not recover failed a later job](bugs/storage/pending-option-accepts-a-second-loss.md)
 - [`train` waited ten minutes on a restored `replicas/`](bugs/storage/train-waits-on-restored-replicas.md)
+- [A cancelled write could log a traceback](bugs/storage/cancelled-write-logs-traceback.md)
 
 #### Tests
 

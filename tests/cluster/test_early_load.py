@@ -25,7 +25,7 @@ def test_workers_take_the_join_test_before_the_leader_has_loaded(start_job, tmp_
 
 
 def list_offers_of_failed_load(spec):
-    session = Mock(connection=Mock(peer=create_identity("worker-0")))
+    session = Mock(connection=Mock(peer=create_identity("worker-0")), unchecked_positions=())
 
     async def load_job(_, on_progress):
         on_progress(b"")

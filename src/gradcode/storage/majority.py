@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from gradcode.common.formatting import format_bytes
@@ -51,8 +52,13 @@ class MajorityWriter:
         self._copier = copier
         self._link_monitor = link_monitor
 
-    async def _write_both(self, local_write: Awaitable[None], remote_write: Awaitable[T]) -> T:
-        writes: list[Awaitable[Any]] = [_measure_write(local_write), remote_write]
+    async def _write_both(
+        self, start_local_write: Callable[[], Awaitable[None]], remote_write: Awaitable[T]
+    ) -> T:
+        async def write_locally() -> None:  # Its task may be cancelled before it starts.
+            await _measure_write(start_local_write())
+
+        writes: list[Awaitable[Any]] = [write_locally(), remote_write]
         return (await run_all(writes))[1]
 
     async def stage_blob(
@@ -81,8 +87,8 @@ class MajorityWriter:
                 raise
 
         size, started_at = sum(map(len, buffers)), time.monotonic()
-        local_write = self._store.write_blob(digest, buffers, expiry)
-        return await self._write_both(local_write, replicate_blob())
+        write_blob = partial(self._store.write_blob, digest, buffers, expiry)
+        return await self._write_both(write_blob, replicate_blob())
 
     def _list_available_bytes(self) -> dict[str, int]:
         """Return Status.available_bytes of each peer that has an etcd member."""
@@ -143,7 +149,7 @@ class MajorityWriter:
             return _measure_write(peer.call("entry", request, reply_type), peer.name)
 
         further_head = await self._write_both(
-            self._copier.advance_log(fence, entry),
+            partial(self._copier.advance_log, fence, entry),
             call_fastest(self._peers, send_entry),
         )
         self._store.check_fence(fence)
