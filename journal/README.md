@@ -235,6 +235,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [Changed validation files pass a resume (open)](bugs/pytorch/changed-validation-files-pass-resume.md)
 - [A leader that lost 10 to 30% of its packets keeps the lease (open)](bugs/storage/lossy-leader-keeps-its-lease.md)
 - [A model that divides by its padded length is refused (open)](bugs/pytorch/padded-length-is-taken-for-loss-weight.md)
+- [A DIANA job with small groups is slow after a spike (open)](bugs/protocol/refinements-repeat-the-leaders-recomputation.md)
 
 ### Fixed or refuted
 

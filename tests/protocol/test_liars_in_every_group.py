@@ -145,3 +145,14 @@ def test_home_groups_start_with_the_sixth_group_and_stay_bounded():
 @pytest.mark.parametrize("offset", range(4))
 def test_random_attack_on_moved_workers_breaks_no_promise(offset):
     assert run_attack(draw_attack(FIRST_REGROUPING_SEED + offset))[1] == []
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader recomputes each attempt")
+def test_diana_job_with_a_spike_and_groups_below_the_signer_count_ends_in_time():
+    simulation = ForgerySimulation(draw_attack(FIRST_REGROUPING_SEED + 960, 10, 10))
+    simulation.run_until()
+    violations = list(list_violations(simulation, simulation.evidence))
+    if not all(text.startswith("unfinished job") for text in violations):
+        pytest.fail(f"only the time may be exceeded: {violations}")
+    assert violations == []
