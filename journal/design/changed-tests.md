@@ -329,7 +329,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 | --- | --- | --- |
 | `night/night_appends`: corrected delivery replaces a bad first table | It passed, and was deleted with the feature. Run: it fails, and no dataset is created. | None: the feature stored wrong values, and the changelog names the change. |
 | `night/night_tables`: older waiting table | The test now deletes the refused table by hand, and runs the night again. Run: the former case creates no dataset, but stores no wrong value. | As above |
-| `transport/repeated_enrollment`: previous address of a connected machine | The expected failure required another name for the newcomer. Now the newcomer takes the name and invalidates the connected machine's key, until that machine enrolls again. | Keep the former assertion as an expected failure. |
+| `transport/repeated_enrollment`: previous address of a connected machine | The expected failure required another name for the newcomer. Now the newcomer takes the name and invalidates the connected machine's key, until that machine enrolls again. | Done: the former assertion is back, and passes. |
 | `cluster/partial_faults`: leader that loses a tenth of its packets | New since 12dcf56. It got a non-strict `xfail` when its fix was undone. The mark covers `job.finish()`, so it also hides a wrong digest. | Finish the job first, and call `pytest.xfail` only if the leader stayed. |
 
 ### Weaker promises
@@ -347,7 +347,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 | `pytorch.md`: library models train with their own step | `FEDformer` is excluded. `Autoformer`, `TimesNet`, `xLSTMTime`, `RMSE` and `FreDF` need `shard_mean`, so their gradient is not the whole batch's. | List them as known issues. |
 | `pytorch.md`: other hooks warn; any scheduler of the step; files over HTTP | More is refused: a hook that passes a weight to another library, a scheduler that reads `optimizer.state` or a buffer, `text/html`, and a new modification time of an unscanned file with equal bytes. Each prevents a wrong result. | None; the changelog names them. |
 | `pytorch.md`: a changed or new Parquet file stops a resume | Not a validation file (a known issue). The behavior is as before. | Record those files' footers too. |
-| `deployment.md`: an address whose node is connected cannot enroll | It can if that node has moved, whose key then becomes invalid. | Give the newcomer another name. |
+| `deployment.md`: an address whose node is connected cannot enroll | It can if that node has moved, whose key then becomes invalid. | Done: the newcomer gets another name, and that key stays valid. |
 | `upgrading.md`: an old `float32` job keeps its digests | Only until a floor or a tie applies. In return it meets the error bound. | None |
 | `forecaster.md`: 0.26% gross errors | 0.37 to 0.42% on new seeds, against 0.23 to 0.25% on the former ones; fewer are in settled series. The figures of `mean` were measured with a rule that has since been removed, which only the journal says. | Measure again, with both releases on equal seeds. |
 | `README.md`, `protocol.md`, `python-api.md`, `commands.md` | Only the text changed: 1 to 3 bits hold "in a typical step"; equal digests on every fleet exclude a PyTorch job with a lowered budget; a PyTorch `predict` uses one process; hidden state can prevent a resume. | None |

@@ -11,6 +11,7 @@ from gradcode.enrollment.issuer import Grant, create_token, redeem_token
 from gradcode.enrollment.messages import EnrollmentRequest
 from gradcode.errors import InputError
 from gradcode.pki.authority import Authority
+from gradcode.pki.credentials import Credentials
 from gradcode.schema.config import CodingConfig
 from gradcode.storage.etcd_binary import PINNED_VERSION
 
@@ -56,3 +57,13 @@ def test_merge_during_the_removal_of_the_authority_withdraws_no_token(enroll_wor
 def test_new_machine_enrolls_at_the_address_of_a_revoked_one(enroll_worker):
     enroll_worker("127.0.0.1", "a" * 8)
     assert enroll_worker("127.0.0.1", "b" * 8, barred_names=["worker-127-0-0-1"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 recorded no rotation")
+def test_operator_key_that_an_earlier_release_rotated_is_invalid(credentials, tmp_path):
+    authority = Authority.load(tmp_path / "cluster")
+    for name in ("old", "new"):  # As 0.4.0 enrolled an operator.
+        authority.enroll("alice", "operator", "none", "alice", tmp_path / name, replaces_key=False)
+    (authority := Authority.load(tmp_path / "cluster")).update_records()
+    old_identity = Credentials.load(tmp_path / "old").identity
+    assert old_identity.key_generation < authority.get_key_generation("alice")

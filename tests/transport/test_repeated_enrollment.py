@@ -1,8 +1,9 @@
 """The enrollment server and a name that enrolls again. The cluster is a mock."""
 
 import asyncio
+import random
 import shutil
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -19,19 +20,26 @@ from gradcode.pki.credentials import Credentials
 from gradcode.transport.http import serve_http
 
 
+def connect_nodes(client, *identities):
+    nodes = [SimpleNamespace(name=identity.name, state="active") for identity in identities]
+    client.get_status.return_value.nodes = nodes
+
+
 @asynccontextmanager
-async def serve_enrollment(directory, monkeypatch, count=1):
+async def serve_enrollment(directory, monkeypatch, count=1, network=None):
     """Yield a function that enrolls into a subdirectory, and the server's client of the cluster."""
     monkeypatch.setattr(server_module, "AuthorityClient", create_client := MagicMock())
     monkeypatch.setattr(server_module, "MIN_READ_INTERVAL_SECONDS", 0)
     authority, token_file = Authority.load(directory / "cluster"), directory / "token"
 
-    def enroll_machine(name):
+    def enroll_machine(name, source_address=None):
+        if source_address:
+            monkeypatch.setattr("aiohttp.web.BaseRequest.remote", source_address)
         return asyncio.to_thread(request_credentials, token_file, directory / name)
 
     with reserve_ports() as ports:
         server = server_module.EnrollmentServer(authority, address := (HOST, ports[0]))
-        token = create_token(authority, address, Grant("worker", "a", count, 1e12))
+        token = create_token(authority, address, Grant("worker", "a", count, 1e12, network=network))
         token_file.write_text(token.encode())
         async with serve_http(server._create_application(), address, server._create_ssl_context()):
             yield enroll_machine, create_client.return_value
@@ -82,15 +90,73 @@ async def test_enrollment_in_progress_does_not_undo_a_withdrawal(
 async def test_machine_enrolls_at_the_previous_address_of_a_connected_one(
     credentials, tmp_path, monkeypatch
 ):
-    async def enroll_at_address(name, address):
-        monkeypatch.setattr("aiohttp.web.BaseRequest.remote", address)
-        return await enroll_machine(name)
-
     async with serve_enrollment(tmp_path, monkeypatch, count=2) as (enroll_machine, client):
-        await enroll_at_address("moved", "127.0.0.2")
-        moved = await enroll_at_address("moved", "127.0.0.3")
-        client.get_status.return_value.nodes = [SimpleNamespace(name=moved.name, state="active")]
-        assert (await enroll_at_address("next", "127.0.0.2")).key_generation == 1
-        with pytest.raises(InputError, match="connected already"):  # As behind NAT.
-            await enroll_at_address("other", "127.0.0.2")
-        assert (await enroll_at_address("moved", "127.0.0.3")).name == "worker-127-0-0-3"
+        await enroll_machine("moved", "127.0.0.2")
+        moved = await enroll_machine("moved", "127.0.0.3")
+        connect_nodes(client, moved)
+        newcomer = await enroll_machine("next", "127.0.0.2")
+        assert newcomer.name != moved.name
+        assert newcomer.address_rank == 1
+        connect_nodes(client, moved, newcomer)
+        for address in ("127.0.0.2", "127.0.0.3"):
+            with pytest.raises(InputError, match="connected already"):  # As behind NAT.
+                await enroll_machine("other", address)
+        assert await enroll_machine("moved", "127.0.0.3") == moved
+        assert await enroll_machine("next", "127.0.0.2") == newcomer
+        client.replace_key.assert_not_called()
+        with pytest.raises(InputError, match="already admitted its 2 machines"):
+            await enroll_machine("other", "127.0.0.4")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@run_on_uvloop
+async def test_machines_that_move_get_no_more_names_than_they_have_addresses(
+    credentials, tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr(server_module, "REPLACEMENT_COST_SECONDS", 0)
+    generator, addresses = random.Random(seed), ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    async with serve_enrollment(tmp_path, monkeypatch, count=100) as (enroll_machine, client):
+        identities = {}
+        for _ in range(40):
+            machine, address = generator.choice("abcde"), generator.choice(addresses)
+            connect_nodes(
+                client, *(item for item in identities.values() if generator.random() < 0.7)
+            )
+            with suppress(InputError):
+                identities[machine] = await enroll_machine(machine, address)
+    records = Authority.load(tmp_path / "cluster").read_records()
+    assert records.list_subjects("address_exchange")
+    assert len({identity.name for identity in identities.values()}) == len(addresses)
+
+
+@run_on_uvloop
+async def test_address_keeps_its_exchanged_name_after_a_restore_of_the_authority(
+    credentials, tmp_path, monkeypatch
+):
+    record_path = tmp_path / "cluster/authority/revocations.jsonl"
+    async with serve_enrollment(tmp_path, monkeypatch, count=2) as (enroll_machine, client):
+        await enroll_machine("moved", "127.0.0.2")
+        connect_nodes(client, await enroll_machine("moved", "127.0.0.3"))
+        backup = record_path.read_bytes()
+        newcomer = await enroll_machine("next", "127.0.0.2")
+        record_path.write_bytes(backup)
+        Authority.load(tmp_path / "cluster").add_records(client.store_records.call_args.args[0])
+        connect_nodes(client)
+        assert (await enroll_machine("reinstalled", "127.0.0.2")).name == newcomer.name
+        client.get_ledger.return_value.revoked = [newcomer.name]
+        with pytest.raises(InputError, match="excluded or revoked"):
+            await enroll_machine("other", "127.0.0.2")
+
+
+@run_on_uvloop
+async def test_address_outside_the_network_gives_no_further_name(
+    credentials, tmp_path, monkeypatch
+):
+    async with serve_enrollment(tmp_path, monkeypatch, 2, "127.0.0.0/24") as (
+        enroll_machine,
+        client,
+    ):
+        await enroll_machine("moved", "127.0.0.2")
+        connect_nodes(client, await enroll_machine("moved", "127.0.1.2"))
+        with pytest.raises(InputError, match="connected already"):
+            await enroll_machine("next", "127.0.0.2")

@@ -13,12 +13,12 @@ was then not served, which an independent test of the core reported as a regress
 list, signed with the client's nonce; `cli/test_single_reachable_coordinator.py` shows it. A machine that meets the old keys of two coordinators still accepts them: they are a majority.
 
 **An old key stays valid after a name enrolls again:** Fixed for workers and relays with
-[B1](b1-second-key-excludes-honest-workers.md). An operator's earlier key is valid until the name is
-revoked, as [the docs](../../../docs/security.md#identities) say.
+[B1](b1-second-key-excludes-honest-workers.md). [Operators](../security/operator-keeps-old-key.md) followed later.
 
 **A reused address is barred:** True, and no fix is possible. The requester chooses everything but its
 address, so the barred machine can send the same request as the next tenant.
-`readmit` lifts an exclusion, and nothing lifts a revocation.
+`readmit` lifts an exclusion, and nothing lifts a revocation. [The docs](../../../docs/deployment.md#autoscaled-machines)
+promise that bar, and it is all that keeps a revoked holder of a token out.
 
 **The installed etcd is past its end of life:** True, and open. 3.4.16 is still conda-forge's newest build, checked again,
 and Debian 12 has 3.4.23, of the same series. So a coordinator has no supported one to install ([etcd-releases.md](../../design/etcd-releases.md)). The expected failure is in the same test file.

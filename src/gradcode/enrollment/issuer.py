@@ -3,7 +3,7 @@
 import re
 import secrets
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from ipaddress import ip_address, ip_network
 from pathlib import Path
 from typing import Literal
@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from gradcode.common.hashing import compute_digest
+from gradcode.enrollment.address_names import assign_name_address
 from gradcode.enrollment.messages import (
     SHORT_DIGEST_LENGTH,
     TOKEN_FORMAT,
@@ -67,6 +68,9 @@ class Grant(msgspec.Struct):
     @property
     def has_unrestricted_votes(self) -> bool:
         return self.role == "worker" and not (self.network or self.is_network_trusted)
+
+    def admits_address(self, address: str) -> bool:
+        return not self.network or ip_address(address) in ip_network(self.network)
 
 
 def create_token(authority: Authority, server: tuple[str, int], grant: Grant) -> Token:
@@ -123,7 +127,10 @@ def _format_node(grant: Grant, request: EnrollmentRequest, address: str) -> str:
 def list_usage_records(
     authority: Authority, grant: Grant, request: EnrollmentRequest, address: str
 ) -> list[RevocationRecord]:
-    """Return the unsigned records of the token, once redeem_token has accepted request."""
+    """Return the unsigned records of the token, once redeem_token has accepted request.
+
+    address is the one in the node's name.
+    """
     path, node = _get_grant_path(authority, request.secret), _format_node(grant, request, address)
     return [read_token_usage(authority, request.secret), create_node_record(path, node)]
 
@@ -158,35 +165,45 @@ def redeem_token(
     replace_key: Callable[[str, int], None],
     barred_names: Collection[str],
     connected_names: Collection[str] = (),
+    source_addresses: Mapping[str, str] | None = None,
 ) -> EnrollmentResponse:
     """Certify request.public_key for a node at address. Calls must not overlap.
 
     The name derives from the address, the only thing that the requester cannot choose. An address
     has one name without a suffix, and at most nodes_per_address with one from all tokens together.
     If the name has a key, replace_key(name, generation) must invalidate it or raise an exception.
+    source_addresses has the last known address of each name's key.
     """
     grant = read_grant(authority, request.secret)
-    if grant.network and ip_address(address) not in ip_network(grant.network):
+    if not grant.admits_address(address):
         raise InputError(f"address {address} is outside the token's --network {grant.network}")
     public_key = Ed25519PublicKey.from_public_bytes(request.public_key)
     address_label = _format_address_label(address)
-    name, host = f"{grant.role}-{address_label}", address
-    if grant.nodes_per_address > 1:
-        name = f"{name}-{request.machine_id}{request.node_id}"
-        host = _derive_host(name)
+
+    def locate_node(name_address: str) -> str | None:
+        name = _format_name(grant, request, name_address)
+        location = (source_addresses or {}).get(name) if name in connected_names else None
+        return location if location and grant.admits_address(location) else None
+
+    name_address, exchanges = address, list[RevocationRecord]()
+    if grant.nodes_per_address == 1:
+        records = authority.read_records()
+        name_address, exchanges = assign_name_address(records, grant.role, address, locate_node)
+    name = _format_name(grant, request, name_address)
+    host = _derive_host(name) if grant.nodes_per_address > 1 else name_address
     grant_path = _get_grant_path(authority, request.secret)
     nodes_path = authority.directory / TOKEN_NODES_DIRECTORY / grant_path.name
-    nodes, node = set(grant.nodes), _format_node(grant, request, address)
+    nodes, node = set(grant.nodes), _format_node(grant, request, name_address)
     if nodes_path.exists():
         nodes |= msgspec.json.decode(nodes_path.read_bytes(), type=set[str])
-    usage, node_record = list_usage_records(authority, grant, request, address)
+    usage, node_record = list_usage_records(authority, grant, request, name_address)
     # After a restore, only the records have the later nodes.
     is_counted = node in nodes or authority.read_records().implies_record(node_record)
     nodes.add(node)
     is_enrolled = authority.is_enrolled_node(name)
     if (use_count := max(len(nodes), usage.value + (not is_counted))) > grant.count:
         raise InputError(f"the token has already admitted its {grant.count} machines")
-    used_votes = {item for item in nodes if item.partition("/")[0] == address}
+    used_votes = {item for item in nodes if item.partition("/")[0] == name_address}
     if grant.nodes_per_address > 1 and not grant.is_network_trusted:
         prefix = f"{grant.role}-{address_label}-"
         issued_names = authority.list_issued_names(prefix) + authority.list_lost_names(prefix)
@@ -212,7 +229,8 @@ def redeem_token(
             f"{name} is connected already; for machines behind NAT or several nodes on a machine, "
             "create the token with --per-address"
         )
-    _reserve_lost_votes(authority, address_label, name)
+    for label in {address_label, _format_address_label(name_address)}:
+        _reserve_lost_votes(authority, label, name)
     if grant.has_unrestricted_votes:
         _count_unrestricted_worker(authority, name)
     authority.register_name(name, grant.role, grant.site, host)
@@ -220,13 +238,20 @@ def redeem_token(
         replace_key(name, authority.get_key_generation(name) + 1)
         authority.advance_key_generation(name)  # Not after a refusal: a merge would store it.
     is_ranked = grant.role == "worker" and not grant.is_network_trusted
-    rank = _assign_address_rank(authority, address_label, name) if is_ranked else 0
+    own_name = _format_name(grant, request, address)  # An exchanged name takes this one's rank.
+    rank = _assign_address_rank(authority, address_label, own_name) if is_ranked else 0
     certificate = authority.certify_key(public_key, name, grant.role, grant.site, host, rank)
     write_credentials_file(nodes_path, msgspec.json.encode(sorted(nodes)))
-    authority.add_records([msgspec.structs.replace(usage, value=use_count), node_record])
+    usage = msgspec.structs.replace(usage, value=use_count)
+    authority.add_records([*exchanges, usage, node_record])
     return EnrollmentResponse(
         certificate.public_bytes(Encoding.PEM).decode(), read_public_files(authority)
     )
+
+
+def _format_name(grant: Grant, request: EnrollmentRequest, address: str) -> str:
+    suffix = f"-{request.machine_id}{request.node_id}" if grant.nodes_per_address > 1 else ""
+    return f"{grant.role}-{_format_address_label(address)}{suffix}"
 
 
 def _format_address_label(address: str) -> str:

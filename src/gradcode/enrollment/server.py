@@ -14,6 +14,7 @@ from cryptography import x509
 
 from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.submission import READY_STATES
+from gradcode.enrollment.address_names import list_exchange_records
 from gradcode.enrollment.issuer import (
     Grant,
     list_usage_records,
@@ -32,7 +33,6 @@ from gradcode.errors import GradcodeError, InputError
 from gradcode.pki.authority import MERGE_LOCK_DIRECTORY, Authority
 from gradcode.pki.credentials import Credentials, get_peer_identity, parse_identity
 from gradcode.pki.files import create_private_directory, lock_directory
-from gradcode.pki.issuer import is_ip_address
 from gradcode.transport.http import serve_http
 from gradcode.transport.quotas import RateLimit
 
@@ -54,7 +54,7 @@ class EnrollmentServer:
         self._read_at = -math.inf  # When the read of these two sets began.
         self._barred_names: set[str] = set()
         self._connected_names: set[str] = set()
-        self._moved_names: set[str] = set()  # They last asked for the files from another address.
+        self._source_addresses: dict[str, str] = {}  # Of each name's last request for the files.
         self._replacements: defaultdict[str, RateLimit] = defaultdict(
             lambda: RateLimit(REPLACEMENT_BURST_SECONDS)
         )
@@ -95,8 +95,7 @@ class EnrollmentServer:
         peer = get_peer_identity(request.get_extra_info("ssl_object"))
         if peer.key_generation < self._authority.get_key_generation(peer.name):
             raise web.HTTPGone(text=f"{peer.name} was enrolled again with another key")
-        has_moved = is_ip_address(peer.host) and peer.host != request.remote
-        (self._moved_names.add if has_moved else self._moved_names.discard)(peer.name)
+        self._source_addresses[peer.name] = request.remote or ""
         return web.json_response(msgspec.to_builtins(read_public_files(self._authority)))
 
     def _redeem_token(
@@ -110,17 +109,19 @@ class EnrollmentServer:
             self._barred_names = {*ledger.revoked, *(item.name for item in ledger.exclusions)}
             self._connected_names = {node.name for node in nodes if node.state in READY_STATES}
             self._read_at = started_at
-        # A machine that has left the address of its name enrolls again once its key is replaced.
-        names = (self._barred_names, self._connected_names - self._moved_names)
+        names = (self._barred_names, self._connected_names, self._source_addresses)
         return redeem_token(self._authority, message, address, self._replace_key, *names)
 
     def _store_enrollment(
         self, grant: Grant, message: EnrollmentRequest, address: str, response: EnrollmentResponse
     ) -> None:
         """A restored authority counts the cluster's names and uses."""
-        name = parse_identity(x509.load_pem_x509_certificate(response.certificate.encode())).name
-        records = list_usage_records(self._authority, grant, message, address)
-        self._client.store_records([self._authority.create_name_record(name), *records])
+        identity = parse_identity(x509.load_pem_x509_certificate(response.certificate.encode()))
+        name_address = address if grant.nodes_per_address > 1 else identity.host
+        records = list_usage_records(self._authority, grant, message, name_address)
+        exchanges = list_exchange_records(self._authority.read_records())
+        records += [record for record in exchanges if address in record.subject.split()]
+        self._client.store_records([self._authority.create_name_record(identity.name), *records])
 
     def _replace_key(self, name: str, generation: int) -> None:
         limit, now = self._replacements[name], time.monotonic()
@@ -128,7 +129,7 @@ class EnrollmentServer:
             raise InputError(f"{name} enrolls too often; try again in {math.ceil(delay)} s")
         limit.charge(now, REPLACEMENT_COST_SECONDS)
         self._client.replace_key(name, generation)
-        self._moved_names.discard(name)
+        self._source_addresses.pop(name, None)
 
     async def _enroll_machine(self, request: web.Request) -> web.Response:
         address = request.remote or ""

@@ -17,6 +17,7 @@ RecordKind = Literal[
     "enrolled_host",  # The subject is a digest of a name and its IP address.
     "token_uses",
     "token_node",  # The subject is a digest of a token's id and a node that it has admitted.
+    "address_exchange",  # See enrollment/address_names.py.
 ]
 RECORDS_PER_MESSAGE = 256  # At most about 200 KiB.
 _LEGACY_TOKEN_PREFIX, _LEGACY_HOST_PREFIX = "gradcode-token-", "gradcode-host-"
