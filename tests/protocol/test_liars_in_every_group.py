@@ -19,8 +19,17 @@ from simulation.adversary.tactics import FORGERY
 from simulation.cluster import Simulation
 from simulation.schedule import Fault, Schedule
 
-from gradcode.protocol.leader.grouping import MIN_ABSENT_COUNT, assign_home_groups
-from gradcode.protocol.leader.home_group_note import HOME_GROUPS_NOTE_KEY, encode_home_groups
+from gradcode.protocol.leader.grouping import (
+    MIN_ABSENT_COUNT,
+    add_former_groups,
+    assign_home_groups,
+)
+from gradcode.protocol.leader.home_group_note import (
+    FORMER_GROUPS_NOTE_KEY,
+    HOME_GROUPS_NOTE_KEY,
+    encode_former_groups,
+    encode_home_groups,
+)
 
 SCHEDULE = Schedule(
     coding=WORKER_AUDITS,
@@ -53,7 +62,7 @@ def count_most_colluders(simulation):
             if bundle.group == group
         )
         for plot in simulation.coalition.plots.values()
-        for group in range(SCHEDULE.group_count + 1)
+        for group in range(simulation.spec.shard_count)
     )
     return max(counts)
 
@@ -65,6 +74,29 @@ def test_two_colluders_in_each_group_forge_nothing_and_are_excluded(change):
     assert (count_most_colluders(simulation) > 2) == (change != "none")
     assert get_excluded_names(simulation) == set(simulation.colluder_names)
     assert len(simulation.colluder_names) == 12
+
+
+GROWN_ATTACK = replace(
+    ATTACK,
+    schedule=replace(SCHEDULE, step_count=13),
+    growth_counts=(10, 0, 20),
+    corrupted_group_count=9,
+    first_version=12,
+)
+GROWN_FLEET_CHANGES = {
+    "merge": {"departed_shares": (0.7,) * 9},
+    "refill": {"departed_shares": (1, 1, 1)},
+    "growth": {"arrival_count": 30},
+}
+
+
+@pytest.mark.parametrize("change", GROWN_FLEET_CHANGES)
+def test_two_colluders_in_each_group_of_a_grown_fleet_forge_nothing(change):
+    simulation, violations = run_attack(replace(GROWN_ATTACK, **GROWN_FLEET_CHANGES[change]))
+    assert violations == []
+    assert count_most_colluders(simulation) > 2
+    assert len(simulation.colluder_names) == 18
+    assert get_excluded_names(simulation) == simulation.liar_names != set()
 
 
 @pytest.mark.parametrize("change", ["merge", "refill"])
@@ -131,6 +163,23 @@ def test_job_that_is_resumed_after_another_job_has_its_home_groups():
     storage.control = structs.replace(storage.control, groups={}, home_groups={})
     fail_over(simulation)
     assert finish_simulation(simulation).storage.control.home_groups == home_groups != {}
+
+
+def test_job_that_is_resumed_after_another_job_has_its_former_groups():
+    simulation = start_reduced_fleet((4,) * 6)
+    simulation.run_until(lambda: simulation.storage.control.former_groups)
+    storage, former_groups = simulation.storage, simulation.storage.control.former_groups
+    storage.notes[FORMER_GROUPS_NOTE_KEY] = encode_former_groups({}, "job", former_groups)
+    storage.control = structs.replace(storage.control, groups={}, former_groups={})
+    fail_over(simulation)
+    assert finish_simulation(simulation).storage.control.former_groups == former_groups != {}
+
+
+def test_former_groups_stay_bounded_and_include_absent_workers():
+    former_groups = {"absent": (7,), "forgotten": (7,)}
+    for group in range(100):
+        former_groups = add_former_groups(former_groups, {"a": group}, {"a": 0, "absent": 1})
+    assert former_groups == {"a": tuple(range(99, 35, -1)), "absent": (0,) * 64}
 
 
 def test_home_groups_start_with_the_sixth_group_and_stay_bounded():

@@ -18,7 +18,7 @@ from gradcode.jobs.catalog import JobIndex, read_ledger
 from gradcode.jobs.retention import find_first_kept_index
 from gradcode.nodes.coordinator.control_log import ControlLog
 from gradcode.nodes.coordinator.revocation_log import RevocationLog, RevocationWriter
-from gradcode.protocol.leader.home_group_note import decode_home_groups
+from gradcode.protocol.leader.home_group_note import decode_former_groups, decode_home_groups
 from gradcode.schema.records import CONTROL_STREAM, REVOCATION_STREAM, ControlState, Readmission
 from gradcode.schema.revocations import RevocationRecord
 from gradcode.storage.entry import LeadershipLost
@@ -28,6 +28,7 @@ from gradcode.storage.rules import RetentionRules
 async def test_replaced_workers_add_no_entry_and_their_groups_survive_a_failover(cluster):
     leadership = await cluster.bootstrap(entry_count=0)
     state = ControlState(create_job("a"), groups={"worker-0": 3}, home_groups={"worker-0": 5})
+    state = replace(state, former_groups={"worker-0": (4, 5)})
     await leadership.append(CONTROL_STREAM, msgspec.msgpack.encode(state))  # As 0.2.0 did.
     log = ControlLog(cluster[0], leadership)
     assert await log.read_state() == state
@@ -77,6 +78,15 @@ async def test_home_groups_outlast_another_job_within_a_size_limit(cluster, monk
         await ControlLog(cluster[0], leadership).write_state(state, [])
     home_groups = decode_home_groups(await leadership.read_notes())
     assert home_groups == {"c": {"worker-0": 2}, "a": {"worker-0": 3}}
+
+
+async def test_last_groups_of_a_job_become_former_groups_when_another_job_follows(cluster):
+    leadership = await cluster.bootstrap(entry_count=0)
+    state = ControlState(create_job("a"), {"worker-0": 3}, {"worker-0": 5}, {"worker-0": (4, 5)})
+    log = ControlLog(cluster[0], leadership)
+    await log.write_state(state, [])
+    await log.write_state(ControlState(create_job("b")), [])
+    assert decode_former_groups(await leadership.read_notes()) == {"a": {"worker-0": (3, 4, 5)}}
 
 
 async def test_denials_beyond_the_size_of_an_entry_are_stored(cluster, monkeypatch):

@@ -25,8 +25,8 @@ def add_attestations(check, names, summary, shard=0):
 
 
 def create_check(names="", summary=TRUE, home_group_count=1):
-    home_groups = {name: index % home_group_count for index, name in enumerate(MEMBERS + OTHERS)}
-    check = Check(SPEC, KEY, [set(MEMBERS), set(OTHERS)], home_groups)
+    histories = {name: (index % home_group_count,) for index, name in enumerate(MEMBERS + OTHERS)}
+    check = Check(SPEC, KEY, [set(MEMBERS), set(OTHERS)], histories)
     add_attestations(check, names, summary)
     return check
 
@@ -45,6 +45,16 @@ def test_no_number_of_other_workers_replaces_the_members_of_the_group():
 
 def test_two_signers_from_each_home_group_do_not_verify_a_shard():
     check = create_check(MEMBERS, home_group_count=8)
+    assert not check.verified
+    add_attestations(check, "A", TRUE)
+    assert list(check.verified) == [0]
+
+
+@pytest.mark.parametrize("last_history", [(0, 9, 0), (0, 9)], ids=["same group", "joined later"])
+def test_two_signers_from_each_former_group_do_not_verify_a_shard(last_history):
+    histories = {name: (0, 0, index // 2) for index, name in enumerate(MEMBERS)}
+    check = Check(SPEC, KEY, [set(MEMBERS), set(OTHERS)], histories | {"A": last_history})
+    add_attestations(check, MEMBERS, TRUE)
     assert not check.verified
     add_attestations(check, "A", TRUE)
     assert list(check.verified) == [0]

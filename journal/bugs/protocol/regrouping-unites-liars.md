@@ -15,9 +15,15 @@
 - **Rejected:**
   - *Three signers of one home group within the shard's group.* A refill takes about one worker from each donor, so after the
     loss of a site the leader would recompute a third of the shards in every step.
-  - *A limit that may refer to the groups of any one moment.* Three signers must then have shared a group in every draw. A fleet
-    that grows to 30 groups has about 450 boundaries among 480 workers, so no three have. The other way is 61 signers.
-    So a fleet that grows from six groups to thirty at once tolerates 60 liars while its groups stay, and twelve through any move.
+  - *Three signers that have shared a group in every draw.* A fleet that grows to 30 groups has about 450 boundaries
+    among 480 workers, so no three have.
+- **A second gap:** a fleet that had grown from six groups to nine, with two colluders in each of the nine, saved a forged version
+  after a merge, a refill or further growth. Its workers still had the first six home groups. The three signers need not be the same
+  for each draw, and none are needed for an assignment that preceded a signer's arrival. So the leader stores the groups that each
+  move replaces (`former_groups`), and the rule checks each of them. The list has 64 entries, since a note has at most 4 MiB and
+  is written at each join; the home groups never expire. The tests are `-k "grown or former"` below, and the seeds from 3,000,000.
+  Simulated with 48 shards and growth from 6 to 13 groups, then churn or the loss of 60% of the workers, it added at most 0.6% to the
+  gradients of a run, and nothing to the step time.
 - **Tests:** `protocol/test_liars_in_every_group.py`, `verification/test_check.py -k home`, `cluster/test_collusion.py -k six_groups`.
   The adversary's seeds from 2,000,000 draw such attacks.
 - **Cost:** simulated with 192 workers and 48 shards, the step time was within 1.5% and the number of gradients equal, after

@@ -50,7 +50,7 @@ def encode_control_state(
     blobs = {compute_digest(page): page for page in pages}
     inline_ids = ids[len(pages) * DELETION_PAGE_SIZE :]
     state = replace(state, deleted_job_ids=inline_ids, deletion_digests=tuple(blobs))
-    state = replace(state, groups={}, home_groups={})
+    state = replace(state, groups={}, home_groups={}, former_groups={})
     if compresses_queue and len(state.queue) > MAX_UNCOMPRESSED_JOB_COUNT:
         state = replace(
             state, queue=(), compressed_queue=zlib.compress(msgpack.encode(state.queue))

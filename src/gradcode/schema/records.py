@@ -149,6 +149,8 @@ class ControlState(Struct, frozen=True):
     job: JobRecord | None = None
     groups: dict[str, int] = field(default_factory=dict)  # Stored apart from the entry.
     home_groups: dict[str, int] = field(default_factory=dict)  # Likewise. No move changes them.
+    # Likewise. Each worker's group before each move of workers since it joined, newest first.
+    former_groups: dict[str, tuple[int, ...]] = field(default_factory=dict)
     exclusions: dict[str, Exclusion] = field(default_factory=dict)
     # The names of the revoked_name records, so that one read of this entry authorizes a request.
     revoked: tuple[str, ...] = ()

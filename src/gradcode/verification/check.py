@@ -6,11 +6,11 @@ coordinator's recomputation overrides every statement.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Sequence, Set
 
 from gradcode.common.hashing import compute_short_digest
 from gradcode.schema.job import JobSpec
-from gradcode.verification.rule import is_shard_verified
+from gradcode.verification.rule import GroupHistories, is_shard_verified
 
 KEY_SIZE = 32
 
@@ -21,11 +21,11 @@ class Check:
         spec: JobSpec,
         key: bytes,
         members_by_group: Sequence[Set[str]],
-        home_groups: Mapping[str, int],
+        group_histories: GroupHistories,
     ) -> None:
         self.key = key
         self._spec = spec
-        self._members_by_group, self._home_groups = members_by_group, home_groups
+        self._members_by_group, self._group_histories = members_by_group, group_histories
         self.verified: dict[int, bytes] = {}  # The digest of each verified shard's summary.
         self.conflicts: set[int] = set()
         self.recomputed: set[int] = set()
@@ -50,7 +50,7 @@ class Check:
         groups = self._members_by_group
         members = groups[self._spec.find_serving_group(shard, len(groups))]
         if digest in self._summaries and is_shard_verified(
-            self._spec.config.coding, signers, members, self._home_groups
+            self._spec.config.coding, signers, members, self._group_histories
         ):
             self.verified.setdefault(shard, digest)
         self._detect_conflict(shard)

@@ -26,6 +26,7 @@ DELAYED_TYPES = (
 )
 MAX_CRASH_COUNT = 3
 FIRST_REGROUPING_SEED = 2_000_000  # From this seed on, the placement is "each_group".
+FIRST_GROWTH_SEED = 3_000_000  # From this seed on, the fleet grows before that placement.
 
 
 @dataclass(frozen=True)
@@ -48,6 +49,10 @@ class Attack:
     # At the first save: the share of each group's honest workers that leaves for good.
     departed_shares: tuple[float, ...] = ()
     arrival_count: int = 0  # Of honest workers, which join at the fourth save.
+    # The adversary picks its workers in the first placement with this many groups. Until then,
+    # growth_counts workers join at each save.
+    corrupted_group_count: int = 0
+    growth_counts: tuple[int, ...] = ()
     first_version: int = 1  # The coalition follows the protocol in earlier ones.
     delay_rules: tuple[DelayRule, ...] = ()
     delay_seconds: float = 5.0  # Of a frame that a tactic delays.
@@ -103,7 +108,22 @@ def draw_schedule(seed: int, random: Random, max_colluders: int) -> Schedule:
 def draw_attack(seed: int, colluder_count: int = 10, max_colluders: int = 10) -> Attack:
     """The two counts do not change any other draw."""
     attack = _draw_coalition(seed, colluder_count, max_colluders)
-    return _add_regrouping(attack, Random(-seed)) if seed >= FIRST_REGROUPING_SEED else attack
+    if seed >= FIRST_REGROUPING_SEED:
+        attack = _add_regrouping(attack, random := Random(-seed))
+    return _add_growth(attack, random) if seed >= FIRST_GROWTH_SEED else attack
+
+
+def _add_growth(attack: Attack, random: Random) -> Attack:
+    """Add two or three groups, one or two at a time, before the adversary picks its workers."""
+    schedule, counts = attack.schedule, random.choice(((1, 0, 1), (1, 0, 2), (2,)))
+    first_version = attack.first_version + 6
+    return replace(
+        attack,
+        schedule=replace(schedule, step_count=first_version + 1),
+        first_version=first_version,
+        growth_counts=tuple(count * schedule.group_size for count in counts),
+        corrupted_group_count=schedule.group_count + sum(counts),
+    )
 
 
 def _add_regrouping(attack: Attack, random: Random) -> Attack:

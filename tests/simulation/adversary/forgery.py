@@ -134,6 +134,8 @@ class ForgerySimulation(Simulation):
         if self.colluder_names or not steps:
             return
         placement = steps[-1].attempt.placement
+        if len(placement.groups) < self.attack.corrupted_group_count:
+            return
         teams = [bundle.team for bundle in placement.list_bundles()]
         if self.attack.placement == "team":
             members = [*teams[0], *placement.groups[0]]
@@ -160,10 +162,12 @@ class ForgerySimulation(Simulation):
                 corrupt_relay(relay.core, self.coalition)
 
     def _change_fleet(self, version: int) -> None:
+        for _ in range(sum(self.attack.growth_counts[version - 1 : version])):
+            self.add_worker()
         if names := tuple(self._departing_names):
             self._departing_names = []
             self.inject_fault(Fault("leave", 0, "plan", names))
-        while version > 3 and self._arrival_count:
+        while version > 3 and self._arrival_count and self.colluder_names:
             self._arrival_count -= 1
             self.add_worker()
 
@@ -217,7 +221,7 @@ class ForgerySimulation(Simulation):
 
     def _interrupt(self, interruption: Interruption) -> None:
         random, schedule = self._attack_random, self.schedule
-        if self.clock.now >= self._attack_end_at:
+        if self.clock.now >= self._attack_end_at or not self.colluder_names:
             return
         names = random.sample(self.colluder_names, random.randint(1, len(self.colluder_names)))
         relay_names = list(filter(self.is_corrupt, schedule.relay_names))

@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from gradcode.jobs.control_entry import encode_control_state, read_control_state
 from gradcode.jobs.reader import decode_entry
-from gradcode.protocol.leader.home_group_note import HOME_GROUPS_NOTE_KEY, encode_home_groups
+from gradcode.protocol.leader.grouping import add_former_groups
+from gradcode.protocol.leader.home_group_note import (
+    FORMER_GROUPS_NOTE_KEY,
+    HOME_GROUPS_NOTE_KEY,
+    encode_former_groups,
+    encode_home_groups,
+)
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.replica import Leadership, Replica
 
@@ -21,6 +27,7 @@ class GroupsNote(msgspec.Struct, frozen=True):
     job_id: str | None
     groups: dict[str, int]
     home_groups: dict[str, int] = {}
+    former_groups: dict[str, tuple[int, ...]] = {}
 
 
 class ValidationNote(msgspec.Struct, frozen=True):
@@ -58,7 +65,8 @@ class ControlLog:
         if data := notes.get(GROUPS_NOTE_KEY):
             note = msgspec.msgpack.decode(data, type=GroupsNote)
             if note.job_id == _get_job_id(state):
-                return replace(state, groups=note.groups, home_groups=note.home_groups)
+                state = replace(state, groups=note.groups, home_groups=note.home_groups)
+                return replace(state, former_groups=note.former_groups)
         return state  # Releases up to 0.2.0 stored the groups in the entry.
 
     async def write_state(self, state: ControlState, blobs: list[bytes]) -> None:
@@ -81,9 +89,13 @@ class ControlLog:
             if note.job_id and note.job_id != next_job_id and note.home_groups:
                 data = encode_home_groups(notes, note.job_id, note.home_groups)
                 await self._leadership.put_note(HOME_GROUPS_NOTE_KEY, data)
+                # A resume draws new groups.
+                former_groups = add_former_groups(note.former_groups, note.groups, note.home_groups)
+                data = encode_former_groups(notes, note.job_id, former_groups)
+                await self._leadership.put_note(FORMER_GROUPS_NOTE_KEY, data)
 
     async def _write_groups_and_entry(self, state: ControlState, blobs: list[bytes]) -> None:
-        note = GroupsNote(_get_job_id(state), state.groups, state.home_groups)
+        note = GroupsNote(_get_job_id(state), state.groups, state.home_groups, state.former_groups)
         body, named_blobs = encode_control_state(state)
         head = self._replica.get_local_head(CONTROL_STREAM)
         if named_blobs:  # An earlier entry references those that head names, which keeps them.

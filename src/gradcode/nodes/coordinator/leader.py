@@ -207,6 +207,7 @@ class Leader:
                 job=replace(record, state="running", message="", keeps_stop=False),
                 groups=self.control.latest.groups if is_resumed else {},
                 home_groups=self.control.latest.home_groups if is_resumed else {},
+                former_groups=self.control.latest.former_groups if is_resumed else {},
                 exclusions={**inherited, **self.control.latest.get_liar_exclusions()},
                 readmissions=_drop_old_readmissions(readmissions),
                 queue=remove_job(self.control.latest.queue, spec.job_id),

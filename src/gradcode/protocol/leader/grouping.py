@@ -11,6 +11,7 @@ from gradcode.verification.rule import is_count_sufficient
 # A group is refilled only below this fraction of the mean size, so a reconnection moves no worker.
 REFILL_FRACTION = 0.8
 MIN_ABSENT_COUNT = 1024
+MAX_FORMER_GROUP_COUNT = 64  # For each worker.
 # All groups are drawn again if that returns more than this share of the workers to their own site.
 REDRAW_FRACTION, MIN_REDRAW_COUNT = 0.05, 2
 
@@ -87,6 +88,20 @@ def assign_home_groups(
     for key in absent_keys[: -max(len(groups), MIN_ABSENT_COUNT)]:
         del result[key]
     return result
+
+
+def add_former_groups(
+    former_groups: dict[str, tuple[int, ...]], groups: dict[str, int], home_groups: dict[str, int]
+) -> dict[str, tuple[int, ...]]:
+    """Return former_groups with groups prepended, for the workers that have a home group.
+
+    A worker that groups lacks gets group 0, which can only make verification.rule stricter.
+    """
+    return {
+        key: (groups.get(key, 0), *former_groups.get(key, ()))[:MAX_FORMER_GROUP_COUNT]
+        for key in home_groups
+        if key in groups or key in former_groups
+    }
 
 
 def _update_groups(

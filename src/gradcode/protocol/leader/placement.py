@@ -15,6 +15,7 @@ from gradcode.protocol.leader.fleet import Fleet, Member, find_majority_site
 from gradcode.protocol.messages import HOSTED_RELAY_SUFFIX, LEADER
 from gradcode.protocol.relay.budget import get_payload_budget
 from gradcode.schema.job import JobSpec
+from gradcode.verification.rule import GroupHistories
 
 MAX_SLICE_LENGTH = 1 << 21
 # From this size, a step has several waves of slices, and the coordinators share them.
@@ -57,7 +58,7 @@ class Placement:
     lanes: list[Lane]
     slice_count: int
     owners: list[str]
-    home_groups: dict[str, int]  # By the name of each member of groups.
+    group_histories: GroupHistories  # Of each member of groups.
 
     def list_bundles(self) -> list[Bundle]:
         return [bundle for lane in self.lanes for bundle in lane.bundles]
@@ -141,15 +142,12 @@ def place_step(
     spec: JobSpec,
     fleet: Fleet,
     groups: list[list[Member]],
-    home_groups: Mapping[str, int],
+    group_histories: GroupHistories,
     max_slice_count: int,
     owners: list[str],
     now: float,
 ) -> Placement:
-    """home_groups is by Member.group_key, or empty if the fleet has none yet.
-
-    owners are the leader and the followers that hold a recent state.
-    """
+    """owners are the leader and the followers that hold a recent state."""
     is_diana = spec.config.compression.reference == "diana"
     lanes: dict[object, Lane] = {}
     for group, members in enumerate(groups):
@@ -168,8 +166,7 @@ def place_step(
     )
     if not shares_slices(spec, len(lanes)):
         owners = owners[:1]
-    homes = {m.name: home_groups[m.group_key] if home_groups else 0 for m in chain(*groups)}
-    return Placement(groups, list(lanes.values()), slice_count, owners, homes)
+    return Placement(groups, list(lanes.values()), slice_count, owners, group_histories)
 
 
 def shares_slices(spec: JobSpec, lane_count: int) -> bool:

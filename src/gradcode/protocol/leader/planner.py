@@ -2,14 +2,20 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from itertools import chain
 from math import inf
 
 from gradcode.protocol.evidence.recomputer import select_trusted_shards
 from gradcode.protocol.leader.attempt import Attempt, Services
 from gradcode.protocol.leader.control import ControlWriter
 from gradcode.protocol.leader.fleet import Member
-from gradcode.protocol.leader.grouping import assign_groups, assign_home_groups, choose_group_count
-from gradcode.protocol.leader.home_group_note import decode_home_groups
+from gradcode.protocol.leader.grouping import (
+    add_former_groups,
+    assign_groups,
+    assign_home_groups,
+    choose_group_count,
+)
+from gradcode.protocol.leader.home_group_note import decode_former_groups, decode_home_groups
 from gradcode.protocol.leader.placement import (
     SPARE_RELAY_COUNT,
     place_step,
@@ -57,6 +63,7 @@ class Planner:
         self._environment, self._fleet = services.environment, services.fleet
         self._spec, self._optimizer = services.job.spec, services.job.numerics.optimizer
         self._earlier_home_groups = decode_home_groups(notes).get(self._spec.job_id, {})
+        self._earlier_former_groups = decode_former_groups(notes).get(self._spec.job_id, {})
         self.newest_plan: Plan | None = None
         self.announced_at = 0.0  # Of newest_plan.
         self.took_over_at = -inf  # From another leader, whose workers may still be reconnecting.
@@ -93,13 +100,21 @@ class Planner:
                 members = select_group_members(spec, fleet, latest.groups, stored_count, now)
                 if not isinstance(members, str):
                     groups, count = latest.groups, stored_count
-            home_groups = latest.home_groups or self._earlier_home_groups
-            # Releases up to 0.4.0 stored groups without home groups.
-            home_groups = home_groups or assign_home_groups(spec, {}, latest.groups)
-            if groups != latest.groups or home_groups != latest.home_groups:
-                home_groups = assign_home_groups(spec, home_groups, groups)
-                self._control.update(groups=groups, home_groups=home_groups)
+            self._store_groups(groups)
         return select_group_members(spec, fleet, self._control.latest.groups, count, now)
+
+    def _store_groups(self, groups: dict[str, int]) -> None:
+        spec, latest = self._spec, self._control.latest
+        home_groups = latest.home_groups or self._earlier_home_groups
+        # Releases up to 0.4.0 stored groups without home groups.
+        home_groups = home_groups or assign_home_groups(spec, {}, latest.groups)
+        if groups == latest.groups and home_groups == latest.home_groups:
+            return
+        former_groups = latest.former_groups or self._earlier_former_groups
+        if _has_moves(latest.groups, groups):
+            former_groups = add_former_groups(former_groups, latest.groups, home_groups)
+        home_groups = assign_home_groups(spec, home_groups, groups)
+        self._control.update(groups=groups, home_groups=home_groups, former_groups=former_groups)
 
     def select_owners(self, parent: Parent, now: float) -> list[str]:
         """Return the leader, and the dependable followers that hold or are building parent."""
@@ -127,8 +142,15 @@ class Planner:
             for name in followers
         }
         chunk_count = len(self._optimizer.chunk_sizes)
-        home_groups, owners = self._control.latest.home_groups, self.select_owners(parent, now)
-        placement = place_step(self._spec, fleet, groups, home_groups, chunk_count, owners, now)
+        control, owners = self._control.latest, self.select_owners(parent, now)
+        histories = {
+            member.name: (
+                control.home_groups[member.group_key] if control.home_groups else 0,
+                *control.former_groups.get(member.group_key, ()),
+            )
+            for member in chain(*groups)
+        }
+        placement = place_step(self._spec, fleet, groups, histories, chunk_count, owners, now)
         self._send_rosters()
         for lane in placement.lanes:
             for site in lane.sites:
@@ -137,8 +159,8 @@ class Planner:
         timings = fleet.timings
         capacity = services.recomputer.count_shards(timings.step_seconds, timings.task_seconds)
         trusted = select_trusted_shards(self._spec, capacity)
-        names = placement.home_groups.keys()  # Of all members.
-        if not is_shard_verified(self._spec.config.coding, names, names, placement.home_groups):
+        names = histories.keys()
+        if not is_shard_verified(self._spec.config.coding, names, names, histories):
             trusted = set(range(self._spec.shard_count))
         earlier = (history.attempt_count, history.worker_bytes.copy(), history.relay_bytes.copy())
         step = Step(Attempt(services, plan, placement, now, *earlier), parent.identity, trusted)

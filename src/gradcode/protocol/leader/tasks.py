@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from gradcode.protocol.health.lateness import Cohort
 from gradcode.protocol.leader.placement import Placement
 from gradcode.schema.job import JobSpec
-from gradcode.verification.rule import is_count_sufficient
+from gradcode.verification.rule import find_tolerated_index, is_count_sufficient
 
 
 def select_home_signers(spec: JobSpec, placement: Placement) -> dict[int, set[str]]:
@@ -14,7 +14,8 @@ def select_home_signers(spec: JobSpec, placement: Placement) -> dict[int, set[st
 
     A shard is omitted if its other signers must include as many of one home group.
     """
-    coding, homes = spec.config.coding, placement.home_groups
+    coding = spec.config.coding
+    homes = {name: history[0] for name, history in placement.group_histories.items()}
     members: defaultdict[int, set[str]] = defaultdict(set)
     for name, home in homes.items():
         members[home].add(name)
@@ -50,7 +51,10 @@ class StepTasks:
         shards = range(spec.shard_count)
         members = [{member.name for member in group} for group in placement.groups]
         self._local_names = [members[self.find_group(shard)] for shard in shards]
+        # By shard: the workers of one home group or former group that must supply signers.
         self.home_names = select_home_signers(spec, placement)
+        self._histories = placement.group_histories
+        self._has_former_groups = max(map(len, self._histories.values())) > 1
         self.assigned: list[set[str]] = [set() for _ in shards]
         # Workers with shards. The report of a task may cross its cancellation, and is not repeated.
         self.withdrawn: set[tuple[str, int]] = set()
@@ -102,7 +106,28 @@ class StepTasks:
         if shard in self.home_names:
             home_count = max(self._local_count - len(names & self.home_names[shard]), 0)
         any_count = max(self._signer_count - len(names) - local_count - home_count, 0)
+        if self._has_former_groups and not (any_count or local_count or home_count):
+            index = find_tolerated_index(self.spec.config.coding, names, self._histories)
+            if index is not None:
+                self.home_names[shard] = self._select_former_group(names, index)
+                home_count = self._local_count - len(names & self.home_names[shard])
         return any_count, local_count, home_count
+
+    def _select_former_group(self, names: set[str], index: int) -> set[str]:
+        """Return the group at index of the histories to which names must add the fewest signers.
+
+        It includes the workers that joined later, since any of them also satisfies that index.
+        """
+        members: defaultdict[int, set[str]] = defaultdict(set)
+        later_names: set[str] = set()
+        for name, history in self._histories.items():
+            if name in self.active or name in names:
+                (members[history[index]] if index < len(history) else later_names).add(name)
+        tolerant_size = self._local_count + self.spec.config.coding.max_stragglers
+        return max(
+            (group | later_names for group in members.values()),
+            key=lambda group: (min(len(group), tolerant_size), len(group & names), len(group)),
+        )
 
     def count_open_audits(self) -> int:
         """Return the missing signers of all shards, and keep only their shards in short."""

@@ -126,7 +126,7 @@ class Verifier:
         key, tasks = environment.random.randbytes(KEY_SIZE), attempt.tasks
         members = [{member.name for member in group} for group in attempt.placement.groups]
         awaited = [name for name in self._reported_shards if name in tasks.active]
-        check = Check(attempt.spec, key, members, attempt.placement.home_groups)
+        check = Check(attempt.spec, key, members, attempt.placement.group_histories)
         current = KeyRound(check, awaited, environment.get_time())
         self.round = self._rounds[key[:KEY_PREFIX_SIZE]] = current
         for group, names in enumerate(attempt.placement.groups):
