@@ -2,6 +2,7 @@
 
 import argparse
 import csv
+import json
 from datetime import date, timedelta
 
 import numpy as np
@@ -42,6 +43,14 @@ def write_csv(path, rows, header=HEADER, **dialect):
 def read_csv(path):
     with open(path, newline="", encoding="utf-8") as file:
         return list(csv.DictReader(file))
+
+
+def convert_to_release_0_4_0(location):
+    """Remove what only later releases record about the rows of the dataset at location."""
+    pointer = json.loads((path := location / "dataset.json").read_text())
+    keys = "night_file_lists", "records_night_tables", "daily_row_count", "closing_times"
+    keys += "static_spellings", "day_bounds", "records_day_bounds", "weekly_profile"
+    path.write_text(json.dumps({key: pointer[key] for key in pointer if key not in keys}))
 
 
 def prepare_table(table, location, **data):

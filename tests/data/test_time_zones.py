@@ -1,13 +1,11 @@
 """Appends, cutoffs and other sources whose UTC offsets differ from those of the stored rows."""
 
-import json
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
-from data.data_fixtures import prepare_rows, read_series
+from data.data_fixtures import convert_to_release_0_4_0, prepare_rows, read_series
 from data.test_overlap import REPLACE, REPLACE_PERIODS, SummedDataset
 
 from gradcode.backtest.cutoffs import choose_origins, format_cutoff, truncate_dataset
@@ -274,16 +272,30 @@ def test_window_that_ends_inside_an_edge_day_of_a_week_drops_no_row(tmp_path, ho
     dataset.assert_rows(rows)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 stored no hours of sums")
-def test_window_inside_an_edge_day_drops_no_row_that_an_earlier_release_stored(tmp_path):
-    rows = create_rows(list_hours("2025-05-05", 28, UTC))
-    dataset = SummedDataset(tmp_path, rows, frequency="week")
-    pointer = json.loads((path := dataset.location / "dataset.json").read_text())
-    del pointer["day_bounds"]
-    path.write_text(json.dumps(pointer))
-    with suppress(InputError):
-        dataset.append_file("window.csv", rows[14 * 24 + 12 :], REPLACE)
+@pytest.mark.parametrize("later_row_count", [0, 6])
+@pytest.mark.parametrize("hours", [slice(14 * 24 + 12, 28 * 24), slice(7 * 24, 21 * 24 - 12)])
+def test_window_inside_an_edge_day_drops_no_row_that_an_earlier_release_stored(
+    tmp_path, hours, later_row_count
+):
+    rows = create_rows(list_hours("2025-05-05", 29, UTC))[: 28 * 24 + later_row_count]
+    dataset = SummedDataset(tmp_path, rows[: 28 * 24], frequency="week")
+    convert_to_release_0_4_0(dataset.location)
+    if later_row_count:
+        dataset.append_file("later.csv", rows[28 * 24 :], "--prune")
+    dataset.assert_refused("only a part of the period.*whole days", "a.csv", rows[hours], REPLACE)
+    dataset.append_file("b.csv", rows[7 * 24 : 21 * 24], REPLACE)
     dataset.assert_rows(rows)
+
+
+def test_declared_start_suffices_to_replace_the_last_week_of_an_earlier_release(tmp_path):
+    rows = [("a", f"2025-05-{day:02}T{hour}:30", 1) for day in range(5, 22) for hour in (10, 15)]
+    dataset = SummedDataset(tmp_path, rows, frequency="week")
+    convert_to_release_0_4_0(dataset.location)
+    week, option = [(*row[:2], 2) for row in rows[28:]], "--set=data.first_complete=day"
+    dataset.assert_refused("whole days", "a.csv", week, REPLACE)
+    dataset.assert_refused("whole days", "a.csv", week[:-1], REPLACE, option)
+    dataset.append_file("a.csv", week, REPLACE, option)
+    dataset.assert_rows(rows[:28] + week)
 
 
 def test_whole_days_replace_a_week_whose_first_and_last_rows_are_cancelled(tmp_path):

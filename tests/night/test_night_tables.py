@@ -4,7 +4,14 @@ import json
 from itertools import cycle
 
 import pytest
-from data.data_fixtures import HEADER, build_rows, get_date, prepare_table, write_csv
+from data.data_fixtures import (
+    HEADER,
+    build_rows,
+    convert_to_release_0_4_0,
+    get_date,
+    prepare_table,
+    write_csv,
+)
 from mock_store import serve_directory
 from night import test_night_appends
 from night.test_night_appends import CORRECTION, index_rows, read_targets
@@ -148,6 +155,7 @@ def run_night_of_release_0_4_0(nights, table):
     (archive := nights.state / "appended/2030-01-01").mkdir(parents=True)
     correction = write_csv(archive / "correction.csv", CORRECTION)
     assert main(["prepare", correction, str(dataset), "--append"]) == 0
+    convert_to_release_0_4_0(dataset)
 
 
 @pytest.mark.parametrize("is_directory", [False, True])
@@ -167,13 +175,32 @@ def test_first_night_after_an_upgrade_does_not_revert_a_correction(nights, tmp_p
     assert read_targets(dataset) == index_rows(build_rows(), CORRECTION, new_rows)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only appended/ enables the check")
-def test_first_night_after_an_upgrade_keeps_a_correction_that_prepare_appended(nights, tmp_path):
+@pytest.mark.parametrize("is_corrected_after_upgrade", [False, True])
+def test_first_night_after_an_upgrade_keeps_a_correction_that_prepare_appended(
+    nights, tmp_path, is_corrected_after_upgrade
+):
     history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
     prepare_table(history, dataset)
+    convert_to_release_0_4_0(dataset)
     main(["prepare", write_csv(tmp_path / "correction.csv", CORRECTION), str(dataset), "--append"])
-    nights.run_night(2, f"--set=data.path={history}")
+    if not is_corrected_after_upgrade:
+        convert_to_release_0_4_0(dataset)
+    assert nights.run_night(2, f"--set=data.path={history}") == 2
     assert read_targets(dataset) == index_rows(build_rows(), CORRECTION)
+
+
+@pytest.mark.parametrize(("last_day", "expected_status"), [(60, 0), (59, 2)])
+def test_first_night_after_an_upgrade_appends_files_that_each_have_a_new_day(
+    nights, tmp_path, last_day, expected_status
+):
+    run_night_of_release_0_4_0(nights, write_csv(tmp_path / "history.csv", build_rows()))
+    (directory := tmp_path / "window").mkdir()
+    tables = build_rows("a", range(last_day + 1)), build_rows("b", range(61))
+    for index, rows in enumerate(tables):
+        write_csv(directory / f"part-{index}.csv", rows)
+    assert nights.run_night(2, f"--data={directory}") == expected_status
+    expected = (build_rows(), CORRECTION) if expected_status else tables
+    assert read_targets(nights.state / "dataset") == index_rows(*expected)
 
 
 def test_first_night_after_an_upgrade_appends_a_table_with_new_rows(nights, tmp_path):
@@ -189,6 +216,7 @@ def test_standing_corrections_follow_a_changed_history_after_an_upgrade(nights, 
     corrections = write_csv(tmp_path / "corrections.csv", CORRECTION)
     prepare_table(history, dataset)  # Release 0.4.0 ran these two commands.
     assert main(["prepare", corrections, str(dataset), "--append"]) == 0
+    convert_to_release_0_4_0(dataset)
     (nights.state / "appended/2030-01-01").mkdir(parents=True)
     write_csv(tmp_path / "history.csv", rows := build_rows(days=range(61)))
     nights.run_night(2, f"--data={history}", f"--data={corrections}")

@@ -107,11 +107,14 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     # False if release 0.2.0 or earlier began the dataset: conventions lacks its data.time_format.
     records_time_format: bool = False
     night_file_lists: tuple[str, ...] = ()  # The records of ingest/unchanged_files.py.
+    # False if release 0.4.0 or earlier has written the dataset: night_file_lists lacks its tables.
+    records_night_tables: bool = False
     daily_row_count: float = 0.0  # Of the first table, if calendars/trailing_dates.py counted it.
     closing_times: ClosingTimes | None = None  # With sums of a data.frequency, from release 0.4.1.
     # By static column, if any has some: its decimals as written (tables/label_spellings.py).
     static_spellings: tuple[tuple[str, ...], ...] = ()
     day_bounds: tuple[str, ...] = ()  # The chunks of calendars/day_bounds.py, from release 0.4.1.
+    records_day_bounds: bool = False  # Otherwise the hours of the stored targets are unknown.
     weekly_profile: WeeklyProfile | None = None  # Of the tables that release 0.4.1 has summed.
 
 

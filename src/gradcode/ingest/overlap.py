@@ -44,7 +44,8 @@ UNSUMMED_ADVICE = (
     '"replace" to replace stored values'
 )
 WHOLE_DAY_ADVICE = (
-    '. If each table has whole days, set data.first_complete and data.last_complete to "day"'
+    '. If each table has whole days, set data.first_complete and data.last_complete to "day". '
+    "Releases up to 0.4.0 stored no hours, so a row that they summed may have any hour of its day"
 )
 REPLACING_RULES = ("replace", "replace_periods")
 MAX_ZONE_AGE = 5 * WEEK  # A time zone without rows for this long is no longer in use.

@@ -26,7 +26,7 @@ from gradcode.calendars.calendar_inference import (
     match_frequency,
 )
 from gradcode.calendars.closing_times import ClosingTimes, find_closing_times, merge_closing_times
-from gradcode.calendars.day_bounds import find_day_bounds, has_times_of_day
+from gradcode.calendars.day_bounds import find_day_bounds, has_long_sums, has_times_of_day
 from gradcode.calendars.frequency import DAY, Frequency, IntegerArray
 from gradcode.calendars.time_range import (
     check_outliers,
@@ -80,7 +80,7 @@ from gradcode.ingest.partial_revisions import find_partial_revisions
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
-from gradcode.ingest.summed_table import SummedTable, find_stored_times
+from gradcode.ingest.summed_table import SummedTable, find_stored_times, find_widest_day_bounds
 from gradcode.ingest.table_errors import attribute_errors_to_table, is_table_readable
 from gradcode.ingest.table_scan import (
     Part,
@@ -129,7 +129,7 @@ class PrepareOptions(Struct, frozen=True):
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
     night_table_keys: tuple[str, ...] = ()  # The table_keys of NightTable, for such a table.
-    # An earlier release, which recorded no file, may have appended that table before a correction.
+    # No run has appended all its tables yet, so that table may be one of an earlier release.
     may_be_unrecorded: bool = False
     later_tables: tuple[str, ...] = ()  # Those that the night appends after this one.
     # For a job of release 0.4.0 or earlier: without the later rules for times and last periods.
@@ -311,15 +311,28 @@ class Preparation:
 
     def _may_revert_corrections(self) -> bool:
         """A dataset of sums has always recorded its files."""
+        if not self.base or self.old_pointer.records_night_tables:
+            return False
         table, is_due = self._night_table, self._declares_overlap or self._is_overwritten
         is_unknown = self.options.may_be_unrecorded and table and not table.record.files
         return bool(is_unknown) and not (is_due or self.config.duplicates == "sum")
 
-    def _check_unrecorded_table(self, dataset: Dataset, replaced_spans: TimeSpans) -> None:
+    def _check_unrecorded_table(
+        self, summary: TableSummary, dataset: Dataset, replaced_spans: TimeSpans
+    ) -> None:
         """Only a target that the dataset lacked shows that a file has not been appended before."""
         if not (self.base and replaced_spans and self._may_revert_corrections()):
             return
-        if len(self.files) == 1 and dataset.manifest.target_count > self.base.manifest.target_count:
+        stored = self.base.manifest
+        new_indices = {
+            split.key[0]
+            for split in summary.splits
+            if split.target_range
+            and split.target_range.compute_index_bounds(stored.frequency)[1] > stored.end
+        }
+        if new_indices == {split.key[0] for split in summary.splits}:
+            return
+        if len(self.files) == 1 and dataset.manifest.target_count > stored.target_count:
             return
         series_id, (time, _) = min(replaced_spans.items())
         frequency = dataset.manifest.frequency
@@ -329,7 +342,7 @@ class Preparation:
             f"{text}, which may be a correction: release 0.4.0 did not record whether it has "
             "appended this table. If it has, remove the table from --data or data.path. To append "
             "it, run this night with --set data.overlap=replace, and with a copy of each later "
-            "correction of appended/ in incoming/"
+            "correction in incoming/"
         )
 
     def _is_stored_format(self, key: str) -> bool:
@@ -394,15 +407,22 @@ class Preparation:
         return self._base_times
 
     def _read_day_bounds(self) -> IntegerArray:
-        digests = list(self.old_pointer.day_bounds) if self.base else []
-        data = read_chunks(open_blob_reader(self.location), digests) if digests else b""
-        return np.frombuffer(data, "<i8")
+        if self.base is None or not has_long_sums(self.config):
+            return np.zeros(0, np.int64)
+        if not self.old_pointer.records_day_bounds:
+            timestamps = self._read_base_times(self.base).target_timestamps
+            return find_widest_day_bounds(self.old_pointer, self.config, timestamps)
+        digests = list(self.old_pointer.day_bounds)
+        return np.frombuffer(read_chunks(self.base.read_blob, digests) if digests else b"", "<i8")
 
     def _write_day_bounds(self, summary: TableSummary) -> tuple[str, ...]:
         if not has_times_of_day(bounds := np.array(summary.day_bounds, np.int64)):
-            return self.old_pointer.day_bounds if self.base else ()
+            if self.base and self.old_pointer.records_day_bounds:
+                return self.old_pointer.day_bounds
+            bounds = bounds[:0]
         bounds = find_day_bounds(np.append(self._read_day_bounds(), bounds))
-        return tuple(write_chunks(self.location, bounds.astype("<i8").tobytes()))
+        data = bounds.astype("<i8").tobytes()
+        return tuple(write_chunks(self.location, data)) if data else ()
 
     def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
@@ -643,7 +663,7 @@ class Preparation:
         """summary is the result of plan_dataset."""
         pointer_file, dataset = self._open_pointer_file(), write_manifest(parts, plan)
         replaced_spans = merge_time_spans(spans for part in parts for spans in part.replaced_spans)
-        self._check_unrecorded_table(dataset, replaced_spans)
+        self._check_unrecorded_table(summary, dataset, replaced_spans)
         if table := self._night_table:
             is_replacing = self.base and plan.overlap.rule in REPLACING_RULES
             files = table.list_file_records(
@@ -697,8 +717,10 @@ class Preparation:
             records_time_format=self.base is None or self.old_pointer.records_time_format,
             static_spellings=self._static_spellings,
             day_bounds=self._write_day_bounds(summary),
+            records_day_bounds=has_long_sums(self.config),
             weekly_profile=merge_weekly_profiles(profiles),
             night_file_lists=self._night_file_lists,
+            records_night_tables=self.base is None or self.old_pointer.records_night_tables,
             daily_row_count=self.old_pointer.daily_row_count
             if self.base
             else estimate_daily_row_count(summary.daily_target_counts),

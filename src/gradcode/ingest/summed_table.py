@@ -7,7 +7,7 @@ from itertools import groupby
 import numpy as np
 from msgspec import Struct
 
-from gradcode.calendars.day_bounds import extend_to_declared_days, has_times_of_day
+from gradcode.calendars.day_bounds import extend_to_declared_days, find_day_bounds, has_times_of_day
 from gradcode.calendars.frequency import HOUR, Frequency, IntegerArray
 from gradcode.calendars.timestamps import (
     convert_to_instants,
@@ -44,18 +44,33 @@ class StoredTimes(Struct, frozen=True):
     day_bounds: IntegerArray
 
 
+def _compute_latest_timestamps(
+    pointer: Pointer, frequency_name: str | None, timestamps: IntegerArray
+) -> IntegerArray:
+    """Return the latest exact time that each of the rounded timestamps may stand for."""
+    bounds = timestamps + pack_timestamps(get_resolution(frequency_name) - 1)
+    if pointer.last_target_timestamp is None:
+        return bounds
+    last_instant = convert_to_instants(np.array([pointer.last_target_timestamp]))
+    return bounds - pack_timestamps((convert_to_instants(bounds) - last_instant).clip(min=0))
+
+
+def find_widest_day_bounds(
+    pointer: Pointer, config: DataConfig, timestamps: IntegerArray
+) -> IntegerArray:
+    """Return day bounds that contain the targets of a release that stored only their days."""
+    latest_timestamps = _compute_latest_timestamps(pointer, config.frequency, timestamps)
+    return find_day_bounds(np.append(timestamps, latest_timestamps))
+
+
 def find_stored_times(
     pointer: Pointer, manifest: Manifest, timestamps: IntegerArray, day_bounds: IntegerArray
 ) -> StoredTimes:
     frequency, frequency_name = manifest.frequency, manifest.config.frequency
-    bounds = timestamps + pack_timestamps(get_resolution(frequency_name) - 1)
-    if pointer.last_target_timestamp is not None:
-        excesses = convert_to_instants(bounds) - convert_to_instants(
-            np.array([pointer.last_target_timestamp])
-        )
-        bounds = bounds - pack_timestamps(excesses.clip(min=0))
+    bounds = _compute_latest_timestamps(pointer, frequency_name, timestamps)
     # Releases up to 0.3.0 stored only rounded times, and format 1 only those of its periods.
-    elif pointer.last_converted_time is not None and frequency_name:
+    is_rounded = pointer.last_target_timestamp is None
+    if is_rounded and pointer.last_converted_time is not None and frequency_name:
         index = frequency.compute_indices(np.array([pointer.last_converted_time]))
         bounds = np.append(bounds, pack_timestamps(frequency.compute_times(index + 1) - 1))
     target_range = find_target_range(np.append(timestamps, bounds))

@@ -21,7 +21,7 @@ from gradcode.redaction import redact_text
 CLAIM_DIRECTORY = ".appending"  # In incoming/, which may be a file system of its own.
 # One run's claims. The dot tells them from the tables that release 0.4.0 claimed without a batch.
 BATCH_PREFIX = ".batch-"
-# Absent while appended/ may have a correction of a --data table that the dataset has no record of.
+# Absent until a run has appended all its --data tables, which earlier releases did not record.
 RECORDED_FILE = ".tables-recorded"
 MAX_LATER_TABLE_COUNT = 1000  # Limits the length of a command line.
 
@@ -114,7 +114,7 @@ class TableAppender:
     def _append_data_tables(self, sources: NightSources, claimed: list[Path]) -> int:
         """Return the status of the first fault that is not a table's, or else ExitStatus.DONE."""
         recorded_file = self._state_directory / RECORDED_FILE
-        is_recorded = recorded_file.exists() or not (self._state_directory / "appended").exists()
+        is_recorded = recorded_file.exists()
         keys = list(map(self._get_table_key, sources.tables))
         # URLs that differ only in their query have one key, so their order tells them apart.
         key_options = [f"--table-key={key}#{keys[:i].count(key)}" for i, key in enumerate(keys)]
@@ -127,7 +127,7 @@ class TableAppender:
             elif table_status != ExitStatus.BAD_TABLE:
                 status = table_status
                 break
-        if (is_recorded or not self._failed_tables) and not recorded_file.exists():
+        if not (is_recorded or self._failed_tables):
             write_atomically(recorded_file, b"")
         return status
 
