@@ -8,8 +8,10 @@ from datetime import date, timedelta
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 
 from gradcode.cli.data_commands import add_commands
+from gradcode.ingest.added_files import read_added_files, write_added_files
 from gradcode.ingest.prepare import prepare_dataset
 from gradcode.schema.config import DataConfig, JobConfig, ModelConfig, TrainingConfig
 from gradcode.schema.job import JobSpec, choose_code
@@ -50,6 +52,9 @@ def convert_to_release_0_4_0(location):
     pointer = json.loads((path := location / "dataset.json").read_text())
     keys = "night_file_lists", "records_night_tables", "daily_row_count", "closing_times"
     keys += "static_spellings", "day_bounds", "records_day_bounds", "weekly_profile"
+    records = read_added_files(str(location), pointer.get("file_lists", ()))
+    records = [replace(record, has_replaced_sums=None) for record in records]
+    pointer["file_lists"] = write_added_files(str(location), (), records)
     path.write_text(json.dumps({key: pointer[key] for key in pointer if key not in keys}))
 
 

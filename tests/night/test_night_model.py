@@ -5,6 +5,7 @@ The model keeps each table as a dictionary of cells, and uses no code of gradcod
 
 import json
 import random
+import shutil
 from itertools import count
 
 import pytest
@@ -69,10 +70,10 @@ class NightModel:
 
 
 class NightSequence:
-    def __init__(self, nights, directory, seed, has_sums):
+    def __init__(self, nights, directory, seed, has_sums, renames_table):
         self.nights, self.directory, self.model = nights, directory, NightModel(has_sums)
         self.generator, self.values, self.numbers = random.Random(seed), count(1), count()
-        self.last_day = 59
+        self.last_day, self.renames_table = 59, renames_table
         (directory / "days").mkdir()
         self.write_file("history.csv", "", self.draw_cells(["a", *DEPOT_IDS], range(60)))
         self.write_file("days", "0.csv", self.draw_cells("b", range(60)))
@@ -139,6 +140,9 @@ class NightSequence:
             return status
 
         options = [f"--data={self.directory / name}" for name in TABLE_NAMES]
+        if self.renames_table:  # A dataset of sums knows a file by its bytes, as the model does.
+            path = self.directory / f"corrections-{next(self.numbers)}.csv"
+            options[-1] = f"--data={shutil.copy(self.directory / TABLE_NAMES[-1], path)}"
         status = 2 if fault in ("calendar", "setting") else model.run_night(fault, fault_index)
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(commands, "run_command", run_with_fault)
@@ -161,10 +165,12 @@ class NightSequence:
                 assert f"Not in the dataset: {table}" in text
 
 
-@pytest.mark.parametrize("has_sums", [False, True])
+@pytest.mark.parametrize(
+    ("has_sums", "renames_table"), [(False, False), (True, False), (True, True)]
+)
 @pytest.mark.parametrize("seed", list_seeds(1, 8))
-def test_nights_give_the_dataset_of_the_model(nights, tmp_path, seed, has_sums):
-    sequence = NightSequence(nights, tmp_path, seed, has_sums)
+def test_nights_give_the_dataset_of_the_model(nights, tmp_path, seed, has_sums, renames_table):
+    sequence = NightSequence(nights, tmp_path, seed, has_sums, renames_table)
     generator, model = sequence.generator, sequence.model
     sequence.run_night(1, "")
     faults = generator.sample([*FAULTS, ""], NIGHT_COUNT - 2)

@@ -2,6 +2,7 @@
 
 import json
 from itertools import cycle
+from unittest.mock import Mock
 
 import pytest
 from data.data_fixtures import (
@@ -257,8 +258,11 @@ def test_second_correction_of_a_sum_is_not_added_to_the_first(nights, tmp_path):
     assert (status, read_targets(nights.state / "dataset")["a", str(get_date(5))]) == (2, 700)
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize("settings", ["[data]", SUMS, SUMS.partition("overlap")[0]])
-def test_planned_value_of_a_later_table_outlasts_a_new_plan(nights, tmp_path, settings):
+def test_planned_value_of_a_later_table_outlasts_a_new_plan(
+    nights, tmp_path, settings, is_upgraded
+):
     nights.job_file.write_text(f'{settings}\nfuture_columns = ["promo"]')
     header = *HEADER, "promo"
     overrides = write_csv(tmp_path / "overrides.csv", [("a", get_date(65), "", 1)], header)
@@ -270,6 +274,8 @@ def test_planned_value_of_a_later_table_outlasts_a_new_plan(nights, tmp_path, se
         dataset = find_dataset(str(nights.state / "dataset"))
         index = dataset.manifest.start + 65
         assert dataset.read_values(dataset.read_panel(0), slice(1), index, index + 1)[1].item() == 1
+        if is_upgraded:
+            convert_to_release_0_4_0(nights.state / "dataset")
 
 
 def test_unchanged_urls_that_differ_in_their_query_revert_no_correction(nights, tmp_path):
@@ -348,14 +354,76 @@ def test_later_table_with_an_idle_lane_excuses_a_small_depot(nights):
     assert read_targets(nights.state / "dataset")[ids[0], str(get_date(66))] == 66
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's record is by its path")
-def test_renamed_corrections_of_sums_follow_a_changed_history(nights, tmp_path):
+@pytest.mark.parametrize("is_directory", [False, True])
+@pytest.mark.parametrize("statuses", [[0, 0], [0, 1]])
+def test_renamed_corrections_of_sums_follow_a_changed_history(
+    nights, tmp_path, is_directory, statuses
+):
     nights.job_file.write_text(SUMS)
-    for day in (1, 2):
+    (directory := tmp_path / "corrections").mkdir()
+    write_csv(correction := directory / "0.csv", CORRECTION)
+    for day in (1, 2, 3):
         history = write_csv(tmp_path / "history.csv", rows := build_rows(days=range(60 + day)))
-        correction = write_csv(tmp_path / f"{day}.csv", CORRECTION)
-        nights.run_night(day, f"--data={history}", f"--data={correction}")
+        correction = correction.rename(directory / f"{day}.csv")
+        nights.on_append = Mock(side_effect=statuses if day == 2 else [0, 0])
+        options = f"--data={history}", f"--data={directory if is_directory else correction}"
+        assert nights.run_night(day, *options) == (statuses[1] if day == 2 else 0)
     assert read_targets(nights.state / "dataset") == index_rows(rows, CORRECTION)
+
+
+@pytest.mark.parametrize("is_absent_once", [False, True])
+def test_changed_history_does_not_revert_sums_that_an_earlier_release_corrected(
+    nights, tmp_path, capsys, is_absent_once
+):
+    nights.job_file.write_text(SUMS)
+    history, corrections = tmp_path / "history.csv", tmp_path / "corrections.csv"
+    options, dataset = (f"--data={history}", f"--data={corrections}"), nights.state / "dataset"
+    write_csv(history, build_rows())
+    write_csv(corrections, CORRECTION)
+    assert nights.run_night(1, *options) == 0
+    convert_to_release_0_4_0(dataset)
+    write_csv(history, rows := build_rows(days=range(61)))
+    if is_absent_once:
+        corrections.unlink()
+        assert nights.run_night(2, *options) == 2
+        write_csv(corrections, CORRECTION)
+    digest = find_dataset(str(dataset)).digest
+    assert (nights.run_night(2, *options), find_dataset(str(dataset)).digest) == (2, digest)
+    assert f"prepare {corrections} DATASET --append --replace" in capsys.readouterr().err
+    assert main(["prepare", str(corrections), str(dataset), "--append", "--replace"]) == 0
+    assert nights.run_night(2, *options) == 0
+    assert read_targets(dataset) == index_rows(rows, CORRECTION)
+
+
+def test_sums_of_an_earlier_release_in_other_series_do_not_refuse_a_history(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    depot = write_csv(tmp_path / "depot.csv", depot_rows := build_rows("c"))
+    for day in (1, 2):
+        rows = [(name, time, y + day) for name, time, y in build_rows()]
+        history = write_csv(tmp_path / "history.csv", rows)
+        assert nights.run_night(day, f"--data={history}", f"--data={depot}") == 0
+        convert_to_release_0_4_0(nights.state / "dataset")
+    assert read_targets(nights.state / "dataset") == index_rows(rows, depot_rows)
+
+
+def test_refused_restoration_does_not_hold_back_a_new_file(nights, tmp_path):
+    nights.job_file.write_text(SUMS.replace('"day"', '"week"'))
+    (directory := tmp_path / "corrections").mkdir()
+
+    def run_night(night, day_count, name, days):
+        write_csv(directory / name, [("a", get_date(day), 100) for day in days])
+        history = write_csv(tmp_path / "history.csv", build_rows(days=range(day_count)))
+        status = nights.run_night(night, f"--data={history}", f"--data={directory}")
+        targets = read_targets(nights.state / "dataset")
+        return status, [targets.get(("a", str(get_date(day)))) for day in (7, 21, 56)]
+
+    write_csv(directory / "partial.csv", [("a", get_date(day), 777) for day in (56, 57)])
+    assert run_night(1, 58, "1.csv", range(7, 14))[0] == 0
+    status, (_, *sums) = run_night(2, 63, "2.csv", range(21, 28))
+    assert (status, sums) == (2, [700, sum(range(56, 63))])
+    assert run_night(3, 63, "2.csv", range(21, 28))[0] == 2
+    (directory / "partial.csv").unlink()
+    assert run_night(4, 63, "2.csv", range(21, 28)) == (0, [700, 700, sum(range(56, 63))])
 
 
 def test_corrections_of_a_week_that_spans_two_files_are_restored(nights, tmp_path):

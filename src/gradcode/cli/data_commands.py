@@ -126,6 +126,7 @@ def add_commands(subparsers: Subparsers) -> None:
     parser.add_argument("--report-table-errors", action="store_true", help=argparse.SUPPRESS)
     # For `night`: see PrepareOptions.
     parser.add_argument("--table-key", action="append", default=[], help=argparse.SUPPRESS)
+    parser.add_argument("--table-index", type=int, default=0, help=argparse.SUPPRESS)
     parser.add_argument("--may-be-unrecorded", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--later-tables", nargs="*", default=[], help=argparse.SUPPRESS)
     stages = parser.add_argument_group(
@@ -252,6 +253,7 @@ def _run_stages(arguments: argparse.Namespace) -> "PreparedTable | None":
         is_parallel_stage=bool(arguments.scan or arguments.write),
         explicit_keys=settings.explicit_keys,
         night_table_keys=tuple(arguments.table_key),
+        night_table_index=arguments.table_index,
         may_be_unrecorded=arguments.may_be_unrecorded,
         later_tables=tuple(arguments.later_tables),
     )

@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_digest, compute_object_digest
 from gradcode.errors import UnsupportedTableError
@@ -28,6 +29,8 @@ class AddedFile(Struct, frozen=True, omit_defaults=True):
     has_targets: bool = True
     # In place of digest, releases 0.2.0 and 0.3.0 stored the row count and sum_row_hashes.
     row_checksum: tuple[int, int] | None = None
+    # Whether an append of this digest has replaced stored sums. Releases up to 0.4.0 stored None.
+    has_replaced_sums: bool | None = None
 
 
 def _group_splits(splits: Sequence[SplitSummary]) -> dict[int, list[SplitSummary]]:
@@ -98,6 +101,27 @@ def upgrade_records(
         return AddedFile(record.path or file.path, file.digest, file.has_targets)
 
     return list(map(upgrade_record, records))
+
+
+def match_records(
+    summary: TableSummary, source: RowSource, files: Sequence[TableFile], records: list[AddedFile]
+) -> tuple[dict[int, AddedFile], list[AddedFile]]:
+    """Return list_added_files with the has_replaced_sums of records, and the upgraded records."""
+    table_files = list_added_files(summary, files)
+    records = upgrade_records(records, table_files, source, summary)
+    flags = {record.digest: record.has_replaced_sums for record in records}
+    return {
+        index: replace(file, has_replaced_sums=flags.get(file.digest, False))
+        for index, file in table_files.items()
+    }, records
+
+
+def mark_replacing_files(
+    records: Sequence[AddedFile], summary: TableSummary, files: Sequence[TableFile]
+) -> list[AddedFile]:
+    """Return records after an append in which the splits of summary have replaced sums."""
+    digests = {file.digest for file in list_added_files(summary, files).values()}
+    return [replace(r, has_replaced_sums=True) if r.digest in digests else r for r in records]
 
 
 def _list_unrecorded_files(paths: dict[int, str], recorded_paths: list[str]) -> list[int]:

@@ -7,9 +7,9 @@ result depends on the set of rows, not on their format, their order or their spl
 import logging
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -60,7 +60,13 @@ from gradcode.dataset.manifest import (
 )
 from gradcode.dataset.pointer_file import PointerFile, lock_dataset
 from gradcode.dataset.reader import Dataset, read_pointer
-from gradcode.errors import DatasetError, InputError, SettingsError, UnsupportedTableError
+from gradcode.errors import (
+    DatasetError,
+    InputError,
+    SettingsError,
+    TableError,
+    UnsupportedTableError,
+)
 from gradcode.ingest import added_files
 from gradcode.ingest.absent_offsets import check_absent_offsets, check_stored_offsets
 from gradcode.ingest.added_files import AddedFile, IdenticalFiles
@@ -91,6 +97,7 @@ from gradcode.ingest.table_scan import (
 from gradcode.ingest.unchanged_files import (
     FORMAT_KEYS,
     NightTable,
+    TableRecord,
     TableUnchanged,
     read_table_records,
     write_table_records,
@@ -129,6 +136,8 @@ class PrepareOptions(Struct, frozen=True):
     earlier_decimal_mark: str | None = None  # For numbers that the table itself leaves ambiguous.
     earlier_time_format: str | None = None  # For a table whose times all fit it.
     night_table_keys: tuple[str, ...] = ()  # The table_keys of NightTable, for such a table.
+    night_table_index: int = 0
+    skips_restoration: bool = False  # Append only its changed files, and keep its replaced_spans.
     # No run has appended all its tables yet, so that table may be one of an earlier release.
     may_be_unrecorded: bool = False
     later_tables: tuple[str, ...] = ()  # Those that the night appends after this one.
@@ -256,6 +265,7 @@ class Preparation:
         self._night_table: NightTable | None = None
         self._is_overwritten = False  # An earlier table of the night has replaced some of its rows.
         self.restores_sums = False  # self.files are only those that are to replace sums again.
+        self._restoration_refusal = ""
         unchanged_indices = set[int]()
         if options.night_table_keys:
             with attribute_errors_to_table(options.appends):
@@ -279,12 +289,42 @@ class Preparation:
         time_format = self._list_earlier_columns()[0].convention
         return [replace(file, earlier_time_format=time_format) for file in files]
 
+    def _create_night_table(
+        self, files: list[TableFile], records: Mapping[str, TableRecord], offset: int
+    ) -> NightTable:
+        """offset is 0 for the appended table, and 1 for the night's next one."""
+        keys, index = (
+            self.options.night_table_keys[offset:],
+            self.options.night_table_index + offset,
+        )
+        return NightTable(files, self.config, self._list_earlier_columns(), records, keys, index)
+
+    @cached_property
+    def _stored_file_records(self) -> list[AddedFile]:
+        digests = self.old_pointer.file_lists if self.base else ()
+        return added_files.read_added_files(self.location, digests) if digests else []
+
+    def _check_later_restorations(
+        self, records: Mapping[str, TableRecord], frequency: Frequency
+    ) -> None:
+        """Refuse to replace sums that an ambiguous file of a later `--data` may have corrected."""
+        if all(record.has_replaced_sums is not None for record in self._file_records):
+            return
+        later_count = len(self.options.night_table_keys) - 1
+        for offset, location in enumerate(self.options.later_tables[:later_count], 1):
+            refusal = ""  # The table's own append reports an InputError.
+            with suppress(InputError), TemporaryDirectory(prefix="gradcode-download-") as directory:
+                files = self._list_files(location, Path(directory))
+                table = self._create_night_table(files, records, offset)
+                overwritten = table.list_overwritten_files(frequency)
+                _, refusal = table.list_restored_files(overwritten, self._file_records, frequency)
+            if refusal:
+                raise InputError(f"{self._table} is not appended: {refusal}")
+
     def _list_unchanged_files(self) -> set[int]:
         """Return the indices of the files of a night's table that deliver no values."""
         config, records = self.config, read_table_records(self.location, self._night_file_lists)
-        self._night_table = table = NightTable(
-            self.files, config, self._list_earlier_columns(), records, self.options.night_table_keys
-        )
+        self._night_table = table = self._create_night_table(self.files, records, 0)
         if self.base is None:
             return set()
         with self._attribute_errors_to_keys(FORMAT_KEYS):
@@ -298,8 +338,12 @@ class Preparation:
                     "another data.time_format, data.decimal_mark or data.encoding. Prepare the "
                     "dataset again if those sums are wrong, or else remove that file from --data"
                 )
-            if restored := table.list_restored_files(overwritten):
+            restored, refusal = table.list_restored_files(
+                overwritten, self._stored_file_records, self.base.manifest.frequency
+            )
+            if restored and not self.options.skips_restoration:
                 self.files, self.restores_sums = [self.files[i] for i in restored], True
+                self._restoration_refusal = refusal
                 return set()
             has_new_keys = any(
                 (getattr(config, k) or None) != getattr(self.old_pointer, k) for k in POINTER_KEYS
@@ -620,16 +664,17 @@ class Preparation:
     def _plan_sums(
         self, summary: TableSummary, frequency: Frequency
     ) -> tuple[TableSummary, OverlapPlan]:
-        options, records, stored = self.options, [], None
+        if self._restoration_refusal:
+            raise InputError(self._restoration_refusal)
+        options, stored = self.options, None
         if self.base:
-            records = added_files.read_added_files(self.location, self.old_pointer.file_lists)
             timestamps = self._read_base_times(self.base).target_timestamps
             day_bounds = self._read_day_bounds()
             stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps, day_bounds)
         rereads_files = options.replaces_values or self.restores_sums
         rules = options.replaces_values, options.identical_files, rereads_files
         table = SummedTable(self.source, self.files, self.config, *rules)
-        skipped, self._file_records = table.find_skipped_files(summary, records)
+        skipped, records = table.find_skipped_files(summary, self._stored_file_records)
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
         self._target_range = merge_target_ranges(ranges)
@@ -637,9 +682,13 @@ class Preparation:
             overlap = table.plan_restoration(summary, stored, frequency)
         else:
             overlap = table.plan_overlap(summary, skipped, stored, frequency)
-        return replace(summary, splits=splits), replace(
-            overlap, is_remembered=not self._declares_overlap
-        )
+        summary = replace(summary, splits=splits)
+        if self.restores_sums:  # A renamed file is no further copy.
+            records = self._stored_file_records
+        elif self.base and overlap.rule in REPLACING_RULES:
+            records = added_files.mark_replacing_files(records, summary, self.files)
+        self._file_records = records
+        return summary, replace(overlap, is_remembered=not self._declares_overlap)
 
     def create_writer(self, summary: TableSummary, plan: WritePlan) -> PartWriter:
         """Return the writer of the new files. A base of another calendar or format is rewritten."""
@@ -665,13 +714,13 @@ class Preparation:
         replaced_spans = merge_time_spans(spans for part in parts for spans in part.replaced_spans)
         self._check_unrecorded_table(summary, dataset, replaced_spans)
         if table := self._night_table:
-            is_replacing = self.base and plan.overlap.rule in REPLACING_RULES
-            files = table.list_file_records(
-                {split.key[0] for split in summary.splits if is_replacing}
+            record = TableRecord(
+                table.record.files if self.restores_sums else table.list_file_records(),
+                table.record.replaced_spans if self.options.skips_restoration else {},
             )
-            records = table.update_records(
-                table.record.files if self.restores_sums else files, replaced_spans
-            )
+            records = table.update_records(record, replaced_spans)
+            if replaced_spans:
+                self._check_later_restorations(records, plan.frequency)
             self._night_file_lists = write_table_records(self.location, records)
         if checks_gaps := not (self.base or self._declares_missing):
             check_omitted_zeros(dataset, self._table)
@@ -787,21 +836,35 @@ def start_preparation(
         yield Preparation(table, location, config, options, resources)
 
 
+def _run_stages(preparation: Preparation) -> PreparedTable:
+    scanner = TableScanner(preparation.source, preparation.config, preparation.memory_limit)
+    summary = preparation.scan_part(scanner, Part())
+    summary, plan, times = preparation.plan_dataset(summary)
+    writer = preparation.create_writer(summary, plan)
+    part = writer.write_part(Part(), preparation.memory_limit, scanner.chunks)
+    return preparation.commit_dataset(summary, plan, times, [part])
+
+
 def prepare_dataset(
     table: str, location: str, config: DataConfig, options: PrepareOptions | None = None
 ) -> PreparedTable:
     """Write the dataset of table to location, on this machine."""
-    with (
-        start_preparation(table, location, config, options or PrepareOptions()) as preparation,
-        attribute_errors_to_table(preparation.options.appends),
-    ):
-        scanner = TableScanner(preparation.source, preparation.config, preparation.memory_limit)
-        summary = preparation.scan_part(scanner, Part())
-        summary, plan, times = preparation.plan_dataset(summary)
-        writer = preparation.create_writer(summary, plan)
-        part = writer.write_part(Part(), preparation.memory_limit, scanner.chunks)
-        prepared = preparation.commit_dataset(summary, plan, times, [part])
-    if preparation.restores_sums:  # The table's changed files follow in an append of their own.
+    options, restores_sums = options or PrepareOptions(), False
+    try:
+        with (
+            start_preparation(table, location, config, options) as preparation,
+            attribute_errors_to_table(options.appends),
+        ):
+            restores_sums = preparation.restores_sums
+            prepared = _run_stages(preparation)
+    except TableError as error:
+        if restores_sums:  # The refusal does not concern the table's changed files.
+            try:
+                prepare_dataset(table, location, config, replace(options, skips_restoration=True))
+            except TableError as other_error:
+                raise TableError(f"{error}. Also: {other_error}") from other_error
+        raise
+    if restores_sums:  # The table's changed files follow in an append of their own.
         with suppress(TableUnchanged):
             return prepare_dataset(table, location, config, options)
     return prepared

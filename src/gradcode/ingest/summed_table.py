@@ -90,8 +90,8 @@ class SummedTable(Struct, frozen=True):
         self, summary: TableSummary, records: list[AddedFile]
     ) -> tuple[set[int], list[AddedFile]]:
         """Return the indices of the files that records already has, and the updated records."""
-        files, rule = added_files.list_added_files(summary, self.files), self.identical_files
-        records = added_files.upgrade_records(records, files, self.source, summary)
+        files, records = added_files.match_records(summary, self.source, self.files, records)
+        rule = self.identical_files
         skipped, new_records = added_files.find_repeated_files(
             {index: file for index, file in files.items() if file.has_targets},
             [] if self.rereads_files else records,

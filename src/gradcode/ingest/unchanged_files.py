@@ -5,8 +5,10 @@ part of the dataset's pointer, so they stay true if the dataset is restored or p
 """
 
 import logging
+from collections import defaultdict
 from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
+from functools import cached_property
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -15,11 +17,11 @@ from msgspec.structs import replace
 from gradcode.calendars.frequency import Frequency
 from gradcode.calendars.timestamps import compute_time_indices
 from gradcode.errors import InputError
-from gradcode.ingest.added_files import map_chunks, sum_row_hashes
+from gradcode.ingest.added_files import AddedFile, map_chunks, match_records, sum_row_hashes
 from gradcode.ingest.group_writer import TimeSpans, merge_time_spans
 from gradcode.ingest.overlap import group_overlapping_files
 from gradcode.ingest.row_sources import TableSource
-from gradcode.ingest.table_scan import Part, TableScanner
+from gradcode.ingest.table_scan import Part, TableScanner, TableSummary
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import open_blob_reader, read_chunks, write_chunks
 from gradcode.tables.chunks import Chunk
@@ -39,7 +41,6 @@ class FileRecord(Struct, frozen=True, array_like=True):
     path: str  # Relative to its table.
     digest: str
     formats: Formats  # With which it was read.
-    has_replaced_sums: bool = False  # Otherwise its append added to them, or skipped it.
 
 
 class TableRecord(Struct, frozen=True):
@@ -57,8 +58,13 @@ def write_table_records(location: str, records: Mapping[str, TableRecord]) -> tu
     return tuple(write_chunks(location, msgpack.encode(records)))
 
 
+def _get_index_key(table_index: int) -> str:
+    """The record of this key keeps replaced_spans for a table that returns under another path."""
+    return f"#{table_index}"
+
+
 class NightTable:
-    """A `--data` table. table_keys has its key, and then those of the night's later tables."""
+    """The `--data` table at table_index. table_keys has its key, and then those of later tables."""
 
     def __init__(
         self,
@@ -67,32 +73,36 @@ class NightTable:
         earlier: Sequence[EarlierColumn],
         records: Mapping[str, TableRecord],
         table_keys: Sequence[str],
+        table_index: int,
     ) -> None:
         self._files, self._config, self._earlier = files, config, earlier
-        self._records, self._table_keys = records, table_keys
-        self._index_bounds: dict[int, list[int]] = {}  # By file, from list_overwritten_files.
-        self.record = records.get(table_keys[0], TableRecord())
+        self._records, self._table_keys, self._table_index = records, table_keys, table_index
+        self.record = record = records.get(table_keys[0], TableRecord())
+        if not record.files and (index_record := records.get(_get_index_key(table_index))):
+            spans = merge_time_spans([record.replaced_spans, index_record.replaced_spans])
+            self.record = TableRecord([], spans)
         self._formats = tuple(getattr(config, key) for key in FORMAT_KEYS)
-        digests = TableSource(files, config).compute_file_digests(range(len(files)))
+        self._source = TableSource(files, config)
+        self._digests = digests = self._source.compute_file_digests(range(len(files)))
         self._file_records = [
             FileRecord(ascii(file.name.removeprefix(file.table_name)), digests[i], self._formats)
             for i, file in enumerate(files)
         ]
-        stored = {(item.path, item.digest): item for item in self.record.files}
-        self._known_records = {
+        stored = {(item.path, item.digest): item.formats for item in self.record.files}
+        self._known_formats = {
             index: stored[item.path, item.digest]
             for index, item in enumerate(self._file_records)
             if (item.path, item.digest) in stored
         }
-        self._known_formats = {index: item.formats for index, item in self._known_records.items()}
+
+    @cached_property
+    def _summary(self) -> TableSummary:
+        summary = TableScanner(self._source, self._config, 0).scan_table(self._earlier, Part())
+        return replace(summary, file_digests=self._digests)
 
     def list_known_files(self) -> set[int]:
         """Return the indices of the files whose bytes were last appended from their paths."""
         return set(self._known_formats)
-
-    def _list_replacing_files(self) -> set[int]:
-        """Return the known files whose append replaced stored sums."""
-        return {index for index, item in self._known_records.items() if item.has_replaced_sums}
 
     def _compute_checksums(self, indices: Sequence[int], formats: Formats) -> dict[int, int]:
         config = replace(self._config, **dict(zip(FORMAT_KEYS, formats, strict=True)))
@@ -133,36 +143,54 @@ class NightTable:
                 (has_span[chunk.series_codes] & (first <= indices) & (indices <= last)).sum()
             )
 
-        source = TableSource(self._files, self._config)
-        summary = TableScanner(source, self._config, 0).scan_table(self._earlier, Part())
-        for split in summary.splits:
-            indices = compute_time_indices(np.array(split.timestamp_range), frequency)
-            self._index_bounds.setdefault(split.key[0], []).extend(indices.tolist())
-        return set(+map_chunks(source, summary, range(len(self._files)), count_overwritten_rows))
+        indices = range(len(self._files))
+        return set(+map_chunks(self._source, self._summary, indices, count_overwritten_rows))
 
-    def list_restored_files(self, overwritten: Set[int]) -> list[int]:
-        """Return those of overwritten that have replaced sums, and all that may share a sum."""
-        indices = self._list_replacing_files() & self._index_bounds.keys()
-        bounds = {i: (min(self._index_bounds[i]), max(self._index_bounds[i]) + 1) for i in indices}
-        runs = group_overlapping_files(bounds)
-        return sorted(index for run in runs if overwritten & set(run) for index in run)
+    def list_restored_files(
+        self, overwritten: Set[int], sum_records: list[AddedFile], frequency: Frequency
+    ) -> tuple[list[int], str]:
+        """Return those of overwritten that have replaced sums, with all that may share a sum.
 
-    def list_file_records(self, replacing_indices: Set[int]) -> list[FileRecord]:
-        """Return record.files after an append in which replacing_indices have replaced sums."""
-        indices = self._list_replacing_files() | replacing_indices
+        The second result is a refusal if release 0.4.0 or earlier has summed one of overwritten.
+        """
+        if not overwritten:
+            return [], ""
+        files, _ = match_records(self._summary, self._source, self._files, sum_records)
+        unknown = {index for index, file in files.items() if file.has_replaced_sums is None}
+        if ambiguous := sorted(
+            index for index in unknown & overwritten if files[index].has_targets
+        ):
+            file = self._files[ambiguous[0]]
+            return ambiguous, (
+                f"an earlier --data table replaces sums that have rows of {file.name}, and release "
+                "0.4.0 did not record whether that file was added to them or has corrected them. "
+                f"To keep its sums, run `gradcode prepare {file.table_name} DATASET --append "
+                "--replace` once. Otherwise remove it from --data"
+            )
+        indices = defaultdict[int, list[int]](list)
+        for split in self._summary.splits:
+            file_record = files[index := split.key[0]]
+            if file_record.has_replaced_sums or (index in unknown and not file_record.has_targets):
+                timestamps = np.array(split.timestamp_range)
+                indices[index] += compute_time_indices(timestamps, frequency).tolist()
+        runs = group_overlapping_files({i: (min(v), max(v) + 1) for i, v in indices.items()})
+        return sorted(index for run in runs if overwritten & set(run) for index in run), ""
+
+    def list_file_records(self) -> list[FileRecord]:
+        """Return record.files after an append of the table."""
         paths = {item.path for item in self._file_records}
-        return [item for item in self.record.files if item.path not in paths] + [
-            replace(item, has_replaced_sums=index in indices)
-            for index, item in enumerate(self._file_records)
-        ]
+        return [item for item in self.record.files if item.path not in paths] + self._file_records
 
     def update_records(
-        self, files: list[FileRecord], replaced_spans: TimeSpans
+        self, record: TableRecord, replaced_spans: TimeSpans
     ) -> dict[str, TableRecord]:
         """Return the records after an append that has replaced stored values in replaced_spans."""
-        records = dict(self._records)
-        for key in self._table_keys[1:]:
-            record = records.get(key, TableRecord())
-            spans = merge_time_spans([record.replaced_spans, replaced_spans])
-            records[key] = replace(record, replaced_spans=spans)
-        return records | {self._table_keys[0]: TableRecord(files)}
+        records, index, keys = dict(self._records), self._table_index, list(self._table_keys[1:])
+        if self._config.duplicates == "sum":  # Otherwise a table at another path is read whole.
+            keys += [_get_index_key(index + 1 + offset) for offset in range(len(keys))]
+            records[_get_index_key(index)] = TableRecord([], record.replaced_spans)
+        for key in keys:
+            later_record = records.get(key, TableRecord())
+            spans = merge_time_spans([later_record.replaced_spans, replaced_spans])
+            records[key] = replace(later_record, replaced_spans=spans)
+        return records | {self._table_keys[0]: record}

@@ -120,7 +120,8 @@ class TableAppender:
         key_options = [f"--table-key={key}#{keys[:i].count(key)}" for i, key in enumerate(keys)]
         status: int = ExitStatus.DONE
         for index, location in enumerate(sources.tables):
-            options = [*key_options[index:], *["--may-be-unrecorded"] * (not is_recorded)]
+            options = [*key_options[index:], f"--table-index={index}"]
+            options += ["--may-be-unrecorded"] * (not is_recorded)
             options += _format_later_tables([*sources.tables[index + 1 :], *claimed])
             if (table_status := self._append_table(sources, location, *options)) == ExitStatus.DONE:
                 self._failed_tables.remove(location)
