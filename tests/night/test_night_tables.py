@@ -438,3 +438,62 @@ def test_corrections_of_a_week_that_spans_two_files_are_restored(nights, tmp_pat
         status = nights.run_night(night, f"--data={history}", f"--data={directory}")
         targets = read_targets(nights.state / "dataset")
         assert (status, {targets["a", str(get_date(day))] for day in range(7, 56, 7)}) == (0, {700})
+
+
+@pytest.mark.parametrize("first_name", ["corrections", "draft"])
+def test_corrections_of_sums_that_return_to_earlier_bytes_are_delivered(
+    nights, tmp_path, first_name
+):
+    nights.job_file.write_text(SUMS)
+    for day, target in enumerate([777, 777, 7770, 777, 777], 1):
+        name = first_name if day == 1 else "corrections"
+        history = write_csv(tmp_path / "history.csv", rows := build_rows(days=range(60 + day)))
+        path = write_csv(tmp_path / f"{name}.csv", corrections := [("a", get_date(5), target)])
+        assert nights.run_night(day, f"--data={history}", f"--data={path}") == 0
+        assert read_targets(nights.state / "dataset") == index_rows(rows, corrections)
+
+
+@pytest.mark.parametrize(("rule", "expected_factor"), [("replace", 1), ("add", 11)])
+def test_history_of_sums_that_prepare_appended_can_be_rolled_back(
+    nights, tmp_path, rule, expected_factor
+):
+    nights.job_file.write_text(SUMS.replace("replace", rule))
+    history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
+    assert main(["prepare", history, str(dataset), f"--job={nights.job_file}"]) == 0
+    for day, factor in enumerate([10, 1], 1):
+        write_csv(tmp_path / "history.csv", [(*row[:2], row[2] * factor) for row in build_rows()])
+        assert nights.run_night(day, f"--data={history}") == 0
+    expected = [(*row[:2], row[2] * expected_factor) for row in build_rows()]
+    assert read_targets(dataset) == index_rows(expected)
+
+
+def test_rotated_files_of_sums_revert_no_correction(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    (directory := tmp_path / "days").mkdir()
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    tables = build_rows(), build_rows(days=[60])
+    for day in (1, 2):
+        for age, rows in enumerate(reversed(tables[:day])):
+            write_csv(directory / f"{age}.csv", rows)
+        assert nights.run_night(day, f"--data={directory}") == 0
+    assert read_targets(nights.state / "dataset") == index_rows(*tables, CORRECTION)
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected_status"),
+    [(SUMS, 0), (SUMS.replace("replace", "replace_periods"), 2), (SUMS.replace("day", "week"), 2)],
+)
+def test_corrected_day_of_sums_is_appended_with_a_new_day(
+    nights, tmp_path, settings, expected_status
+):
+    nights.job_file.write_text(settings)
+    (directory := tmp_path / "days").mkdir()
+    for day in range(42):
+        write_csv(directory / f"{day}.csv", build_rows(days=[day]))
+    assert nights.run_night(1, f"--data={directory}") == 0
+    expected = read_targets(nights.state / "dataset")
+    for day in (35, 42):
+        write_csv(directory / f"{day}.csv", rows := [(name, get_date(day), 777) for name in "ab"])
+        expected |= {} if expected_status else index_rows(rows)
+    assert nights.run_night(2, f"--data={directory}") == expected_status
+    assert read_targets(nights.state / "dataset") == expected

@@ -673,7 +673,9 @@ class Preparation:
             stored = find_stored_times(self.old_pointer, self.base.manifest, timestamps, day_bounds)
         rereads_files = options.replaces_values or self.restores_sums
         rules = options.replaces_values, options.identical_files, rereads_files
-        table = SummedTable(self.source, self.files, self.config, *rules)
+        night_table = None if rereads_files else self._night_table
+        changed_files = night_table.find_changed_files() if night_table else {}
+        table = SummedTable(self.source, self.files, self.config, *rules, changed_files)
         skipped, records = table.find_skipped_files(summary, self._stored_file_records)
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]

@@ -1,7 +1,7 @@
 """Decides which files of a table are summed, and how their sums meet the stored ones."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import groupby
 
 import numpy as np
@@ -85,6 +85,21 @@ class SummedTable(Struct, frozen=True):
     replaces_values: bool  # As in PrepareOptions, like identical_files.
     identical_files: IdenticalFiles | None
     rereads_files: bool  # Also those that the dataset has recorded.
+    changed_files: Mapping[int, bool] = {}  # From NightTable.find_changed_files.
+
+    def _list_reverted_files(
+        self, files: dict[int, AddedFile], records: list[AddedFile]
+    ) -> set[int]:
+        """Return the files that replace their sums again, having returned to earlier bytes."""
+        if self.config.overlap not in REPLACING_RULES:
+            return set()
+        # These also have what `prepare` has appended from a path before any night.
+        summed_files = {(record.path, record.digest) for record in records}
+        return {
+            index
+            for index in self.changed_files.keys() & files.keys()
+            if self.changed_files[index] or (files[index].path, files[index].digest) in summed_files
+        }
 
     def find_skipped_files(
         self, summary: TableSummary, records: list[AddedFile]
@@ -97,6 +112,7 @@ class SummedTable(Struct, frozen=True):
             [] if self.rereads_files else records,
             rule,
         )
+        skipped -= self._list_reverted_files(files, records)
         if self.rereads_files:
             new_records = list((Counter(new_records) - Counter(records)).elements())
         if rule == "add" and skipped and len(self.files) == 1 and f"?{MASK}" in self.files[0].name:
@@ -142,20 +158,28 @@ class SummedTable(Struct, frozen=True):
             days = find_target_range(timestamps) or table
             check_replaced_periods(days, stored.day_bounds, *arguments, HOUR)
 
+    def _list_runs(
+        self, splits: list[SplitSummary], frequency: Frequency
+    ) -> list[tuple[str, TargetRange]]:
+        """Return the first name and the range of each run of files whose targets share periods."""
+        ranges = {
+            index: table
+            for index, group in groupby(splits, lambda split: split.key[0])
+            if (table := merge_target_ranges(split.target_range for split in group))
+        }
+        bounds = {index: table.compute_index_bounds(frequency) for index, table in ranges.items()}
+        return [
+            (self.source.file_names[run[0]], table)
+            for run in group_overlapping_files(bounds)
+            if (table := merge_target_ranges(ranges[index] for index in run))
+        ]
+
     def plan_restoration(
         self, summary: TableSummary, stored: StoredTimes | None, frequency: Frequency
     ) -> OverlapPlan:
         """The files replace their sums again, unless their periods have gained other rows."""
-        ranges = {
-            index: table
-            for index, splits in groupby(summary.splits, lambda split: split.key[0])
-            if (table := merge_target_ranges(split.target_range for split in splits))
-        }
-        bounds = {index: table.compute_index_bounds(frequency) for index, table in ranges.items()}
-        for run in group_overlapping_files(bounds):
-            table = merge_target_ranges(ranges[index] for index in run)
-            if table and stored and self.config.frequency:
-                name = self.source.file_names[run[0]]
+        for name, table in self._list_runs(summary.splits, frequency):
+            if stored and self.config.frequency:
                 self._check_periods(table, summary, stored, frequency, name)
         return OverlapPlan()
 
@@ -187,13 +211,18 @@ class SummedTable(Struct, frozen=True):
         name = name or self._describe_files(splits, table, frequency)
         if rule in REPLACING_RULES:
             skipped_splits = [split for split in summary.splits if split.key[0] in skipped_indices]
-            if skipped_name := self._describe_files(skipped_splits, table, frequency):
-                raise InputError(
-                    f'{name}: data.overlap = "{rule}" would drop rows of {skipped_name}, which is '
-                    "unchanged and has the same times. Pass --replace to store the sums of all "
-                    "files of the table, or append only the new files"
-                )
-            # Without data.frequency, a cell has the rows of one time.
-            if self.config.frequency or bounds:
-                self._check_periods(table, summary, stored, frequency, name)
+            runs = [(name, table)]
+            if not bounds and self._describe_files(skipped_splits, table, frequency):
+                runs = self._list_runs(splits, frequency)  # Sums between the runs are kept.
+            for run_name, run in runs:
+                if skipped_name := self._describe_files(skipped_splits, run, frequency):
+                    raise InputError(
+                        f'{run_name}: data.overlap = "{rule}" would drop rows of {skipped_name}, '
+                        "which is unchanged and has the same times. Run `gradcode prepare` with "
+                        "--replace to store the sums of all files of the table, or append only the "
+                        "new files"
+                    )
+                # Without data.frequency, a cell has the rows of one time.
+                if self.config.frequency or bounds:
+                    self._check_periods(run, summary, stored, frequency, run_name)
         return OverlapPlan(rule, bounds, name)

@@ -41,6 +41,7 @@ class FileRecord(Struct, frozen=True, array_like=True):
     path: str  # Relative to its table.
     digest: str
     formats: Formats  # With which it was read.
+    earlier_digests: tuple[str, ...] = ()  # With sums, those that this path had before.
 
 
 class TableRecord(Struct, frozen=True):
@@ -176,10 +177,32 @@ class NightTable:
         runs = group_overlapping_files({i: (min(v), max(v) + 1) for i, v in indices.items()})
         return sorted(index for run in runs if overwritten & set(run) for index in run), ""
 
+    @cached_property
+    def _path_digests(self) -> dict[str, set[str]]:
+        """The recorded digests by path. URLs that differ only in their query share a path."""
+        digests: dict[str, set[str]] = {}
+        for item in self.record.files:
+            digests.setdefault(item.path, set()).update([item.digest, *item.earlier_digests])
+        return digests
+
+    def find_changed_files(self) -> dict[int, bool]:
+        """Return, by the index of each changed file, whether its path has had its bytes before."""
+        return {
+            index: item.digest in self._path_digests[item.path]
+            for index, item in enumerate(self._file_records)
+            if item.path in self._path_digests and index not in self._known_formats
+        }
+
     def list_file_records(self) -> list[FileRecord]:
         """Return record.files after an append of the table."""
         paths = {item.path for item in self._file_records}
-        return [item for item in self.record.files if item.path not in paths] + self._file_records
+        digests = self._path_digests if self._config.duplicates == "sum" else {}
+        return [item for item in self.record.files if item.path not in paths] + [
+            replace(
+                item, earlier_digests=tuple(sorted(digests.get(item.path, set()) - {item.digest}))
+            )
+            for item in self._file_records
+        ]
 
     def update_records(
         self, record: TableRecord, replaced_spans: TimeSpans
