@@ -12,7 +12,7 @@ from transport.endpoints import run_on_uvloop
 from gradcode.errors import InputError
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.pki.authority import Authority
-from gradcode.pki.record_signatures import sign_records
+from gradcode.pki.record_signatures import RecordVerifier, sign_records
 from gradcode.schema.revocations import ClusterRevocations, RevocationRecord, RevocationSet
 
 LEGACY_GENERATIONS = {
@@ -84,6 +84,23 @@ def test_damaged_line_or_interrupted_append_affects_no_other_record(credentials,
     path.write_bytes(path.read_bytes().replace(b"first", b"firsu")[:-20])
     Authority.load(tmp_path / "cluster").record_revocation("fourth")
     assert authority.list_revoked_names() == ["second", "fourth"]
+
+
+def test_process_verifies_each_record_of_the_authority_once(credentials, tmp_path, monkeypatch):
+    """`Client.revoke` loads the authority for each call."""
+    is_valid, subjects = RecordVerifier.is_valid, []
+    monkeypatch.setattr(
+        RecordVerifier,
+        "is_valid",
+        lambda self, record: subjects.append(record.subject) or is_valid(self, record),
+    )
+    names = [f"revoked-{index}" for index in range(5)]
+    for name in names:
+        Authority.load(tmp_path / "cluster").record_revocation(name)
+    assert (
+        Authority.load(tmp_path / "cluster").read_records().list_subjects("revoked_name") == names
+    )
+    assert [subject for subject in subjects if subject in names] == names
 
 
 def test_authority_converts_the_files_of_earlier_releases(credentials, tmp_path):

@@ -37,11 +37,7 @@ from gradcode.pki.files import (
 )
 from gradcode.pki.issuer import Issuer, PublicKey, generate_key, is_ip_address, list_revoked_serials
 from gradcode.pki.record_signatures import RecordVerifier, sign_records
-from gradcode.pki.revocation_file import (
-    AUTHORITY_REVOCATION_FILE,
-    RevocationFile,
-    read_legacy_authority_files,
-)
+from gradcode.pki.revocation_file import open_authority_file, read_legacy_authority_files
 from gradcode.schema.cluster import ClusterConfig, CoordinatorAddress
 from gradcode.schema.revocations import ClusterRevocations, RevocationRecord, RevocationSet
 
@@ -148,8 +144,8 @@ class Authority:
         try:
             self._node_issuer = Issuer(directory, "")
             self._etcd_issuer = Issuer(directory, ETCD_PREFIX)
-            self._verifier = RecordVerifier((directory / CA_FILE).read_bytes())
-            self._file = RevocationFile(directory / AUTHORITY_REVOCATION_FILE, self._verifier)
+            self._verifier = RecordVerifier(ca_file := (directory / CA_FILE).read_bytes())
+            self._file = open_authority_file(directory.absolute(), ca_file)
             if legacy_records := read_legacy_authority_files(directory):
                 self.add_records(legacy_records)
         except (OSError, ValueError) as error:

@@ -7,6 +7,7 @@ import re
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 import msgspec
@@ -73,6 +74,12 @@ class RevocationFile:
                 return record
         logger.warning("%s has a record without a valid signature: %r", self.path, line[:100])
         return None
+
+
+@lru_cache(maxsize=8)
+def open_authority_file(directory: Path, ca_file: bytes) -> RevocationFile:
+    """Shared within a process, which then verifies each record once and not for each request."""
+    return RevocationFile(directory / AUTHORITY_REVOCATION_FILE, RecordVerifier(ca_file))
 
 
 def get_coordinator_file_path(credentials: Credentials) -> Path:
