@@ -11,6 +11,7 @@ import pytest
 from data.data_fixtures import (
     HEADER,
     build_rows,
+    convert_to_release_0_4_0,
     create_spec,
     forecast_table,
     get_date,
@@ -412,6 +413,8 @@ def test_revision_of_a_part_of_a_summed_week_is_refused(tmp_path, days, last_tar
         tmp_path / "dataset",
     )
     prepare_table(first, location, frequency="week", duplicates="sum", future_columns=("x",))
+    if period == "2024-03-11":  # Later releases record the planned rows of the current week.
+        convert_to_release_0_4_0(location)
     revision = write_nightly_table(tmp_path / "2.csv", days, last_target_day, 0)
     with pytest.raises(InputError, match=f"'x' = .* {period}.*data.covariate_paths"):
         run_command("prepare", revision, location, "--append")
@@ -475,6 +478,5 @@ def test_targets_replace_the_plan_of_a_week_day_by_day(tmp_path):
     append_days_of_a_varying_week(tmp_path, restates_plan=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset stores one mean a period")
 def test_unchanged_plan_that_varies_within_the_week_can_be_appended_again(tmp_path):
     append_days_of_a_varying_week(tmp_path, restates_plan=True)

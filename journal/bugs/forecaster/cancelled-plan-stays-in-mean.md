@@ -9,8 +9,10 @@
 - **Test:** `tests/data/test_covariate_joins.py`: `test_revision_of_a_part_of_a_summed_week_is_refused`.
 - **Cost:** Such a plan must move to a covariate table. Means that earlier appends have mixed stay until their periods
   are replaced.
-- **Open:** The mean cannot show that a plan is unchanged, so a plan that varies within the current period is refused too:
-  `test_unchanged_plan_that_varies_within_the_week_can_be_appended_again` is expected to fail.
+- **Regression:** The mean cannot show that a plan is unchanged, so a plan that varied within the current period was refused too, with the day's rows.
+  The pointer now records each series' planned rows of that period, and the writer replaces them by series and time. A cell without a record keeps
+  the refusal. `tests/data/test_planned_rows.py` compares seeded nights with one `prepare`.
+  With 100,000 series and a plan for the current week, the records took 11 MB, and an append 8.7 s for 4.0 s (one run, three shared cores).
 - **Failed attempt:** The pointer stored each series' sums up to the last target, and a table that had all planned times of the period replaced the plan.
   That gave the digest of one `prepare` for complete tables. An independent test then showed that one lane's plan, or a skipped file's, deleted the plans
-  of the others with status 0, so it was undone. It would need the planned times of each series, from the rows that are written.
+  of the others with status 0, so it was undone.

@@ -38,6 +38,7 @@ from gradcode.dataset.reader import IO_THREAD_COUNT, Dataset, clip_extents
 from gradcode.errors import InputError
 from gradcode.ingest.group_writer import GroupWriter, TimeSpans, WriteSettings
 from gradcode.ingest.overlap import OverlapPlan
+from gradcode.ingest.planned_rows import CellRecords, TrackedPeriod
 from gradcode.ingest.row_sources import RowSource, SplitKey, SplitParser, map_splits
 from gradcode.ingest.similar_ids import has_invisible_characters
 from gradcode.ingest.sorted_chunks import SortedChunk, collect_rows, sort_chunk
@@ -75,6 +76,7 @@ class WritePlan(Struct, frozen=True):
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
     records_replacements: bool = False  # In PartSummary.replaced_spans.
     requires_targets: bool = True  # In each series.
+    tracked_periods: dict[int, TrackedPeriod] = {}  # By time index.
 
 
 class GroupSummary(Struct, frozen=True, array_like=True):
@@ -91,7 +93,8 @@ class GroupSummary(Struct, frozen=True, array_like=True):
 class PartSummary(Struct, frozen=True):
     groups: list[GroupSummary]
     static_counts: list[dict[str, int]]  # Per column, the number of series with each value.
-    replaced_spans: list[TimeSpans] = []  # As in GroupWriter.
+    replaced_spans: list[TimeSpans] = []  # As in GroupWriter, like cell_records.
+    cell_records: list[CellRecords] = []
 
 
 class _GroupResult(Struct, frozen=True):
@@ -100,6 +103,7 @@ class _GroupResult(Struct, frozen=True):
     summary: GroupSummary | None  # After the group's last tile.
     static_counts: list[Counter[str]]
     replaced_spans: TimeSpans
+    cell_records: CellRecords
 
 
 def _summarize_group(entry: GroupEntry, group: Group, plan: WritePlan) -> GroupSummary:
@@ -143,6 +147,7 @@ class PartWriter:
             span_starts,
             plan.revised_indices,
             plan.records_replacements,
+            plan.tracked_periods,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]
@@ -189,12 +194,14 @@ class PartWriter:
     ) -> _GroupResult | None:
         plan, key, is_final = self._plan, self._keys[index], tile.stop == NO_START
         next_key = self._keys[index + 1] if index + 1 < len(self._keys) else None
-        new = collect_rows(chunks, key, next_key, plan.config, plan.frequency)
+        new = collect_rows(
+            chunks, key, next_key, plan.config, plan.frequency, bool(plan.tracked_periods)
+        )
         entry, group, rows = self._read_old_group(index)
         if not new.ids and rows.start == rows.stop:
             return None
         created = set(self._written[index].provisional_digests if index in self._written else ())
-        spans: TimeSpans = {}
+        changes: tuple[TimeSpans, CellRecords] = {}, {}
         if (
             entry is None
             or new.ids
@@ -210,15 +217,15 @@ class PartWriter:
             )
             writer = GroupWriter(key, group, rows, new, settings, write_data)
             entry, group = writer.write_group()
-            spans = writer.replaced_spans
+            changes = writer.replaced_spans, writer.cell_records
             if replaced_digests := created.difference(list_group_blobs(entry, group.blocks)):
                 delete_blobs(plan.location, replaced_digests)
                 created -= replaced_digests
         if not is_final:
-            return _GroupResult(entry, created, None, [], spans)
+            return _GroupResult(entry, created, None, [], *changes)
         static_counts = list(map(Counter, group.static_values))
         summary = _summarize_group(entry, group, plan)
-        return _GroupResult(entry, set(), summary, static_counts, spans)
+        return _GroupResult(entry, set(), summary, static_counts, *changes)
 
     def _read_chunks(self, tile: Tile) -> list[SortedChunk]:
         splits, frequency = {split.key: split for split in tile.splits}, self._plan.frequency
@@ -266,6 +273,8 @@ class PartWriter:
         for index, result in zip(tile.groups, results, strict=True):
             if result and result.replaced_spans:
                 part.replaced_spans.append(result.replaced_spans)
+            if result and result.cell_records:
+                part.cell_records.append(result.cell_records)
             if result and result.summary:
                 part.groups.append(result.summary)
                 for counts, counter in zip(part.static_counts, result.static_counts, strict=True):

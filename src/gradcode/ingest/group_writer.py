@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import UNSET, Struct, msgpack
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
@@ -28,6 +29,14 @@ from gradcode.dataset.manifest import get_plane_layout
 from gradcode.errors import InputError
 from gradcode.ingest.overlap import CLEARING_ADVICE, REPLACING_RULES, OverlapPlan
 from gradcode.ingest.partial_revisions import PARTIAL_REVISION_ADVICE
+from gradcode.ingest.planned_rows import (
+    CellRecords,
+    CellRows,
+    TrackedPeriod,
+    group_rows,
+    has_revised_plan,
+    merge_rows,
+)
 from gradcode.schema.config import DataConfig
 from gradcode.schema.task import BlobReader
 from gradcode.tables.chunks import describe_static_conflict
@@ -49,11 +58,13 @@ class Records(Struct, frozen=True):
     indices: NDArray[Any]  # The time index.
     values: list[NDArray[np.floating]]  # As in Chunk.
     shifts: NDArray[np.floating] | None
+    clock_times: IntegerArray | None = None  # Only for WriteSettings.tracked_periods.
 
     def select_records(self, selection: Any) -> "Records":
         shifts = None if self.shifts is None else self.shifts[selection]
         values = [column[selection] for column in self.values]
-        return Records(self.rows[selection], self.indices[selection], values, shifts)
+        times = None if self.clock_times is None else self.clock_times[selection]
+        return Records(self.rows[selection], self.indices[selection], values, shifts, times)
 
 
 class NewRows(Struct, frozen=True):
@@ -71,6 +82,7 @@ class WriteSettings(Struct, frozen=True):
     span_starts: dict[int, int]  # See compute_block_bounds.
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     records_replacements: bool = False  # In GroupWriter.replaced_spans.
+    tracked_periods: dict[int, TrackedPeriod] = {}
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -102,6 +114,7 @@ class GroupWriter:
         self._layout = get_plane_layout(settings.config, settings.frequency)
         self._old_blocks: dict[int, Block] = {}
         self.replaced_spans: TimeSpans = {}  # Contain each stored value that another has replaced.
+        self.cell_records: CellRecords = {}  # The changes to those of the tracked periods.
         old_ids = old.ids[old_rows]
         self._is_split = len(old_ids) < len(old.ids) or key != old.key
         ids = sorted({*old_ids, *new.ids}) if old_ids and old_ids != new.ids else new.ids
@@ -112,7 +125,7 @@ class GroupWriter:
         self._records = records = new.records
         if len(new.ids) < len(ids):
             rows = new_positions.take(records.rows)
-            self._records = Records(rows, records.indices, records.values, records.shifts)
+            self._records = replace(records, rows=rows)
 
         def inherit(values: IntegerArray, default: int) -> IntegerArray:
             result = np.full(len(ids), default)
@@ -243,13 +256,50 @@ class GroupWriter:
             index = row * length + offsets[position]
             self._raise_cell_error(index, start, length, problem, PARTIAL_REVISION_ADVICE)
 
-    def _merge_old_values(self, planes: Planes, start: int) -> None:
-        """Combine planes with the stored values of the same cells, in place."""
-        old, length, layout = self._old, planes.shape[2], self._layout
+    def _merge_planned_rows(
+        self, planes: Planes, old_planes: Planes | None, records: Records, index: int, start: int
+    ) -> None:
+        """Update the records of a time index, and move each mean that they give to planes.
+
+        Such a mean is removed from old_planes, so that it is neither added again nor refused.
+        """
+        settings, count = self._settings, self._layout.channel_count - 1
+        period = settings.tracked_periods[index]
+        records = records.select_records(records.indices == index)
+        assert records.clock_times is not None
+        new = planes[:, :, index - start]
+        old = np.full_like(new, np.nan) if old_planes is None else old_planes[:, :, index - start]
+        adds_rows = settings.overlap.rule not in REPLACING_RULES
+        changes, has_target = self.cell_records.setdefault(index, {}), ~np.isnan(records.values[0])
+        had_target, revised_ids = ~np.isnan(old[0]), set[str]()
+        for column, values in enumerate(records.values[1:]):
+            counts, totals = old[1 + count + column], [1 + column, 1 + count + column]
+            is_partial = counts > settings.revised_indices.get(index, np.inf)
+            is_added = adds_rows & had_target & (counts > 0)
+            groups = group_rows(records.rows, records.clock_times, values, has_target)
+            for row, rows in groups.items():
+                key = self._group.ids[row], column
+                stored = period.records.get(key)
+                if not (is_partial[row] or is_added[row]):  # The new mean replaces the stored one.
+                    changes[key] = merge_rows(CellRows(), rows)
+                    continue
+                if not (stored or had_target[row]) and period.is_covered(rows):
+                    stored = CellRows()
+                changes[key] = merged = stored and merge_rows(stored, rows)
+                if stored and merged:
+                    new[totals, row], old[totals, row] = merged.compute_totals(), np.nan
+                    if settings.records_replacements and has_revised_plan(stored, rows):
+                        revised_ids.add(key[0])
+        indices = np.full(len(revised_ids), index)
+        self._record_replacements(sorted(revised_ids), indices, indices)
+
+    def _read_old_planes(self, planes: Planes, start: int) -> Planes | None:
+        """Return the stored values of the cells of planes, unless no block has any."""
+        old, length = self._old, planes.shape[2]
         first = bisect_right(old.blocks, start, key=lambda block: block.stop)
         last = bisect_right(old.blocks, start + length - 1, key=lambda block: block.start)
         if first == last:
-            return
+            return None
         stored = np.full((len(planes), len(self._old_positions), length), np.nan, planes.dtype)
         self._old_blocks = {  # The last of them may reach into the next slab.
             index: self._old_blocks.get(index)
@@ -260,6 +310,11 @@ class GroupWriter:
             block.copy_values(stored, self._old_rows.start, start)
         old_planes = np.full_like(planes, np.nan)
         old_planes[:, self._old_positions] = stored
+        return old_planes
+
+    def _merge_old_values(self, planes: Planes, old_planes: Planes, start: int) -> None:
+        """Combine planes with the stored values of the same cells, in place."""
+        length, layout = planes.shape[2], self._layout
         self._group.negative_counts[:] -= np.count_nonzero(old_planes[0] < 0, axis=1)
         if layout.has_shifts and self._settings.frequency.utc_offset is UNSET:
             is_different = (planes[-1] != old_planes[-1]) & ~np.isnan(planes[0] + old_planes[0])
@@ -373,7 +428,12 @@ class GroupWriter:
         for slab, records in self._iterate_slabs():
             offset = slab[0][0]
             planes = self._scatter_records(records, offset, slab[-1][1] - offset)
-            self._merge_old_values(planes, offset)
+            old_planes = self._read_old_planes(planes, offset)
+            for index in self._settings.tracked_periods:
+                if offset <= index < slab[-1][1] and records.clock_times is not None:
+                    self._merge_planned_rows(planes, old_planes, records, index, offset)
+            if old_planes is not None:
+                self._merge_old_values(planes, old_planes, offset)
             self._write_blocks(planes, slab)
         group.blocks.sort(key=lambda block: block.start)
         beginnings, starts, ends, negative_counts = map(

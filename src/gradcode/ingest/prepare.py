@@ -14,7 +14,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import numpy as np
-from msgspec import UNSET, Struct
+from msgspec import UNSET, Struct, msgpack
 from msgspec.structs import replace
 
 from gradcode.calendars.calendar_check import check_absent_dates, check_shifted_dates
@@ -83,6 +83,7 @@ from gradcode.ingest.overlap import (
     merge_target_ranges,
 )
 from gradcode.ingest.partial_revisions import find_partial_revisions
+from gradcode.ingest.planned_rows import CellRecords, merge_records, select_periods
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
@@ -160,7 +161,7 @@ class PreparedTable(Struct, frozen=True):
     def list_blobs(self) -> list[str]:
         file_lists = *self.pointer.file_lists, *self.pointer.night_file_lists
         times = *self.pointer.time_summary, *self.pointer.day_bounds
-        return [*self.dataset.list_blobs(), *times, *file_lists]
+        return [*self.dataset.list_blobs(), *times, *file_lists, *self.pointer.planned_rows]
 
 
 def convert_dataset(
@@ -468,6 +469,18 @@ class Preparation:
         data = bounds.astype("<i8").tobytes()
         return tuple(write_chunks(self.location, data)) if data else ()
 
+    def _read_cell_records(self, frequency: Frequency) -> CellRecords:
+        base = self.base
+        if not (base and base.manifest.frequency == frequency and self.old_pointer.planned_rows):
+            return {}
+        data = read_chunks(base.read_blob, list(self.old_pointer.planned_rows))
+        return msgpack.decode(data, type=CellRecords)
+
+    def _write_cell_records(self, plan: WritePlan, parts: Sequence[PartSummary]) -> tuple[str, ...]:
+        changes = (records for part in parts for records in part.cell_records)
+        records = merge_records(plan.tracked_periods, changes)
+        return tuple(write_chunks(self.location, msgpack.encode(records))) if records else ()
+
     def _get_last_converted_time(self) -> int | None:
         return self.old_pointer.last_converted_time if self.base else None
 
@@ -658,6 +671,11 @@ class Preparation:
         # A column of the dataset that is empty has been accepted before.
         settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
         plan = WritePlan(self.location, config, frequency, first, last, *settings)
+        if has_means and options.expects_appends and len(times.target_timestamps):
+            records = self._read_cell_records(frequency)
+            stored_times = self._read_base_times(self.base) if self.base else None
+            periods = select_periods(records, stored_times, times, frequency, config.frequency)
+            plan = replace(plan, tracked_periods=periods)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
         return summary, replace(plan, records_replacements=records_replacements), times
 
@@ -701,7 +719,8 @@ class Preparation:
             or base.manifest.frequency != plan.frequency
         ):
             source, base_summary = self._scan_base(base, plan.frequency, summary)
-            base = convert_dataset(source, plan, self.memory_limit, base_summary)
+            base_plan = replace(plan, tracked_periods={})
+            base = convert_dataset(source, base_plan, self.memory_limit, base_summary)
         return PartWriter(self.source, summary, base, plan)
 
     def commit_dataset(
@@ -769,6 +788,7 @@ class Preparation:
             static_spellings=self._static_spellings,
             day_bounds=self._write_day_bounds(summary),
             records_day_bounds=has_long_sums(self.config),
+            planned_rows=self._write_cell_records(plan, parts),
             weekly_profile=merge_weekly_profiles(profiles),
             night_file_lists=self._night_file_lists,
             records_night_tables=self.base is None or self.old_pointer.records_night_tables,

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gradcode.calendars.frequency import Frequency, IntegerArray
@@ -106,6 +107,7 @@ def collect_rows(
     stop_id: str | None,
     config: DataConfig,
     frequency: Frequency,
+    keeps_times: bool,
 ) -> NewRows:
     """Return the rows whose ids are at least first_id and less than stop_id."""
     spans = [
@@ -149,7 +151,10 @@ def collect_rows(
         for index, name in enumerate(config.static_columns)
     ]
     new = NewRows(ids, static_values, records)
-    if config.duplicates == "sum" and config.future_columns and np.isnan(records.values[0]).any():
+    has_means = config.duplicates == "sum" and config.future_columns
+    if keeps_times or (has_means and np.isnan(records.values[0]).any()):
         parts = [c.timestamps[c.time_codes[c.row_bounds[a] : c.row_bounds[b]]] for c, a, b in spans]
-        _resolve_planned_values(new, np.concatenate(parts), config, frequency)
+        _resolve_planned_values(new, timestamps := np.concatenate(parts), config, frequency)
+        if keeps_times:
+            return replace(new, records=replace(records, clock_times=get_clock_times(timestamps)))
     return new

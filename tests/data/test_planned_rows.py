@@ -1,0 +1,118 @@
+"""Appends to weekly and monthly sums that restate or revise the plan of the current period."""
+
+import random
+from datetime import timedelta
+from itertools import product
+
+import pytest
+from data.data_fixtures import (
+    HEADER,
+    convert_to_release_0_4_0,
+    get_date,
+    prepare_table,
+    run_command,
+    write_csv,
+)
+from data.test_appends import list_seeds
+from data.test_covariate_tables import read_column
+
+from gradcode.dataset.reader import find_dataset
+from gradcode.errors import InputError
+
+WEEKLY_SUMS = {"frequency": "week", "duplicates": "sum", "future_columns": ("x",)}
+
+
+def write_days(path, ids, target_days, planned_days, promotion_days=()):
+    rows = [
+        (name, get_date(day), 5 if day in target_days else "", int(day in promotion_days))
+        for name, day in product(ids, [*target_days, *planned_days])
+    ]
+    return write_csv(path, rows, (*HEADER, "x"))
+
+
+@pytest.fixture
+def location(tmp_path):
+    """A dataset with targets until Monday, day 70, and a promotion from Wednesday to Friday."""
+    (tmp_path / "tables").mkdir()
+    table = write_days(tmp_path / "tables/0.csv", "ab", range(71), range(71, 84), range(72, 75))
+    prepare_table(table, tmp_path / "dataset", **WEEKLY_SUMS)
+    return tmp_path / "dataset"
+
+
+def count_promotion_days(location):
+    means = read_column(find_dataset(str(location)), 10, 11)[:, 0]
+    return pytest.approx((7 * means).tolist())
+
+
+@pytest.mark.parametrize(
+    ("target_days", "planned_days", "expected_count"),
+    [([71], range(72, 84), 0), ([], [74], 2), ([71], [], 3), ([71, 72], [73], 1)],
+)
+def test_rows_replace_only_the_planned_values_of_their_series_and_times(
+    location, tmp_path, target_days, planned_days, expected_count
+):
+    write_days(tmp_path / "tables/1.csv", "a", target_days, planned_days)
+    write_days(tmp_path / "tables/2.csv", "b", target_days, [])
+    for path in ("tables/1.csv", "tables/2.csv")[: 1 + bool(target_days)]:
+        run_command("prepare", tmp_path / path, location, "--append", "--set=data.overlap=add")
+    assert count_promotion_days(location) == [expected_count, 3 - (72 in target_days)]
+
+
+def test_new_day_of_a_growing_directory_keeps_the_plan_of_a_skipped_file(location, tmp_path):
+    write_days(tmp_path / "tables/1.csv", "ab", [71], [])
+    run_command("prepare", tmp_path / "tables", location, "--append")
+    assert count_promotion_days(location) == [3, 3]
+
+
+def test_planned_value_for_a_day_with_a_target_is_refused(location, tmp_path):
+    run_command("prepare", write_days(tmp_path / "1.csv", "a", [71], []), location, "--append")
+    table = write_days(tmp_path / "2.csv", "a", [], [71], [71])
+    with pytest.raises(InputError, match="only the mean of that period"):
+        run_command("prepare", table, location, "--append")
+
+
+def test_equal_mean_does_not_stand_for_the_rows_that_an_earlier_release_stored(tmp_path):
+    table = write_days(tmp_path / "0.csv", "a", range(71), range(71, 84))
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    convert_to_release_0_4_0(location)
+    table = write_days(tmp_path / "1.csv", "a", [71], range(72, 84))
+    run_command("prepare", table, location, "--append")
+    table = write_days(tmp_path / "2.csv", "a", [72], range(73, 84), [74])
+    with pytest.raises(InputError, match="only the mean of that period"):
+        run_command("prepare", table, location, "--append")
+
+
+@pytest.mark.parametrize("frequency", ["week", "month"])
+@pytest.mark.parametrize("seed", list_seeds(1, 6))
+def test_nightly_plans_give_the_dataset_of_the_latest_rows(tmp_path, seed, frequency):
+    """Each depot's table has up to two shipments a day, and a new plan for 70 days."""
+    generator, location, latest = random.Random(seed), tmp_path / "dataset", {}
+    data = {"frequency": frequency, "duplicates": "sum", "future_columns": ("x", "z")}
+    header = *HEADER, "x", "z"
+
+    def write_rows(ids, first_day, last_target_day):
+        rows = {}
+        for name, day in product(ids, range(first_day, last_target_day + 70)):
+            date = get_date(day)
+            period_start = date - timedelta(date.weekday() if frequency == "week" else date.day - 1)
+            if name == "d" and period_start < get_date(first_day) and day > last_target_day:
+                continue  # This series does not restate the plan of a period that has begun.
+            count = generator.randint(name in "ac", 2) if day <= last_target_day else 0
+            rows[name, day] = [
+                (name, date, 1 + day if count else "", *generator.choices(range(9), k=2))
+                for _ in range(count or 1)
+            ]
+        latest.update(rows)
+        return write_csv(tmp_path / "table.csv", [r for v in rows.values() for r in v], header)
+
+    prepare_table(write_rows("abcd", 0, last_day := generator.randrange(70, 77)), location, **data)
+    while last_day < 100:
+        first_day, last_day = last_day + 1, last_day + generator.choice([1, 1, 1, 3])
+        for ids in generator.choice([["abcd"], ["ab", "cd"]]):
+            options = write_rows(ids, first_day, last_day), location, "--set=data.overlap=add"
+            stages = ["--scan=1/1", "--write=1/1", "--commit=1"] if last_day % 3 else ["--prune"]
+            for stage in stages:
+                run_command("prepare", *options, "--append", stage)
+        table = write_csv(tmp_path / "all.csv", [r for v in latest.values() for r in v], header)
+        expected = prepare_table(table, tmp_path / "expected", **data)
+        assert find_dataset(str(location)).digest == expected.digest, last_day
