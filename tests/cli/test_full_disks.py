@@ -5,7 +5,8 @@ import json
 import os
 import shutil
 import subprocess
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
 
 import pytest
 from cli.cli_fixtures import WORKER_COUNT, wait_until
@@ -98,6 +99,30 @@ def test_cluster_with_full_disks_is_stopped_and_cleaned_by_commands(
         (cluster.get_data_directory(name) / "filler").unlink()
     wait_until(lambda: not list_full_names())
     call_main(*submit, "--steps=5", "--wait")
+
+
+@pytest.mark.parametrize("full_count", [2, 3])
+def test_commands_work_after_a_program_has_kept_filling_the_disks(
+    cluster, job_file, call_main, full_count
+):
+    client, directory = cluster.client, cluster.directory
+    client.timeout = 120
+    submit = ["submit", job_file, f"--cluster={directory}", f"--workers={WORKER_COUNT}"]
+    call_main(*submit, "--steps=100000", "--set=training.quality_gate=false")
+    next(client.watch_versions(3))
+    records, job_id = client.list_versions(), client.list_jobs()[0].job_id
+    paths = [cluster.get_data_directory(name) / "filler" for name in COORDINATOR_NAMES[:full_count]]
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        for path in paths:
+            with suppress(OSError), path.open("ab", buffering=0) as file:
+                while True:
+                    file.write(bytes(1 << 20))
+        time.sleep(0.05)
+    assert "stopped" in call_main("stop", f"--cluster={directory}").out
+    assert client.list_versions(last=len(records)) == records
+    call_main("jobs", directory, f"--delete={job_id}")
+    wait_until(lambda: not list(cluster.run.replicas.glob("*/snapshots/*/*")))
 
 
 def test_version_at_a_stop_on_full_disks_stays_the_best_after_a_resume(

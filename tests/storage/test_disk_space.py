@@ -196,14 +196,46 @@ async def test_reserve_holds_the_payload_of_a_large_model(cluster, monkeypatch):
     assert cluster[2].get_local_head(STREAM) == entry
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="freed space belongs to any writer")
-def test_reserve_outlasts_a_program_that_keeps_writing(tmp_path, monkeypatch):
-    (tmp_path / RESERVE_FILE).parent.mkdir()
-    (space := DiskSpace(tmp_path, lambda: True)).resize_reserve(may_grow=True)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    """A full disk with a whole reserve file. Only root may use its last root_bytes."""
+    (path := tmp_path / RESERVE_FILE).parent.mkdir()
+    disk = SimpleNamespace(space=DiskSpace(tmp_path, lambda: True), root_bytes=0, writes=False)
+    disk.space.resize_reserve(may_grow=True)
+    disk.capacity = path.stat().st_size
+
+    def measure_free_bytes():
+        if disk.writes:  # Another program takes each byte at once.
+            disk.capacity = path.stat().st_size
+        return disk.capacity - path.stat().st_size
+
+    def measure_disk_usage(_):
+        return SimpleNamespace(free=max(measure_free_bytes() - disk.root_bytes, 0))
+
+    monkeypatch.setattr(shutil, "disk_usage", measure_disk_usage)
+    monkeypatch.setattr(disk.space, "_get_root_free_bytes", measure_free_bytes, raising=False)
+    return disk
+
+
+def test_reserve_outlasts_a_program_that_keeps_writing(disk):
+    disk.writes, space = True, disk.space
     for _ in range(40):  # Ten seconds.
         space.resize_reserve(may_grow=True)
-    assert space.get_unused_bytes() > 0
+    assert space.get_unused_bytes() == 64 << 20
+    with pytest.raises(DiskFull, match="stop the program"), space.admit_write([], 1, True):
+        pass
+    disk.writes = False
+    space.permit_release()
+    space.resize_reserve(may_grow=True)
+    assert shutil.disk_usage("").free == 16 << 20
+    space.check_space(1, uses_reserve=True)
+
+
+def test_reserve_repays_the_blocks_of_root_without_a_command(disk):
+    disk.root_bytes = 60 << 20
+    for _ in range(40):
+        disk.space.resize_reserve(may_grow=True)
+    assert shutil.disk_usage("").free == 4 << 20
 
 
 @long

@@ -1,4 +1,4 @@
-# A full disk blocked the commands that free it (open in part)
+# A full disk blocked the commands that free it
 
 - **Found by:** an independent test of storage.
 - **How it showed:** a coordinator that a job had filled stayed `recovering` after `jobs --delete`, and could not
@@ -25,7 +25,11 @@
 - **Test:** `tests/storage/test_disk_space.py`; `tests/cli/test_full_disks.py` fills one, two and three file systems.
 - **Cost:** 96 MiB of each disk, within the 500 MB that `submit` already required, and a few `statvfs` calls for each
   blob. A job whose payload or best weights exceed 48 MiB reserves the excess too, and `submit` counts it.
-- **Open:** a program that keeps writing takes each step of the reserve before etcd or SQLite does, and then the space
-  of the etcd member. No saved version is lost, but commands fail until that program's files shrink. Releasing later
-  would only shorten the race: neither etcd's database nor SQLite can grow into blocks that another file holds.
-  `test_reserve_outlasts_a_program_that_keeps_writing` is the expected failure.
+- **A program that keeps writing** took each step of the reserve before etcd or SQLite did, and then the space of the etcd
+  member, so commands failed even after it was stopped. No rule of timing helps, because a full disk does not show whether
+  a writer still waits. A coordinator now releases two steps, and each further one only for a `stop` or a deletion, which
+  the client announces to all three. Meanwhile it neither restarts nor discards its member. A first attempt still lost the
+  reserve: etcd's exits on the full disk counted as repeated failures, which release it all. The tests are
+  `test_reserve_outlasts_a_program_that_keeps_writing` and `test_commands_work_after_a_program_has_kept_filling_the_disks`.
+  The cost: a coordinator stops voting after such a program has taken 32 MiB of the reserve, not 96 MiB. While the program
+  runs, it takes what a command or a restart releases, as it would take what a deletion frees.

@@ -163,6 +163,7 @@ def run_stop(args: argparse.Namespace) -> int:
     from gradcode.client import Client
 
     client = Client(args.cluster)
+    client.request_reserve_release()
     if not (job := client.get_ledger(args.job).get_job()).has_ended:
         client.stop(job.spec.job_id)
     ledger = client.get_ledger(job.spec.job_id)

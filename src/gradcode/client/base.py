@@ -5,6 +5,7 @@ import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -118,9 +119,16 @@ class BaseClient(ABC):
         """Return every job that has not been deleted, oldest first and then the queue."""
         return self._retry(lambda source: source.list_jobs())
 
+    def request_reserve_release(self) -> None:
+        """Let coordinators with a full disk use their reserve for a command that frees space."""
+        with suppress(ClusterUnavailable):  # The command itself retries.
+            if isinstance(source := self._open_source(), RemoteCluster):
+                source.request_reserve_release()
+
     def delete_job(self, job_id: str) -> None:
         """Delete the models, payloads and inputs of a job that has ended."""
         _check_job_id(job_id)
+        self.request_reserve_release()
         self._send_write(f"/v1/jobs/{job_id}/deletion")
 
     def get_latest_version(self, job_id: str | None = None) -> VersionRecord | None:
@@ -250,6 +258,7 @@ class BaseClient(ABC):
 
     def stop(self, job_id: str | None = None) -> None:
         """End a running job, whose saved versions stay, or cancel a queued one."""
+        self.request_reserve_release()
         # With both ids, a repeated request cannot stop the next job or a resume of this one.
         if job := self.get_ledger(job_id).job:
             self._send_write(

@@ -1,5 +1,8 @@
 """Requests to the operator API of a running cluster."""
 
+import math
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http import HTTPStatus
@@ -17,7 +20,13 @@ from gradcode.pki.credentials import CA_FILE, CLUSTER_FILE, Credentials
 from gradcode.pki.position_file import PositionFile
 from gradcode.schema.cluster import CoordinatorAddress
 from gradcode.schema.job import JobSpec
-from gradcode.schema.ledger import DIGEST_PAGE_SIZE, LEADER_HEADER, JobListing, Ledger
+from gradcode.schema.ledger import (
+    DIGEST_PAGE_SIZE,
+    LEADER_HEADER,
+    RESERVE_RELEASE_PATH,
+    JobListing,
+    Ledger,
+)
 from gradcode.schema.position import POSITION_HEADER, decode_position, encode_position
 from gradcode.schema.records import ValidationRecord, VersionRecord
 from gradcode.schema.status import ClusterStatus, CoordinatorStatus
@@ -30,6 +39,7 @@ PROBE_TIMEOUT_SECONDS = 2.0
 READ_TIMEOUT_SECONDS = 5.0
 TRANSFER_TIMEOUT_SECONDS = 60.0
 RESTORE_TIMEOUT_SECONDS = 3600.0
+MIN_RELEASE_INTERVAL_SECONDS = 10.0
 
 
 class ClusterUnavailable(GradcodeError):
@@ -57,6 +67,7 @@ class RemoteCluster:
                 f"{credentials_directory} holds credentials of the role {role}, not operator"
             )
         self._preferred_name = ""
+        self._release_requested_at = -math.inf
         self._position_file = PositionFile(self.credentials)
         context = self.credentials.client_context
         self._servers = {
@@ -136,6 +147,14 @@ class RemoteCluster:
     def try_store_blob(self, name: str, data: Buffer) -> bool:
         """Return whether the coordinator name has made data durable on a majority."""
         return self._post_once(name, "/v1/blobs", data) is not None
+
+    def request_reserve_release(self) -> None:
+        """Send the request to each coordinator, without waiting for a frozen one."""
+        if time.monotonic() - self._release_requested_at >= MIN_RELEASE_INTERVAL_SECONDS:
+            self._release_requested_at = time.monotonic()
+            for name in self._servers:
+                arguments = (name, RESERVE_RELEASE_PATH, b"")
+                threading.Thread(target=self._post_once, args=arguments, daemon=True).start()
 
     def _post_once(self, name: str, path: str, body: Buffer) -> bytes | None:
         """Return the response's body, or None if the coordinator name did not serve the request."""

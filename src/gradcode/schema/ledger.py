@@ -13,6 +13,7 @@ from gradcode.schema.records import (
 )
 
 CA_FILE_HEADER = "Gradcode-Ca-File"  # In the response to a ping: ca.pem, as Base64.
+RESERVE_RELEASE_PATH = "/v1/reserve-release"
 LEADER_HEADER = "Gradcode-Leader"  # In a follower's 421 response: the name of the leader.
 DIGEST_PAGE_SIZE = 500
 RECORD_PAGE_SIZE = 1000  # The most version records in one response.

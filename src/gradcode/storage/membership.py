@@ -176,10 +176,13 @@ class Membership:
         status, database = self.get_status(), self._store.database
         return Inventory(status, database.heads, database.notes, self._positions.file.position)
 
-    async def start(self) -> None:
-        """Resume the etcd member or discard it. Peers must not see a status before this."""
+    async def start(self, required_bytes: int = MIN_FREE_BYTES) -> None:
+        """Resume the etcd member or discard it. Peers must not see a status before this.
+
+        The reserve file shrinks until required_bytes are free for the member.
+        """
         if self._store.state.generation and self._process.can_resume():
-            await asyncio.to_thread(self._store.space.release_reserve, MIN_FREE_BYTES)
+            await asyncio.to_thread(self._store.space.release_reserve, required_bytes)
             self._process.start(self._store.state.generation, "existing")
             self._open_ledger()
         else:
@@ -232,6 +235,7 @@ class Membership:
         statuses = [peer.status for peer in self._peers if peer.status]
         if own.generation:  # All three give up their members, and the founding then waits.
             await self._positions.check_positions(item.lost_position for item in (own, *statuses))
+        self._store.space.check_reserve()  # A discarded member would free the reserve too.
         stall, link_count = self._raft_monitor.stall, len(own.linked_names)
         if own.generation and (cause := decide_suspension(stall, own.has_quorum, link_count)):
             return await self._suspend_member(cause)
@@ -259,6 +263,9 @@ class Membership:
     async def _check_member_fits(self) -> None:
         """Raise DiskFull unless etcd can start. Until then, copy the deletions that free space."""
         store = self._store
+        if store.space.is_reserve_withheld():
+            await self.stop_member()
+            store.space.check_reserve()
         required_bytes = MIN_UNALLOCATED_BYTES if store.state.generation else MIN_NEW_MEMBER_BYTES
         if (unused_bytes := store.space.get_unused_bytes()) >= required_bytes:
             return
@@ -318,10 +325,12 @@ class Membership:
         self.suspended_at = time.monotonic()
         await self.stop_member()
         await asyncio.sleep(SUSPENSION_S)
-        await self.start()
+        await self.start(MIN_UNALLOCATED_BYTES)
 
     async def _restart_member(self) -> None:
-        if time.monotonic() - self._restarted_at > STABLE_UPTIME_S:
+        await asyncio.to_thread(self._store.space.release_reserve)
+        was_disk_full = self._store.space.released_at > self._restarted_at  # That explains an exit.
+        if was_disk_full or time.monotonic() - self._restarted_at > STABLE_UPTIME_S:
             self._restart_count = 0
         self._restart_count += 1
         self._restarted_at = time.monotonic()
@@ -329,7 +338,8 @@ class Membership:
             await self._discard_member()
             raise Unavailable("etcd exits repeatedly")
         await self.stop_member()
-        await self.start()
+        # A repeated exit may be for lack of a log file. Other programs can take whatever is freed.
+        await self.start(MIN_FREE_BYTES if self._restart_count > 1 else MIN_UNALLOCATED_BYTES)
 
     async def _read_inventories(self, expected_action: Action) -> list[Inventory]:
         """Read the peers' inventories, and check the decision against their fresh statuses."""

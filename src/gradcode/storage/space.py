@@ -27,6 +27,8 @@ HARD_MIN_FREE_BYTES = 48 << 20  # The same limit for a write with uses_reserve.
 RESERVE_FILE_BYTES = 96 << 20
 # The file shrinks by one step at a time, because the other program may still be writing.
 RESERVE_STEP_BYTES = 16 << 20
+# After this many steps, the rest of the file waits for an operator's command that frees space.
+AUTOMATIC_RELEASE_COUNT = 2
 MIN_UNALLOCATED_BYTES = 4 << 20
 MIN_NEW_MEMBER_BYTES = ETCD_LOG_BYTES + 2 * RESERVE_STEP_BYTES
 RECENT_REFUSAL_S = 10.0
@@ -56,11 +58,13 @@ class DiskSpace:
         """has_member returns whether the files of an etcd member are allocated."""
         # Of the blobs of one entry. A committed one must be recorded even on a full disk.
         self.max_entry_bytes: int | None = None  # None until the application has read its job.
+        self.released_at = -math.inf  # When a full disk last took a step of the reserve file.
         self._refused_at = -math.inf  # When a blob last did not fit.
         self._directory = data_directory
         self._reserve_path = data_directory / RESERVE_FILE
         self._has_member = has_member
         self._pending_bytes = 0  # Admitted, and not yet written.
+        self._permitted_release_count = AUTOMATIC_RELEASE_COUNT
         self._pending_lock = threading.Lock()
         self._reserve_lock = threading.Lock()
 
@@ -72,6 +76,10 @@ class DiskSpace:
 
     def _get_free_bytes(self) -> int:
         return shutil.disk_usage(self._directory).free
+
+    def _get_root_free_bytes(self) -> int:
+        status = os.statvfs(self._directory)
+        return status.f_bfree * status.f_frsize
 
     def get_unused_bytes(self) -> int:
         """Return the free bytes and those of the reserve file."""
@@ -88,7 +96,23 @@ class DiskSpace:
         min_bytes += 0 if uses_reserve else self._get_extra_bytes()
         return self.get_unused_bytes() - self._pending_bytes - min_bytes
 
+    def is_reserve_withheld(self) -> bool:
+        """Return whether the disk has filled again after each permitted release."""
+        return not self._permitted_release_count and self._get_free_bytes() < MIN_UNALLOCATED_BYTES
+
+    def permit_release(self) -> None:
+        self._permitted_release_count = max(self._permitted_release_count, 1)
+
+    def check_reserve(self) -> None:
+        """Raise DiskFull if is_reserve_withheld."""
+        if self.is_reserve_withheld():
+            raise DiskFull(
+                "the disk is full, and has filled again after each release of its reserve; stop "
+                "the program that fills it, then run `gradcode stop` or `gradcode jobs --delete`"
+            )
+
     def check_space(self, size: int, uses_reserve: bool = False) -> None:
+        self.check_reserve()
         if size > (available_bytes := self.get_available_bytes(uses_reserve)):
             raise DiskFull(
                 f"the disk is full: {format_bytes(size)} are needed, and "
@@ -135,17 +159,31 @@ class DiskSpace:
             release_bytes(size)
 
     def release_reserve(self, required_bytes: int = MIN_UNALLOCATED_BYTES) -> None:
-        """Shrink the reserve file until required_bytes are free, or it is empty. This blocks."""
+        """Shrink the reserve file until required_bytes are free, unless it is empty or withheld.
+
+        This blocks.
+        """
         if self._get_free_bytes() >= required_bytes:
             return
         with self._reserve_lock, suppress(FileNotFoundError):
-            if (missing_bytes := required_bytes - self._get_free_bytes()) > 0:
-                size = self._get_reserve_bytes() - max(missing_bytes, RESERVE_STEP_BYTES)
-                os.truncate(self._reserve_path, max(size, 0))
+            free_bytes, size = self._get_free_bytes(), self._get_reserve_bytes()
+            if free_bytes >= required_bytes or not size or self.is_reserve_withheld():
+                return
+            root_free_bytes = self._get_root_free_bytes()
+            released_bytes = min(max(required_bytes - free_bytes, RESERVE_STEP_BYTES), size)
+            os.truncate(self._reserve_path, size - released_bytes)
+            # On ext4, a release may only repay the blocks that are reserved for root.
+            gained_bytes = self._get_root_free_bytes() - root_free_bytes
+            is_repayment = self._get_free_bytes() < MIN_UNALLOCATED_BYTES <= gained_bytes
+            if free_bytes < MIN_UNALLOCATED_BYTES and not is_repayment:
+                self._permitted_release_count = max(self._permitted_release_count - 1, 0)
+                self.released_at = time.monotonic()
 
     def resize_reserve(self, may_grow: bool) -> None:
         """Shrink the reserve file on a full disk, or grow it into the free space. This blocks."""
         self.release_reserve()
+        if self.get_unused_bytes() >= MIN_FREE_BYTES:
+            self._permitted_release_count = AUTOMATIC_RELEASE_COUNT
         if may_grow:
             self._grow_reserve(RESERVE_STEP_BYTES)
 

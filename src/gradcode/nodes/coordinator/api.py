@@ -28,7 +28,13 @@ from gradcode.nodes.coordinator.authorization import (
 from gradcode.nodes.coordinator.cancellation import await_while
 from gradcode.nodes.coordinator.position import list_position_streams
 from gradcode.pki.credentials import AUTHORITY_NAME, CA_FILE
-from gradcode.schema.ledger import CA_FILE_HEADER, DIGEST_PAGE_SIZE, LEADER_HEADER, RECORD_PAGE_SIZE
+from gradcode.schema.ledger import (
+    CA_FILE_HEADER,
+    DIGEST_PAGE_SIZE,
+    LEADER_HEADER,
+    RECORD_PAGE_SIZE,
+    RESERVE_RELEASE_PATH,
+)
 from gradcode.schema.position import POSITION_HEADER, encode_position
 from gradcode.schema.records import JobRecord
 from gradcode.schema.revocations import RevocationRecord
@@ -112,6 +118,7 @@ class OperatorApi:
                 web.post(f"{JOB_PATH}/upload", self._register_upload),
                 web.post(f"{JOB_PATH}/upload-cancellation", self._cancel_upload),
                 web.post("/v1/space-check", self._check_space),
+                web.post(RESERVE_RELEASE_PATH, self._permit_reserve_release),
                 web.get(f"{JOB_PATH}/status", self._get_job_status),
                 web.get(f"{JOB_PATH}/validations", self._list_validations),
                 web.get(f"{JOB_PATH}/versions", self._list_versions),
@@ -188,6 +195,10 @@ class OperatorApi:
             with suppress(TimeoutError):
                 async with asyncio.timeout(PING_TIMEOUT_SECONDS):
                     return _encode_response(await self._replica.fetch_peer_ca_file(nonce))
+        return web.Response()
+
+    async def _permit_reserve_release(self, request: web.Request) -> web.Response:
+        self._replica.permit_reserve_release()
         return web.Response()
 
     async def _get_trace(self, request: web.Request) -> web.Response:

@@ -10,7 +10,7 @@ from gradcode.jobs.reader import HistoryError, decode_entry
 from gradcode.nodes.coordinator.denials import UNMERGED
 from gradcode.nodes.coordinator.revocations import CoordinatorRevocations
 from gradcode.pki.credentials import Identity, get_peer_identity
-from gradcode.schema.ledger import LEADER_HEADER
+from gradcode.schema.ledger import LEADER_HEADER, RESERVE_RELEASE_PATH
 from gradcode.schema.position import POSITION_HEADER, decode_position
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.entry import Entry, Unavailable
@@ -46,6 +46,8 @@ class Authorizer:
         """
         if denial := self.find_denial(get_request_identity(request)):
             raise web.HTTPForbidden(text=denial)
+        if request.path == RESERVE_RELEASE_PATH:  # A quorum may need the space that it frees.
+            return await handler(request)
         if not self._replica.is_ready:
             raise web.HTTPServiceUnavailable(text=self._replica.state)
         if request.method == "POST":
