@@ -141,6 +141,23 @@ async def test_option_of_a_replica_that_cannot_recover_accepts_only_one_loss(clu
 
 
 @long
+async def test_option_of_a_replica_that_cannot_join_accepts_no_later_loss(cluster, capacities):
+    await cluster.bootstrap(3)
+    await cluster.stop(2)
+    shutil.rmtree(cluster.get_data_directory(2))
+    capacities["data-2"] = -MIN_FREE_BYTES
+    await cluster.start(2, accept_data_loss=True)
+    await wait_until(lambda: cluster[2].awaits_space)
+    await asyncio.sleep(3 * FAILED_TASK_BACKOFF_S)  # The full replica polls its peers.
+
+    await cluster.stop(1)
+    cluster.reboot_hosts(1)
+    await cluster.start(1)
+    await cluster[1].wait_until_ready()
+    assert [cluster[index].data_loss_id for index in (0, 1)] == [None, None]
+
+
+@long
 async def test_leader_resigns_if_only_its_peers_have_space(cluster, capacities):
     leadership = await cluster.bootstrap(1)
     await wait_until(

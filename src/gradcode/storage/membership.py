@@ -105,6 +105,7 @@ class Membership:
         self._executable = executable
         self._is_joining = False
         self._has_founded_peers = False  # They have applied this replica's accept_data_loss.
+        self._has_seen_quorum = False  # Both peers have had one without this replica.
         self._unjoinable_generation = ""
         self._stuck_s = 0.0
         self._restart_count = 0
@@ -126,6 +127,10 @@ class Membership:
         if self._copier.blocked_streams:  # It could not record the entry of a further blob.
             available_bytes = min(available_bytes, 0)
         is_full = available_bytes <= 0 or self._store.space.has_refused_recently()
+        # Peers with a quorum have no loss to accept, unless this replica's position reveals one.
+        is_loss_settled = self._has_founded_peers or (
+            self._has_seen_quorum and state.lost_position is None
+        )
         return Status(
             name=self._name,
             incarnation=state.incarnation,
@@ -142,7 +147,7 @@ class Membership:
             is_halted=self.fatal_error is not None,
             has_quorum=self.ledger is not None and self.ledger.has_quorum,
             bootstrap=self.bootstrap,
-            accept_data_loss=self.accept_data_loss and not self._has_founded_peers,
+            accept_data_loss=self.accept_data_loss and not is_loss_settled,
             free_bytes=self._store.space.get_unused_bytes(),
             available_bytes=available_bytes,
             warning="has a full disk" if is_full else self._describe_warning(),
@@ -223,6 +228,7 @@ class Membership:
             self._has_founded_peers |= any(
                 item.generation == generation and item.has_quorum for item in statuses
             )
+            self._has_seen_quorum |= sum(item.has_quorum for item in statuses) == len(self._peers)
         if self._store.is_damaged:
             await self.stop_member()
             await self._store.reset_database()
