@@ -27,4 +27,5 @@ etcd recommends 3.4.22 or later. conda-forge's newest build is 3.4.16, and refus
 `train` without an etcd that it can install. The deployment page recommends 3.5.
 
 3.6 stays refused until the recovery tests have run with it: it renames options that a member needs, and
-neither conda-forge nor Debian 12 has a build. `test_current_release_series_is_accepted` is the expected failure.
+neither conda-forge nor Debian 12 has a build; on the last check their newest were 3.4.16 and 3.4.23. Accepting it untested would risk
+the cluster's safety for the convenience of one release, since 3.5.6 and later work. `test_current_release_series_is_accepted` is the expected failure.

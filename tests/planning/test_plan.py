@@ -160,6 +160,7 @@ def test_retention_bounds_the_disk(run_plan):
     retention = "--set storage.keep_versions=300"
     assert estimate_disk(f"--steps 5000 {retention}") == estimate_disk(f"--steps 9000 {retention}")
     assert estimate_disk("--steps 9000") > 1.5 * estimate_disk("--steps 5000")
+    assert estimate_disk("--set training.validation_interval=100") > estimate_disk("")
 
 
 def test_cost_file_overrides_constants(run_plan, tmp_path):

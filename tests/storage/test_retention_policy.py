@@ -8,12 +8,18 @@ from msgspec.structs import replace
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
 from gradcode.jobs.queue import list_open_uploads
-from gradcode.jobs.retention import check_disk_space, plan_retention
+from gradcode.jobs.retention import (
+    check_disk_space,
+    estimate_max_entry_bytes,
+    estimate_required_bytes,
+    plan_retention,
+)
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.schema.job import JobInputs, Region, create_job_spec
-from gradcode.schema.records import ControlState, JobRecord
+from gradcode.schema.records import VALIDATION_SUFFIX, ControlState, JobRecord
 from gradcode.schema.status import CoordinatorStatus
 from gradcode.storage.retention import StreamUsage
+from gradcode.storage.space import compute_extra_reserve
 
 GB = 10**9
 PAYLOAD_BYTES = 250 * 10**6
@@ -174,6 +180,27 @@ def test_resume_reclaims_only_the_payloads_that_it_will_drop(overrides, stored_c
     coordinators = [CoordinatorStatus(name, "site", "follower", 10 * GB) for name in "abc"]
     with nullcontext() if is_accepted else pytest.raises(InputError, match="disk space"):
         check_disk_space(job, [job], {key: {"job": usage} for key in "abc"}, coordinators)
+
+
+@pytest.mark.parametrize(
+    ("spare_bytes", "best_bytes", "is_accepted"),
+    [
+        (2.3 * GB, 0, False),
+        (2.5 * GB, 0, True),
+        (1.5 * GB, 0.8 * GB, False),
+        (1.7 * GB, 0.8 * GB, True),
+    ],
+)
+def test_job_needs_space_for_its_best_weights(spare_bytes, best_bytes, is_accepted):
+    """They have 0.8 GB, and new ones wait for twice that."""
+    job = create_job("job", "training.validation_interval=100")
+    plain_spec, reserve_bytes = create_job("job").spec, compute_extra_reserve(8 * 10**8)
+    reserve_bytes -= compute_extra_reserve(estimate_max_entry_bytes(plain_spec))
+    free_bytes = int(estimate_required_bytes(plain_spec, 5000) + reserve_bytes + spare_bytes)
+    coordinators = [CoordinatorStatus(name, "site", "follower", free_bytes) for name in "abc"]
+    usages = {"job" + VALIDATION_SUFFIX: StreamUsage(1, 0, int(best_bytes))}
+    with nullcontext() if is_accepted else pytest.raises(InputError, match="disk space"):
+        check_disk_space(job, [], dict.fromkeys("abc", usages), coordinators)
 
 
 @pytest.mark.parametrize(("names", "is_accepted"), [("a", False), ("ab", True)])

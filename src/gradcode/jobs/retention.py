@@ -22,6 +22,7 @@ STATE_BYTES_PER_PARAMETER = 12  # Weights, two optimizer moments and error feedb
 PAYLOAD_EXTRA_BITS = -0.5  # Measured, per parameter, beyond the bits of a symbol.
 PAYLOAD_MARGIN = 1.25  # Of one payload over the estimate of their mean size.
 MAX_SNAPSHOT_COUNT = 3  # Two snapshots are kept while a third is written.
+NEW_BEST_WEIGHTS_COPY_COUNT = 2  # A new best version is stored once this many copies would fit.
 
 
 class RetentionPlan(Struct, frozen=True):
@@ -74,9 +75,16 @@ def estimate_payload_bytes(spec: JobSpec) -> float:
 
 def estimate_max_entry_bytes(spec: JobSpec) -> int:
     """Return a bound on the blobs of one entry: a version's payload, or the best weights."""
-    has_best_weights = bool(spec.config.training.validation_interval)
-    weights_bytes = 4 * spec.inputs.parameter_count * has_best_weights
-    return max(int(PAYLOAD_MARGIN * estimate_payload_bytes(spec)), weights_bytes)
+    return max(int(PAYLOAD_MARGIN * estimate_payload_bytes(spec)), _get_best_weights_bytes(spec))
+
+
+def _get_best_weights_bytes(spec: JobSpec) -> int:
+    return 4 * spec.inputs.parameter_count if spec.config.training.validation_interval else 0
+
+
+def estimate_best_weights_space(spec: JobSpec) -> int:
+    """Return the space of the stored best weights, and of the room that new ones wait for."""
+    return (1 + NEW_BEST_WEIGHTS_COPY_COUNT) * _get_best_weights_bytes(spec)
 
 
 def estimate_snapshot_bytes(spec: JobSpec) -> int:
@@ -133,6 +141,7 @@ def estimate_required_bytes(
         + compute_extra_reserve(estimate_max_entry_bytes(spec))
         + _count_required_payloads(spec, step_count) * estimate_payload_bytes(spec)
         + snapshot_count * estimate_snapshot_bytes(spec)
+        + estimate_best_weights_space(spec)
     )
 
 
@@ -231,7 +240,8 @@ def estimate_reclaimable_bytes(
     """Return the bytes that the coordinator with these usages can free for job."""
     spec = job.spec
     jobs = [*(stored for stored in stored_jobs if stored.spec.job_id != spec.job_id), job]
-    total_bytes = 0
+    best_bytes = usages.get(spec.job_id + VALIDATION_SUFFIX, StreamUsage()).blob_bytes
+    total_bytes = min(best_bytes, _get_best_weights_bytes(spec))  # New ones replace them.
     for stored in list_reclaimable_jobs(jobs, job):
         usage = usages.get(stored.spec.job_id, StreamUsage())
         if stored is not job:  # Its compaction needs a snapshot.

@@ -10,7 +10,11 @@ from gradcode.common.formatting import format_bytes
 from gradcode.common.limits import get_available_memory
 from gradcode.compression.quantizer import choose_storage_type
 from gradcode.errors import InputError
-from gradcode.jobs.retention import count_kept_files, estimate_payload_bytes
+from gradcode.jobs.retention import (
+    count_kept_files,
+    estimate_best_weights_space,
+    estimate_payload_bytes,
+)
 from gradcode.planning.costs import COSTS, Costs
 from gradcode.planning.fleet import COORDINATOR_COUNT, Fleet
 from gradcode.planning.workload import Workload, measure_workload
@@ -108,6 +112,7 @@ def estimate_resources(
 
     kept_version_count, snapshot_count = count_kept_files(config.storage, steps)
     disk_bytes = kept_version_count * payload_bytes + snapshot_count * state_bytes
+    disk_bytes += estimate_best_weights_space(spec)
     return Resources(
         worker_memory_bytes=int(costs.worker_base_bytes + framework_bytes + worker_bytes),
         relay_memory_bytes=int(relay_bytes),

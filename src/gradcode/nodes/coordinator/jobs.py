@@ -22,7 +22,7 @@ from gradcode.errors import GradcodeError, InputError, find_store_error
 from gradcode.jobs import queue
 from gradcode.jobs.catalog import JobIndex
 from gradcode.jobs.reader import decode_entry, read_input_blob, restore_weights
-from gradcode.jobs.retention import describe_shortage
+from gradcode.jobs.retention import NEW_BEST_WEIGHTS_COPY_COUNT, describe_shortage
 from gradcode.jobs.validation import (
     RANKING_METRICS,
     create_validation_record,
@@ -527,7 +527,8 @@ class JobManager:
 
     async def _check_weights_fit(self, job: JobRecord) -> None:
         """An append that does not fit would end this term and the next, and so block `stop`."""
-        await self._leadership.check_space(2 * 4 * job.spec.inputs.parameter_count)
+        weights_bytes = 4 * job.spec.inputs.parameter_count
+        await self._leadership.check_space(NEW_BEST_WEIGHTS_COPY_COUNT * weights_bytes)
 
     async def _wait_for_space(self, job: JobRecord) -> None:
         try:
