@@ -51,11 +51,10 @@ test-minimum:
 simulate: install
 	PYTHONPATH=tests $(BIN)/python -m simulation 0 3000
 
-# Seeds from 2000000 regroup. 2000960 is an expected failure in test_liars_in_every_group.py.
+# Seeds from 2000000 regroup.
 search-forgery: install
 	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 0 20000
-	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000000 960
-	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000961 39
+	PYTHONPATH=tests $(BIN)/python -m simulation.adversary 2000000 1000
 
 check-promises: install
 	PYTHONPATH=tests $(BIN)/python -m promises

@@ -197,11 +197,5 @@ def test_random_attack_on_moved_workers_breaks_no_promise(offset):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader recomputes each attempt")
-def test_diana_job_with_a_spike_and_groups_below_the_signer_count_ends_in_time():
-    simulation = ForgerySimulation(draw_attack(FIRST_REGROUPING_SEED + 960, 10, 10))
-    simulation.run_until()
-    violations = list(list_violations(simulation, simulation.evidence))
-    if not all(text.startswith("unfinished job") for text in violations):
-        pytest.fail(f"only the time may be exceeded: {violations}")
-    assert violations == []
+def test_diana_job_with_a_spike_and_fast_colluders_ends_in_time():
+    assert run_attack(draw_attack(FIRST_REGROUPING_SEED + 960))[1] == []

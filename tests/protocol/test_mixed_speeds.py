@@ -8,10 +8,12 @@ from statistics import fmean
 import msgspec
 import pytest
 from protocol.protocol_fixtures import (
+    ONE_GROUP,
     WITH_RELAYS,
     create_identity,
     finish_simulation,
     list_probation_names,
+    list_refusals,
     measure_step_seconds,
     record_frames,
     run_until_planned,
@@ -23,6 +25,7 @@ from gradcode.protocol.leader import scheduler
 from gradcode.protocol.leader.fleet import Member
 from gradcode.protocol.leader.queues import Entry, Queue
 from gradcode.protocol.messages import Assign, Attestation, Progress, Task
+from gradcode.schema.config import CompressionConfig
 
 WARMUP_COUNT, TIMED_COUNT = 6, 8
 SCHEDULE = replace(
@@ -125,3 +128,16 @@ def test_a_report_of_a_hidden_task_leaves_the_running_one_timed():
     queue = Queue(member, member.name, entries=list(entries), hidden_count=1)
     queue.remove_entry(entries[1])
     assert (queue.is_busy, queue.hidden_count) == (True, 0)
+
+
+def test_fast_minority_does_not_make_the_leader_recompute_every_shard():
+    compression = CompressionConfig(reference="diana")  # Every member has its group's bundle.
+    schedule = replace(ONE_GROUP, compression=compression, group_count=4, group_size=8)
+    schedule = replace(schedule, shards_per_group=2, shard_seconds=1.0, step_count=8)
+    simulation = Simulation(replace(schedule, audit_thread_count=1, jitter=0.5))
+    for group in run_until_planned(simulation, 1).attempt.placement.groups:
+        for member in group[:2]:
+            simulation.clients[member.name].compute_factor = 0.01
+    assert list_refusals(finish_simulation(simulation)) == []
+    leader_seconds = simulation.spec.shard_count * schedule.shard_seconds
+    assert measure_step_seconds(simulation, 2) < leader_seconds / 2

@@ -1,10 +1,15 @@
-# A DIANA job with small groups is slow after a spike (open)
+# A fast minority made the leader recompute every shard of a DIANA job
 
 - **Found by:** the first 1,000 regrouping seeds of the forgery search, of which 2000960 exceeded the simulation's time limit.
-- **How it showed:** the job had saved 7 of 8 versions at the limit. With a longer one it ends after 320 s, without a violation.
-- **Cause,** from its events: the 7 groups have 8 workers, fewer than the 11 signers, so the leader's one audit thread recomputes all 14
-  shards. After a spike of 3,000 times, each later version is refined two or three times, and each attempt takes about 18 s.
-  Whether 0dd5fb1 is as slow was not measured; it lacks these seeds.
-- **Fix:** none was attempted. The limit is unchanged, and `make search-forgery` runs the other 999 seeds.
-- **Expected failure:** `test_diana_job_with_a_spike_and_groups_below_the_signer_count_ends_in_time` in
-  `protocol/test_liars_in_every_group.py`. Any other violation of that seed fails it.
+- **How it showed:** the job had saved 7 of 8 versions at the limit. After a spike each version is refined two or three times,
+  and each attempt took about 18 s. Five other seeds of the same attack exceeded the limit too.
+- **Cause:** not the size of the groups, as first assumed. The 14 colluders compute 100 times as fast as the 42 honest workers,
+  so they fixed the sum and set the median task time. The others were then overdue in their first task. With DIANA, every member has its
+  group's shards, so no further member could be assigned, and `list_unsignable_shards` gave all shards to the leader's one audit thread.
+  That cancelled the honest tasks, which thus never corrected the median. Honest workers of such different speeds had the same effect.
+- **Fix:** no shard is unsignable while most workers, and more than may collude, are overdue or in their first task. The stall
+  timeout still gives the leader one shard at a time. The seed ends after 266 s of its 315, and the five others after 260 to 289 s. The rest
+  is DIANA's: after the spike, honest sums are too far from their references to decode, and the leader computes those bundles.
+- **Tests:** `protocol/test_mixed_speeds.py -k fast_minority` (2.7 s a step, against 7.9 s), and the seed itself in
+  `protocol/test_liars_in_every_group.py -k diana`. `make search-forgery` runs it again.
+- **Cost:** if most of a fleet hangs during its audits and still sends heartbeats, the step waits for them longer.

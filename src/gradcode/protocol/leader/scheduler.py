@@ -236,6 +236,13 @@ class Scheduler:
         if not step.count_open_audits():
             return []
         queues = [self._queues[name] for name in step.active]
+        # A fast minority can fix the sum and set the median before the others finish one task.
+        late_count = sum(
+            queue.is_overdue or (queue.is_busy and queue.name not in step.reporters)
+            for queue in queues
+        )
+        if late_count > max(len(queues) / 2, step.spec.config.coding.signer_count - 1):
+            return []
         if 2 * len(timely := [queue for queue in queues if not queue.is_overdue]) >= len(queues):
             queues = timely
         available = {q.name for q in queues if step.held_counts[q.name] < q.max_held_count}
