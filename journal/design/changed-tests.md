@@ -340,7 +340,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 | `night.md`: a night appends its `--data` | New exits with status 2: after an upgrade, for a new format with sums, and for a restored file with a part of a period. | Add the last one to the changelog. |
 | `night.md`: the forecast is always made with `current` | Now with the model that was published at that time. Only the text changed: after a failed `predict` the two links disagree. | List it as a known issue. |
 | `night.md`: an unpublished night has status 3 | A failed or stopped job gives 1, and a night without a gate never publishes. Only the text changed. | None |
-| `guarantees.md`, P6: all attempts at a version share the budget | Two stated exceptions: a resume renews both budgets, and a request for weights that does not fit counts toward the next version. | None |
+| `guarantees.md`, P6: all attempts at a version share the budget | Two exceptions were stated. Only the text had changed: at 0dd5fb1 a resume renewed both budgets too, and a request for weights was sent beyond a spent budget, as one of its "small reports". | The first is [fixed](../bugs/protocol/resume-renews-bit-budgets.md). The second is stricter than before, since the request now counts toward the version that needs the weights. Without it the worker could compute no later version, against P4. |
 | `guarantees.md`, P2, and `storage.md`: three limits on what readers see | A fourth names undetected restores. Deleting `position-*.txt` is now the documented way to let `train` continue from restored replicas. | None |
 | `retention.md`: commands and a resume work on full disks | A program that keeps writing takes the reserve, and commands then fail (a known issue). A resume exits 2 while the last version's best weights do not fit. | None |
 | `data.md`: `replace` accepts whole days of a week | It now exits 2 if they lack the first or last stored hour, unless `data.first_complete` and `last_complete` are set. It prevents lost rows. | None |
@@ -348,7 +348,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 | `pytorch.md`: other hooks warn; any scheduler of the step; files over HTTP | More is refused: a hook that passes a weight to another library, a scheduler that reads `optimizer.state` or a buffer, `text/html`, and a new modification time of an unscanned file with equal bytes. Each prevents a wrong result. | None; the changelog names them. |
 | `pytorch.md`: a changed or new Parquet file stops a resume | Not a validation file (a known issue). The behavior is as before. | Record those files' footers too. |
 | `deployment.md`: an address whose node is connected cannot enroll | It can if that node has moved, whose key then becomes invalid. | Done: the newcomer gets another name, and that key stays valid. |
-| `upgrading.md`: an old `float32` job keeps its digests | Only until a floor or a tie applies. In return it meets the error bound. | None |
+| `upgrading.md`: an old `float32` job keeps its digests | Only until a floor or a tie applies. In return it meets the error bound. Saved versions keep their digests. | None exists: a digest determines the gradient, and the step of `data/branches -k resumed_float32` has 1.74 times the bound under the old rules. The brief's bound on every saved gradient and that digest cannot both hold. |
 | `forecaster.md`: 0.26% gross errors | 0.37 to 0.42% on new seeds, against 0.23 to 0.25% on the former ones; fewer are in settled series. The figures of `mean` were measured with a rule that has since been removed, which only the journal says. | Measure again, with both releases on equal seeds. |
 | `README.md`, `protocol.md`, `python-api.md`, `commands.md` | Only the text changed: 1 to 3 bits hold "in a typical step"; equal digests on every fleet exclude a PyTorch job with a lowered budget; a PyTorch `predict` uses one process; hidden state can prevent a resume. | None |
 

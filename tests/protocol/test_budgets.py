@@ -298,16 +298,19 @@ def test_workers_that_claim_a_wide_first_message_falsely_get_probation(liar_coun
     assert names and set(list_probation_names(simulation)) == names
 
 
-def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay():
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay(is_resumed):
     relay, spec, byte_budget = Relay(Mock()), HOSTED.create_spec(), 100_000
     relay.environment = environment = Mock()
-    relay._coordinators = Mock(has_leader=True)
+    relay._coordinators, relay._roots = Mock(has_leader=True), Mock()
     relay._handle_coordinator_frame(LEADER, JobOffer(1, spec), b"")
     order = SumOrder(b"step", 1, (b"step",), byte_budget, 0, (), (), ())
     relay._handle_coordinator_frame(LEADER, order, b"")
     for term in range(2, 8):
         for _ in range(100):
             relay._send_blob("worker-0", Blob("0" * 32), bytes(1000), is_joining=False)
+        if is_resumed:
+            relay._handle_coordinator_frame(LEADER, JobOffer(term, None), b"")
         relay._handle_coordinator_frame(LEADER, JobOffer(term, spec), b"")
     frames = [call.args[1:] for call in environment.send.call_args_list]
     assert sum(get_wire_size(message, len(payload)) for message, payload in frames) <= byte_budget

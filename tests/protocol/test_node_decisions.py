@@ -6,6 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
+from protocol.protocol_fixtures import create_identity
+from simulation.cluster import Simulation
 from simulation.schedule import Schedule
 
 from gradcode.nodes.coordinator.node import Coordinator
@@ -41,16 +43,31 @@ def test_relays_do_not_keep_the_lease_with_a_leader_that_lacks_workers(worker_co
 
 
 @pytest.mark.parametrize(
-    ("changes", "is_kept"), [({"rate_reductions": (5,)}, True), ({"job_id": "other"}, False)]
+    ("changes", "is_kept"),
+    [
+        ([{"rate_reductions": (5,)}], True),
+        ([{}], True),
+        ([{"job_id": "other"}], False),
+        ([{"job_id": "other"}, {}], True),
+    ],
+    ids=["rate reduction", "resume", "other job", "resume after another job"],
 )
-def test_a_worker_keeps_its_byte_counts_only_through_a_rate_reduction(changes, is_kept):
-    async def offer_specs():
-        spec, worker = Schedule().create_spec(), Worker(Mock())
-        worker._inputs, worker._join_job = Mock(), lambda *_: asyncio.sleep(0)
-        worker._handle_offer(JobOffer(1, spec))
-        worker._version_bytes[6] = 100
+def test_a_worker_keeps_the_byte_counts_of_each_job(changes, is_kept, monkeypatch):
+    simulation = Simulation(Schedule())
+    monkeypatch.setattr("gradcode.nodes.worker.node.create_task", lambda *_: simulation.job.task)
+
+    async def load_job(worker, spec):
         worker._handle_offer(JobOffer(1, None))
-        worker._handle_offer(JobOffer(1, replace(spec, **changes)))
-        return worker._version_bytes[6]
+        worker._handle_offer(JobOffer(1, spec, simulation.probe_scales.tobytes()))
+        await worker._job_task
+        return worker._core
+
+    async def offer_specs():
+        worker = Worker(Mock(identity=create_identity("worker-0")))
+        worker._environment = Mock(executors={"gradient": None})
+        worker._inputs, worker.fetcher, worker.send_frame = Mock(), Mock(), Mock()
+        (await load_job(worker, simulation.spec)).version_bytes[6] = 100
+        cores = [await load_job(worker, replace(simulation.spec, **item)) for item in changes]
+        return cores[-1].version_bytes[6]
 
     assert asyncio.run(offer_specs()) == 100 * is_kept

@@ -18,6 +18,7 @@ from protocol.protocol_fixtures import (
 )
 from protocol.test_budgets import SPIKE
 from simulation.cluster import Simulation
+from simulation.coordinator import CoordinatorProcess
 
 from gradcode._native import kernels
 from gradcode.errors import InputError
@@ -66,6 +67,24 @@ def test_next_leader_does_not_wait_for_workers_whose_budgets_are_spent():
     fail_over(simulation)
     offenses = record_offenses(simulation)
     assert list_refusals(finish_simulation(simulation)) == [] and not offenses
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_version_is_saved_after_restarts_have_spent_every_budget(is_resumed, monkeypatch):
+    if is_resumed:  # A resume starts another LeaderCore in the same term.
+        start_term = CoordinatorProcess.start_term
+        monkeypatch.setattr(CoordinatorProcess, "start_term", lambda self, _: start_term(self, 1))
+    schedule = replace(ONE_GROUP, has_hosted_relays=True, step_count=2)
+    simulation = Simulation(schedule)
+    simulation.run_until_saved(1)
+    cores = [simulation.clients[name].core for name in schedule.worker_names]
+    while not all(2 in core.list_spent_versions() for core in cores):
+        simulation.leader.save_version = Mock()
+        simulation.run_until(lambda: simulation.leader.core.pipeline.is_committing)
+        assert simulation.leader.core.pipeline.is_committing
+        fail_over(simulation)
+    assert len(simulation.history.commits) == 1
+    assert list_refusals(finish_simulation(simulation)) == []
 
 
 def test_leader_takes_over_at_once_if_the_reports_of_one_attempt_exceed_the_budget():

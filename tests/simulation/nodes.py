@@ -255,7 +255,7 @@ class RelayProcess(ClientProcess):
             case JobOffer():
                 previous, self.core = self.core, self.simulation.create_relay_core(self)
                 if previous:
-                    self.core.inherit_budget(previous)
+                    self.core.budget = previous.budget
 
     def _select_worker(self, requester: str) -> str | None:
         names = [n for n in (self.core.public_keys if self.core else ()) if n in self.sessions]

@@ -37,5 +37,8 @@ None affects a result. P8 allows an exclusion only for a signed statement that a
 | The parent was pruned | [protocol-1](protocol-1-dispute-with-pruned-parent.md) |
 | The leader crashes before the dispute is durable | Only that machine had received both statements, and any write can be interrupted. Workers could send each attestation to all coordinators, but a liar sends its own to one. |
 
+The limits on forgeries keep 64 former assignments, 2 MiB of earlier jobs' groups and at least 1,024 departed workers, because a
+note has at most 4 MiB and every coordinator holds it in memory ([8.4](regrouping-unites-liars.md)).
+
 **Expected failures:** `protocol/test_open_bugs.py::test_a_liar_that_names_another_machine_is_excluded_as_a_liar`,
 `protocol/test_corrections.py -k discarded_candidate`, and `protocol/test_open_limits.py -k "durable or pruned"`.

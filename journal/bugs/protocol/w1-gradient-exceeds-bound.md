@@ -21,7 +21,9 @@ and the update format in mid-chain. The limit of 511 on a `mixed` job's integers
 depend on it. Until 0.4.0, an old float32 job kept its lower floors, and could exceed the bound. It now gets the same switch
 (`data/test_branches.py::test_bound_holds_in_a_resumed_float32_job_of_revision_3`). The cost: every saved version keeps its
 digest, but from the first later step in which a floor or a tie applies, the digests differ from those that the old release would
-give. The float32 runs of 0.1.0 and 0.2.0 in `tests/compatibility/` have no such step, and keep all of theirs.
+give. The float32 runs of 0.1.0 and 0.2.0 in `tests/compatibility/` have no such step, and keep all of theirs. Without the switch, the step of that test has
+1.74 times the bound, so no rule gives both its old digest and the bound. To apply a floor only where the old step would exceed the bound,
+the leader would have to compute every shard of every step in float64.
 
 **Samples that cancel:** A constructed batch reached 14 times the bound: ten samples with equal inputs, whose
 targets have exactly the outputs as quantiles, so that every shard's whole gradient is rounding error. We first

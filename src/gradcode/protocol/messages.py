@@ -16,6 +16,7 @@ KEY_PREFIX_SIZE = 8
 DIGEST_SIZE = 16
 # One step computes while its parent is verified and its grandparent is saved.
 MAX_UNSAVED_STEPS = 3
+BUDGETED_JOB_COUNT = 1024  # A worker or a relay keeps the byte counts of this many jobs.
 
 Bounds = tuple[int, int]  # The start and the stop of a range.
 

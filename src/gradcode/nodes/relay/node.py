@@ -4,6 +4,7 @@ import asyncio
 import random
 import time
 from collections.abc import Callable, Iterable, Sequence
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from gradcode.nodes.runtime import Network, NodeEnvironment
 from gradcode.pki.credentials import Credentials, Identity
 from gradcode.protocol.channels import RelayInput
 from gradcode.protocol.messages import (
+    BUDGETED_JOB_COUNT,
     HOSTED_RELAY_SUFFIX,
     PROTOCOL_VERSION,
     Blob,
@@ -39,6 +41,7 @@ from gradcode.protocol.messages import (
     UpdateSlice,
 )
 from gradcode.protocol.relay.blobs import EXPIRY_SECONDS, BlobServer
+from gradcode.protocol.relay.budget import RelayBudget
 from gradcode.protocol.relay.core import RelayCore
 from gradcode.schema.job import JobSpec
 from gradcode.transport.connection import AccessControl, Connection, FrameLimits, listen
@@ -62,6 +65,8 @@ class Relay(Network):
         self._listen_address = (listen_host, port)
         self._advertise_host = advertise_host or ""
         self._core: RelayCore | None = None
+        # By job_id: neither a new leader nor a resume renews a budget.
+        self._get_budget = lru_cache(BUDGETED_JOB_COUNT)(lambda job_id: RelayBudget())
         self._clients: dict[str, Connection] = {}  # Workers, and the relays whose root this is.
         self._new_connections: dict[str, list[Connection]] = {}  # Without a Hello so far.
         self._denied_names: frozenset[str] = frozenset()
@@ -222,11 +227,10 @@ class Relay(Network):
                     self._core.forwarded_slices.handle_coordinator_blob(message, payload)
                 self._blobs.handle_blob(message, payload, is_from_worker=False)
             case JobOffer():
-                previous = self._core
                 self._core = self.create_core(message.spec) if message.spec else None
-                if previous and self._core:
-                    self._core.inherit_budget(previous)
-                if message.spec is None:
+                if self._core:
+                    self._core.budget = self._get_budget(self._core.spec.job_id)
+                else:
                     self._roots.connect_relays(())
             case Denylist():
                 self._denied_names = frozenset(message.names)

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ from gradcode.nodes.worker.inputs import InputSource, retry_during_outage
 from gradcode.pki.credentials import Credentials
 from gradcode.protocol.environment import Environment
 from gradcode.protocol.messages import (
+    BUDGETED_JOB_COUNT,
     LEADER,
     PROTOCOL_VERSION,
     Blob,
@@ -84,8 +85,8 @@ class Worker(Network):
         self._next_delay_report_at = 0.0
         self._directory: Sequence[RelayAddress] = ()
         self._spec: JobSpec | None = None
-        self._budgeted_spec: JobSpec | None = None  # The last one offered.
-        self._version_bytes = Counter[int]()
+        # By job_id: a resume or a rate reduction repeats versions, which keep their budgets.
+        self._get_version_bytes = lru_cache(BUDGETED_JOB_COUNT)(lambda job_id: Counter[int]())
         self._job_task: asyncio.Task[None] | None = None
         self._process_task: ProcessTask | None = None
         self._core: WorkerCore | None = None
@@ -222,7 +223,6 @@ class Worker(Network):
         spec = offer.spec and redact_dataset_location(offer.spec)
         if spec is None or spec != self._spec:
             self._end_job()
-            self._select_version_bytes(spec)
             self._spec, self._reload_seconds = spec, MIN_RELOAD_SECONDS
         elif offer.spec != spec:  # The reply to a passed join test adds the dataset's secrets.
             assert offer.spec is not None
@@ -236,14 +236,6 @@ class Worker(Network):
             self._inputs.set_locations(offer.spec.inputs)
             self._job_task = asyncio.create_task(self._join_job(offer.spec, self._probe_scales))
             self._job_task.add_done_callback(self._report_failure)
-
-    def _select_version_bytes(self, spec: JobSpec | None) -> None:
-        """A rate reduction repeats the unsaved versions, which keep their budgets."""
-        if spec is not None:
-            old, self._budgeted_spec = self._budgeted_spec, spec
-            is_reduction = old and old.rate_reductions != spec.rate_reductions
-            if not (old and is_reduction and old.job_id == spec.job_id):
-                self._version_bytes = Counter()
 
     def _send_probe(self, probe: Probe) -> None:
         weights_ids = self._core.store.list_known_ids() if self._core else ()
@@ -324,7 +316,7 @@ class Worker(Network):
             self._probe = Probe(spec.job_id, "", 0.0, description, error)
             return
         self._core = self.create_core(self._environment, job)
-        self._core.version_bytes = self._version_bytes
+        self._core.version_bytes = self._get_version_bytes(spec.job_id)
         self._core.store.weights[weights_id] = weights
         self._core.set_directory(self._directory)
         logger.info("joined job %s", spec.job_id)

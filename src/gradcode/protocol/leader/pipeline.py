@@ -76,7 +76,8 @@ class Pipeline:
         self._timing_note = TimingNote(self._environment, self.record, notes)
         services.fleet.timings.inherited_step_seconds = self._timing_note.step_seconds
         self._histories: defaultdict[int, VersionHistory] = defaultdict(VersionHistory)
-        for offset in range(MAX_UNSAVED_STEPS) if term > 1 else ():  # Those of an earlier leader.
+        # An earlier leader, or this one before a resume, may have attempted these versions.
+        for offset in range(MAX_UNSAVED_STEPS) if term > 1 or saved.state.version else ():
             self._histories[saved.state.version + 1 + offset].attempt_count = 1
         self._ending: tuple[JobState, str, int | None] | None = None
         if self.record.invalid_version is not None:  # An earlier leader was ending the job.

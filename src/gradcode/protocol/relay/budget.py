@@ -32,6 +32,7 @@ class VersionBudget:
 class RelayBudget:
     def __init__(self) -> None:
         self.latest = VersionBudget()  # That of the last attempt's first order.
+        self.unreported_bytes = 0  # Since the last Usage.
         self._versions: dict[int, VersionBudget] = {}
 
     def handle_order(self, order: SumOrder) -> None:

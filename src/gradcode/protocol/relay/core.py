@@ -74,8 +74,7 @@ class RelayCore:
         self.layout = Layout(spec.inputs.regions)
         self.public_keys: dict[str, bytes] = {}
         self.steps: dict[bytes, RelayStep] = {}
-        self._sent_bytes = 0  # Since the last report.
-        self._budget = RelayBudget()
+        self.budget = RelayBudget()
         self._pushed_version = 0
         core = weakref.proxy(self)  # A reference cycle would retain the parts of an ended job.
         self.forwarded_slices = ForwardedSlices(
@@ -85,11 +84,6 @@ class RelayCore:
         # By step_id and slice. A follower may request a term after the step has been verified.
         self._sent_terms: dict[bytes, dict[int, tuple[Term, Buffer]]] = {}
         self._early: EarlyFrames[Part | Term] = EarlyFrames(EARLY_QUOTA_BYTES)
-
-    def inherit_budget(self, previous: "RelayCore") -> None:
-        """Another offer of the same job renews no budget."""
-        if previous.spec.job_id == self.spec.job_id:
-            self._sent_bytes, self._budget = previous._sent_bytes, previous._budget
 
     def handle_order(self, order: RelayOrder) -> None:
         if isinstance(order, Roster):
@@ -137,8 +131,8 @@ class RelayCore:
             return
         for reply, payload in ((header, data), (Blob(header.digest, found=False), b"")):
             size = get_wire_size(reply, len(payload))
-            if self._budget.latest.has_reply_room(size):
-                self._budget.latest.reply_bytes += size
+            if self.budget.latest.has_reply_room(size):
+                self.budget.latest.reply_bytes += size
                 self.send_frame(worker, reply, payload)
                 return
 
@@ -150,17 +144,19 @@ class RelayCore:
 
     def send_frame(self, destination: str, message: Message, payload: Buffer = b"") -> None:
         """Send a frame unless it would exceed the relay's budget for its version."""
-        size, budget = get_wire_size(message, len(payload)), self._budget.select_budget(message)
+        size, budget = get_wire_size(message, len(payload)), self.budget.select_budget(message)
         if budget.has_room(size, len(payload) > 0):
             budget.sent_bytes += size
-            self._sent_bytes += size
+            self.budget.unreported_bytes += size
             self.environment.send(destination, message, payload)
 
     def _handle_sum_order(self, order: SumOrder) -> None:
-        self._budget.handle_order(order)
+        self.budget.handle_order(order)
         if order.step_id not in self.steps:
-            usage = Usage(self._sent_bytes, order.step_id, self._budget.latest.sent_bytes)
-            self._sent_bytes = 0
+            usage = Usage(
+                self.budget.unreported_bytes, order.step_id, self.budget.latest.sent_bytes
+            )
+            self.budget.unreported_bytes = 0
             self.send_frame(LEADER, usage)
             self._early.expire_frames()
             self.forwarded_slices.handle_plan(order.version)
