@@ -9,4 +9,4 @@
 - **Limit:** a merged sum and a site's only relay name nobody, since other nodes can cause the same delay.
 - **Tests:** `test_a_relay_that_is_late_within_its_deadline_is_named_in_the_spans` and
   `test_late_relay_is_named_in_place_of_the_coordinator_that_awaits_it`.
-- **Cost:** none.
+- **Cost:** none. The lost speed remains, as the expected failure `protocol/test_open_limits.py -k late_by_half`.

@@ -11,5 +11,6 @@
 - **Fix:** The penalty waits for the end of the attempt, and is dropped if the store has failed the leader meanwhile.
   To excuse every such report would let a worker refuse all work. If the leader has every reported batch in its cache,
   it computes them, and the workers that cannot read still get probation.
-- **Test:** `tests/protocol/test_bad_machines.py -k cached_one_batch`.
+- **Test:** `tests/protocol/test_bad_machines.py -k cached_one_batch`. The rest is the expected failure
+  `protocol/test_open_limits.py -k cached_every_batch`.
 - **Cost:** A false report gets its probation one attempt later.

@@ -9,7 +9,7 @@
   That cancelled the honest tasks, which thus never corrected the median. Honest workers of such different speeds had the same effect.
 - **Fix:** no shard is unsignable while most workers, and more than may collude, are overdue or in their first task. The stall
   timeout still gives the leader one shard at a time. The seed ends after 266 s of its 315, and the five others after 260 to 289 s. The rest
-  is DIANA's: after the spike, honest sums are too far from their references to decode, and the leader computes those bundles.
+  is [another bug](spike-stays-in-diana-reference.md).
 - **Tests:** `protocol/test_mixed_speeds.py -k fast_minority` (2.7 s a step, against 7.9 s), and the seed itself in
   `protocol/test_liars_in_every_group.py -k diana`. `make search-forgery` runs it again.
 - **Cost:** if most of a fleet hangs during its audits and still sends heartbeats, the step waits for them longer.

@@ -7,4 +7,5 @@
 - **Probation of healthy workers:** in a lane of one or two bundles, relays that lack everything look like senders that
   withhold, and the senders were penalized first. That penalty now waits for the sum, and applies only if some slice has kept its
   relay. The tests are `protocol/test_endless_steps.py -k "firewall or every_sender"`.
-- **Open:** the first steps are slow. A firewall that appeared during a job cost 27 s. This part has no expected-failure test.
+- **Open:** the first steps are slow. A firewall that appeared during a job cost 27 s. Each relay must time out before it loses its duty; simulated, four steps take 6 to 9 times
+  as long. The expected failure is `protocol/test_open_limits.py -k firewall`.
