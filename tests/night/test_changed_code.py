@@ -41,30 +41,59 @@ def previous_wape(tmp_path):
     return export_model(tmp_path, "old", 1)[1]
 
 
+def create_nights(directory, monkeypatch):
+    """The current model is directory/old, and each job exports directory/new."""
+    nights = ScriptedNights(directory, monkeypatch)
+    (nights.state / "current").symlink_to(directory / "old")
+    write_results = nights._write_results
+
+    def write_torch_results(job, args):
+        status = write_results(job, args)
+        shutil.copytree(directory / "new", args.output_dir / "model", dirs_exist_ok=True)
+        return status
+
+    nights._write_results = write_torch_results
+    nights.run_predict = lambda _: main(["predict", *nights.predict_arguments])
+    return nights
+
+
 @pytest.mark.parametrize("has_warm_start", [True, False])
 @pytest.mark.parametrize(("offset", "expected_status"), [(0.5, 0), (2, 3)])
 def test_night_scores_the_previous_model_with_its_own_code(
     tmp_path, monkeypatch, previous_wape, offset, expected_status, has_warm_start
 ):
     wape = export_model(tmp_path, "new", offset)[1]
-    nights = ScriptedNights(tmp_path, monkeypatch)
-    (nights.state / "current").symlink_to(tmp_path / "old")
+    nights = create_nights(tmp_path, monkeypatch)
     nights.metrics = dict.fromkeys(
         ["validation_wape", *["previous_model_wape"] * has_warm_start], wape
     )
-    write_results = nights._write_results
-
-    def write_torch_results(job, args):
-        status = write_results(job, args)
-        shutil.copytree(tmp_path / "new", args.output_dir / "model", dirs_exist_ok=True)
-        return status
-
-    nights._write_results = write_torch_results
-    nights.run_predict = lambda _: main(["predict", *nights.predict_arguments])
     assert nights.run_night(1, f"--dataset={tmp_path / 'd'}") == expected_status
     assert ((nights.state / "current").resolve() == tmp_path / "old") == bool(expected_status)
     summary = json.loads((nights.state / "nights/2030-01-01/summary.json").read_text())
     assert summary["previous_model_wape"] == pytest.approx(previous_wape, rel=1e-4)
+
+
+@pytest.mark.usefixtures("previous_wape")
+def test_night_does_not_publish_if_the_previous_models_code_fails(tmp_path, monkeypatch):
+    nights, option = create_nights(tmp_path, monkeypatch), f"--dataset={tmp_path / 'd'}"
+    nights.metrics = {"validation_wape": export_model(tmp_path, "new", 2)[1]}
+    (tmp_path / "old/model.py").write_text("import absent_package")
+    assert nights.run_night(1, option) == 1
+    current = nights.state / "current"
+    assert current.resolve() == tmp_path / "old"
+    assert "delete the link" in (nights.state / "nights/2030-01-01/report.html").read_text()
+    current.unlink()
+    assert (nights.run_night(1, option), current.exists()) == (0, True)
+
+
+@pytest.mark.usefixtures("previous_wape")
+def test_night_publishes_if_the_previous_model_does_not_fit_the_dataset(tmp_path, monkeypatch):
+    rows = [("a", f"{2010 + month // 12}-{month % 12 + 1:02}-01", month) for month in range(150)]
+    prepare_table(write_csv(tmp_path / "table.csv", rows), tmp_path / "d")
+    nights = create_nights(tmp_path, monkeypatch)
+    nights.metrics = {"validation_wape": export_model(tmp_path, "new", 2)[1]}
+    assert nights.run_night(1, f"--dataset={tmp_path / 'd'}") == 0
+    assert (nights.state / "current").resolve() != tmp_path / "old"
 
 
 @pytest.mark.xfail(

@@ -151,6 +151,22 @@ def test_table_is_appended_to_the_dataset_of_the_job_file(nights, tmp_path):
     assert not dataset.exists() and not (nights.state / "dataset").exists()
 
 
+def test_absent_dataset_is_created_only_until_a_night_has_used_it(nights, tmp_path):
+    nights.dataset_options = [f"--dataset={(dataset := tmp_path / 'volume/dataset')}"]
+    option = f"--data={tmp_path / 'today.csv'}"
+    assert nights.run_night(1, option) == 2
+    write_csv(tmp_path / "today.csv", build_rows())
+    assert nights.run_night(2, option) == 0
+    dataset.parent.rename(tmp_path / "unmounted")
+    write_csv(tmp_path / "today.csv", window := build_rows(days=range(30, 61)))
+    write_csv(nights.incoming / "correction.csv", CORRECTION)
+    assert [nights.run_night(day, option) for day in (3, 4)] == [2, 2]
+    assert not dataset.parent.exists()
+    (tmp_path / "unmounted").rename(dataset.parent)
+    assert nights.run_night(5, option) == 0
+    assert read_targets(dataset) == index_rows(build_rows(), window, CORRECTION)
+
+
 def test_outage_of_the_job_files_dataset_is_retried(nights, monkeypatch):
     nights.job_file.write_text('data.path = "http://127.0.0.1:1/dataset"')
     replies = [StoreUnavailable("status 503")] * 3 + [object()]

@@ -239,7 +239,10 @@ class Preparation:
         self._declares_overlap = bool(config.overlap)
         if options.appends:
             if read_pointer(location) is None:
-                raise InputError(f"--append needs a prepared dataset at {location}")
+                raise InputError(
+                    f"--append needs a prepared dataset at {location}; mount or restore it, or "
+                    "create it with `gradcode prepare TABLE DATASET`"
+                )
             self.base = Dataset(self.old_pointer.manifest, open_blob_reader(location), location)
             config = _merge_append_config(self.base, config, options)
             _check_appendable_format(self.base, location)

@@ -14,7 +14,7 @@ from gradcode.errors import ExitStatus, GradcodeError, get_exit_status
 from gradcode.night import commands
 from gradcode.night.commands import logger
 from gradcode.night.options import NightOptions
-from gradcode.night.sources import NightSources
+from gradcode.night.sources import NightSources, get_location_key
 from gradcode.night.state import replace_symlink
 from gradcode.redaction import redact_text
 
@@ -107,9 +107,7 @@ class TableAppender:
         return commands.retry_on_failure(self._options, stage, run_attempt)
 
     def _get_table_key(self, location: str) -> str:
-        """Return a name of location that has no secrets, and is the same in every run."""
-        path = redact_text(location) if "://" in location else os.path.abspath(location)
-        return ascii(path.removeprefix(self._options.temporary_directory))
+        return ascii(get_location_key(location).removeprefix(self._options.temporary_directory))
 
     def _append_data_tables(self, sources: NightSources, claimed: list[Path]) -> int:
         """Return the status of the first fault that is not a table's, or else ExitStatus.DONE."""

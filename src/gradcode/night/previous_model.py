@@ -46,13 +46,14 @@ def compare_changed_model(
     output, scores = model.with_name(".holdout.json"), []
     for path in (model, previous_model):
         status = run_predict(options, data, path, dataset, output, "--score-holdout")
-        if status == ExitStatus.BAD_INPUT:
-            logger.warning("night: %s cannot forecast the holdout, so it is not compared", path)
+        if status == ExitStatus.BAD_INPUT and path == model:  # The predict stage reports it.
             return {}
         if status:
-            raise GradcodeError(f"cannot score {path} on the holdout: exit status {status}")
+            advice = ". To publish without that comparison, delete the link `current` and run again"
+            raise GradcodeError(f"cannot score {path} on the holdout: exit status {status}{advice}")
         scores.append(json.loads(output.read_bytes()))
         output.unlink()
-    if scores[0]["target_count"] != scores[1]["target_count"]:
+    if not all(scores) or scores[0]["target_count"] != scores[1]["target_count"]:
+        logger.warning("night: %s forecasts other targets, so it is not compared", previous_model)
         return {}
     return {"validation_wape": scores[0]["wape"], "previous_model_wape": scores[1]["wape"]}

@@ -25,7 +25,7 @@ from gradcode.night.forecasts import ForecastWriter
 from gradcode.night.options import NightOptions
 from gradcode.night.previous_model import compare_changed_model
 from gradcode.night.report import write_night_problems
-from gradcode.night.sources import NightSources, resolve_sources
+from gradcode.night.sources import NightSources, get_location_key, resolve_sources
 from gradcode.night.state import UNFINISHED_FILE, StateDirectory
 from gradcode.night.training import ClusterTraining, JobStopped, LocalTraining, Training
 from gradcode.redaction import redact_text
@@ -90,11 +90,15 @@ class Night:
 
         def record_dataset() -> int:
             try:
-                self._record.dataset = redact_text(self._sources.dataset)
+                sources = self._sources
             except GradcodeError as error:
                 logger.warning("night: %s", error)
                 return get_exit_status(error)
-            self._state.write_record(self._record)
+            if (key := get_location_key(sources.dataset)) != self._record.dataset:
+                with suppress(GradcodeError):  # The stage itself reports a fault of the store.
+                    if find_dataset(sources.dataset):
+                        self._record.dataset = key
+                        self._state.write_record(self._record)
             return ExitStatus.DONE
 
         return retry_on_failure(self._options, stage, record_dataset)
@@ -231,8 +235,9 @@ class Night:
         try:
             if is_shippable and summary["saved_version"] < config.steps:
                 validations = training.list_validations(summary["job_id"])
-            if is_shippable and "validation_wape" in summary and self._record.warm_start:
-                data, previous_model = self._settings.config.data, Path(self._record.warm_start)
+            warm_start = state.find_current_model() and self._record.warm_start
+            if is_shippable and "validation_wape" in summary and warm_start:
+                data, previous_model = self._settings.config.data, Path(warm_start)
                 inputs = data, self._sources.dataset, model, previous_model
                 comparison = compare_changed_model(self._options, *inputs)
         except GradcodeError as error:

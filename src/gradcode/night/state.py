@@ -43,7 +43,7 @@ class NightRecord(Struct, omit_defaults=True):
     shipped_job_name: str | None = None  # job_name, if the last decision did not hold its model.
     retraining_count: int = 0
     replaced_job_ids: tuple[str, ...] = ()  # The jobs that the night itself has stopped.
-    dataset: str | None = None  # Its location, without secrets.
+    dataset: str | None = None  # Its get_location_key, once a run has found it.
     previous_job_id: str | UnsetType | None = UNSET  # Only from release 0.2.0.
 
 
