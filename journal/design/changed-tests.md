@@ -336,9 +336,9 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 
 | Promise | How | Smallest fix |
 | --- | --- | --- |
-| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | None; the changelog names it. |
-| `night.md`: a night appends its `--data` | New exits with status 2: after an upgrade, for a new format with sums, and for a restored file with a part of a period. | Add the last one to the changelog. |
-| `night.md`: the forecast is always made with `current` | Now with the model that was published at that time. Only the text changed: after a failed `predict` the two links disagree. | List it as a known issue. |
+| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | None. Run: 0.4.0 also left a bad first table in `incoming/`, and held back the later ones. Without a dataset, no error tells bad input from a missing setting, after which the same row promises that the table stays. Only its replacement by the next delivery of that name is gone: that deleted valid tables, which are promised to be appended. |
+| `night.md`: a night appends its `--data` | New exits with status 2: after an upgrade, for a new format with sums, and for a restored file with a part of a period. | None. In each case, one reading of the input changes or drops confirmed rows and no stored fact excludes it, so appending and keeping every row cannot both hold. Each message names the way out. |
+| `night.md`: the forecast is always made with `current` | Now with the model that was published at that time. Only the text changed: after a failed `predict` the two links disagree. | None; 0.4.0 behaved alike. Its page also said that `predict` uses `current`, that a failed one keeps the previous forecast, and that `current` never moves back, which together exclude "always". Such a night exits with that stage's status, and its report says that the forecast has not been updated. |
 | `night.md`: an unpublished night has status 3 | A failed or stopped job gives 1, and a night without a gate never publishes. Only the text changed. | None |
 | `guarantees.md`, P6: all attempts at a version share the budget | Two exceptions were stated. Only the text had changed: at 0dd5fb1 a resume renewed both budgets too, and a request for weights was sent beyond a spent budget, as one of its "small reports". | The first is [fixed](../bugs/protocol/resume-renews-bit-budgets.md). The second is stricter than before, since the request now counts toward the version that needs the weights. Without it the worker could compute no later version, against P4. |
 | `guarantees.md`, P2, and `storage.md`: three limits on what readers see | A fourth names undetected restores. Deleting `position-*.txt` is now the documented way to let `train` continue from restored replicas. | None |
