@@ -32,6 +32,20 @@ def test_job_that_does_not_fit_beside_the_open_uploads_is_refused(method_name):
         asyncio.run(submit_job())
 
 
+@pytest.mark.parametrize("method_name", ["submit_job", "enqueue_job"])
+def test_refused_job_leaves_no_open_upload(method_name):
+    async def submit_job():
+        state = ControlState(create_job("other", "running"), uploads={"a": 1.0, "b": 1.0})
+        _, manager = create_manager(state, AsyncMock())
+        manager._retention.read_submission_times.return_value = {}
+        with pytest.raises(InputError, match=r"still running|record has"):
+            job = replace(create_job("a", "running"), name="x" * 10**6)
+            await getattr(manager, method_name)(job)
+        return manager._control.latest
+
+    assert list(asyncio.run(submit_job()).uploads) == ["b"]
+
+
 def test_queued_job_whose_inherited_exclusions_do_not_fit_fails():
     job = replace(create_job("a", "queued"), inherited_exclusions=create_exclusions(6000))
     (job,) = asyncio.run(run_queue(ControlState(queue=(job,)))).dequeued

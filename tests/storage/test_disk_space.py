@@ -1,7 +1,10 @@
 """Replicas whose disks have room for only a few blobs. See also cli/test_full_disks.py."""
 
 import asyncio
+import errno
+import os
 import shutil
+import tempfile
 from functools import partial
 from types import SimpleNamespace
 
@@ -97,6 +100,34 @@ async def test_majority_without_space_ends_the_term_and_takes_control_entries(
     await cluster.append(leadership)
     for index in ALL:
         await cluster.check_saved_entries(index)
+
+
+@long
+@pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT])
+async def test_disk_that_refuses_new_files_counts_as_full(cluster, monkeypatch, code):
+    """Its inodes or its quota are used up, although bytes are free."""
+    leadership = await cluster.bootstrap(3)
+    create_file = tempfile.TemporaryFile
+
+    def refuse_file(*_):
+        raise OSError(code, os.strerror(code))
+
+    def create_probe(dir):
+        return create_file(dir=dir) if dir == cluster.get_data_directory(0) else refuse_file()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(tempfile, "TemporaryFile", create_probe)
+        for index in (1, 2):
+            patch.setattr(cluster[index]._service.store.files, "write_blob", refuse_file)
+        with pytest.raises(LeadershipLost, match="is full"):
+            await asyncio.wait_for(cluster.append(leadership), 30)
+        leadership = await cluster[0].campaign()
+        with pytest.raises(DiskFull, match="coordinator-1 and coordinator-2"):
+            await leadership.check_space(PAYLOAD_SIZE)
+        await write_control(leadership)
+    space = cluster[1]._service.store.space
+    await wait_until(lambda: space.get_available_bytes() > 0)
+    await cluster.append(leadership)
 
 
 @long

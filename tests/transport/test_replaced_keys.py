@@ -9,6 +9,7 @@ from gradcode.cli.main import main
 from gradcode.client import ClusterUnavailable
 from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.remote import RemoteCluster
+from gradcode.errors import GradcodeError
 from gradcode.nodes.coordinator.denials import find_denial
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.records import ControlState
@@ -52,6 +53,16 @@ def test_client_beside_the_authority_merges_once(merged_records, tmp_path, monke
     assert not merged_records
     client = Client(tmp_path / "cluster")
     assert client.list_jobs() == client.list_jobs() == []
+    assert len(merged_records) == 1
+
+
+def test_client_merges_although_its_operator_is_revoked(merged_records, tmp_path, monkeypatch):
+    def refuse_request(_):
+        raise GradcodeError("the credentials of operator are revoked")
+
+    monkeypatch.setattr(RemoteCluster, "list_jobs", refuse_request)
+    with pytest.raises(GradcodeError, match="revoked"):
+        Client(tmp_path / "cluster").list_jobs()
     assert len(merged_records) == 1
 
 

@@ -301,8 +301,9 @@ def _invalidate_old_keys(authority: "Authority") -> None:
         AuthorityClient(authority, timeout=0).merge_revocations()
     except GradcodeError as error:
         warning = (
-            f"until `gradcode status {authority.directory.parent}` has reached the cluster, an old "
-            "key is refused only while the new one is connected"
+            f"until `gradcode status {authority.directory.parent}` has reached the cluster, a "
+            "node's old key is refused only while the new one is connected, and an operator's "
+            "stays valid"
         )
         print(f"gradcode: warning: {warning}: {error}", file=sys.stderr)
 

@@ -314,15 +314,21 @@ class BaseClient(ABC):
                     continue
                 if time.monotonic() > deadline:
                     raise
+            except GradcodeError:  # A refusal, as of a revoked operator, is a reply too.
+                self._record_reply()
+                raise
             time.sleep(RETRY_SECONDS)
+        self._record_reply()
+        return result
+
+    def _record_reply(self) -> None:
         if not self._has_reply:
             self._has_reply = True
             self._handle_first_reply()
-        return result
 
     @abstractmethod
     def _handle_first_reply(self) -> None:
-        """Called once, when a request has succeeded."""
+        """Called once, when the cluster has served or refused a request."""
 
     @abstractmethod
     def _supply_revocations(self) -> bool:

@@ -54,6 +54,7 @@ PIN_COPY_INTERVAL_S = 0.5
 SCRUB_DELAY_S = 5.0
 REPAIR_INTERVAL_S = 2.0
 RESERVE_INTERVAL_S = 0.25
+WRITE_PROBE_INTERVAL_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -133,6 +134,7 @@ class StorageService:
                 *((peer.send_probe, 0.0) for peer in self._peers),
                 (self.membership.run_cycle, CYCLE_INTERVAL_S),
                 (self._resize_reserve, RESERVE_INTERVAL_S),
+                (self._probe_failed_write, WRITE_PROBE_INTERVAL_S),
                 (self.membership.sample_raft_status, RAFT_SAMPLE_INTERVAL_S),
                 (self._monitor.add_sample, SAMPLE_INTERVAL_S),
                 (self._monitor.add_steal_sample, STEAL_SAMPLE_INTERVAL_S),
@@ -174,6 +176,9 @@ class StorageService:
     async def _resize_reserve(self) -> None:
         ledger = self.membership.ledger  # Until it has a quorum, etcd may be allocating its files.
         await asyncio.to_thread(self.store.space.resize_reserve, bool(ledger and ledger.has_quorum))
+
+    async def _probe_failed_write(self) -> None:
+        await asyncio.to_thread(self.store.space.probe_failed_write)
 
     async def _copy_committed_entries(self) -> None:
         await self.wait_until_ready()

@@ -8,6 +8,7 @@ import errno
 import math
 import os
 import shutil
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -60,6 +61,8 @@ class DiskSpace:
         self.max_entry_bytes: int | None = None  # None until the application has read its job.
         self.released_at = -math.inf  # When a full disk last took a step of the reserve file.
         self._refused_at = -math.inf  # When a blob last did not fit.
+        # Of a write that failed although its bytes were free, as without inodes or over a quota.
+        self._unwritable_bytes: int | None = None
         self._directory = data_directory
         self._reserve_path = data_directory / RESERVE_FILE
         self._has_member = has_member
@@ -89,6 +92,11 @@ class DiskSpace:
 
     def get_available_bytes(self, uses_reserve: bool = False) -> int:
         """Return the bytes that further blobs and snapshots may take. It can be negative."""
+        available_bytes = self._measure_available_bytes(uses_reserve)
+        is_writable = uses_reserve or self._unwritable_bytes is None
+        return available_bytes if is_writable else min(available_bytes, 0)
+
+    def _measure_available_bytes(self, uses_reserve: bool) -> int:
         if self._has_member():
             min_bytes = HARD_MIN_FREE_BYTES if uses_reserve else MIN_FREE_BYTES
         else:
@@ -155,8 +163,21 @@ class DiskSpace:
         try:
             self.release_reserve(self._pending_bytes + MIN_UNALLOCATED_BYTES)
             yield count_buffers()
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and not isinstance(error, DiskFull):
+                self._unwritable_bytes = max(size, 1)
+            raise
         finally:
             release_bytes(size)
+
+    def probe_failed_write(self) -> None:
+        """Admit blobs again once a file like the one that has failed fits. This blocks."""
+        if self._unwritable_bytes is None:
+            return
+        if (size := min(self._unwritable_bytes, self._measure_available_bytes(False))) > 0:
+            with suppress(OSError), tempfile.TemporaryFile(dir=self._directory) as file:
+                os.posix_fallocate(file.fileno(), 0, size)
+                self._unwritable_bytes = None
 
     def release_reserve(self, required_bytes: int = MIN_UNALLOCATED_BYTES) -> None:
         """Shrink the reserve file until required_bytes are free, unless it is empty or withheld.

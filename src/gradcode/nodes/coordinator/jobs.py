@@ -8,8 +8,8 @@ import asyncio
 import logging
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import Any
 from weakref import WeakValueDictionary
@@ -138,13 +138,18 @@ class JobManager:
         uploads = {key: at for key, at in self._control.latest.uploads.items() if key != job_id}
         await self._update_control(uploads=uploads, upload_cancelled_at=time.time())
 
-    async def _check_storage(self, record: JobRecord) -> None:
-        """The upload of a job that does not fit would take the space of every later job."""
+    @asynccontextmanager
+    async def _cancel_upload_if_refused(self, job_id: str) -> AsyncIterator[None]:
+        """An open upload keeps its own blobs and those of every later job for a day."""
         try:
-            await self._retention.check_job_fits(record)
+            yield
         except InputError:
-            await self.cancel_upload(record.spec.job_id)
+            if job_id in self._control.latest.uploads:
+                await self.cancel_upload(job_id)
             raise
+
+    async def _check_storage(self, record: JobRecord) -> None:
+        await self._retention.check_job_fits(record)
         await self._retention.check_inputs_are_stored(record.spec)
 
     async def submit_job(self, record: JobRecord) -> str | None:
@@ -174,7 +179,10 @@ class JobManager:
         return self._submission_locks.setdefault(submission_id, asyncio.Lock())
 
     async def _start_job_once(self, record: JobRecord) -> str:
-        async with self._get_submission_lock(record.submission_id):
+        async with (
+            self._get_submission_lock(record.submission_id),
+            self._cancel_upload_if_refused(record.spec.job_id),
+        ):
             submitted_id = await self.find_submitted_job(record.submission_id)
             return submitted_id or await self._start_job(record)
 
@@ -210,7 +218,11 @@ class JobManager:
         if (task := self._submissions.get(record.submission_id)) and not task.done():
             await asyncio.wait([task], timeout=SUBMISSION_POLL_SECONDS)
             return None
-        async with self._get_submission_lock(record.submission_id), self._queue_lock:
+        async with (
+            self._get_submission_lock(record.submission_id),
+            self._queue_lock,
+            self._cancel_upload_if_refused(record.spec.job_id),
+        ):
             if submitted_id := await self.find_submitted_job(record.submission_id):
                 return submitted_id
             if record.spec.job_id not in await self._retention.read_submission_times():
