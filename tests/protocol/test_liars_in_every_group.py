@@ -1,5 +1,6 @@
 """coding.max_liars colluders in each of six groups, which is more than coding.max_colluders."""
 
+from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -180,6 +181,22 @@ def test_former_groups_stay_bounded_and_include_absent_workers():
     for group in range(100):
         former_groups = add_former_groups(former_groups, {"a": group}, {"a": 0, "absent": 1})
     assert former_groups == {"a": tuple(range(99, 35, -1)), "absent": (0,) * 64}
+
+
+def test_workers_that_wait_for_the_fleet_start_no_home_groups():
+    simulation = FixedFleetSimulation(replace(SCHEDULE, absent_worker_count=60, step_count=40))
+    late_names = SCHEDULE.worker_names[2:]
+    for name in late_names:
+        simulation.crash_client(simulation.clients[name], 0)
+    simulation.run_for_seconds(15)
+    simulation.start_process(late_names[0])
+    simulation.run_until_saved(1)
+    for name in late_names:
+        simulation.start_process(name)
+    simulation.run_until(lambda: len(set(simulation.storage.control.groups.values())) == 6)
+    control = simulation.storage.control
+    assert control.home_groups == control.groups
+    assert list(Counter(control.home_groups.values()).values()) == [10] * 6
 
 
 def test_home_groups_start_with_the_sixth_group_and_stay_bounded():

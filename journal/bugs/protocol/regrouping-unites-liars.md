@@ -24,6 +24,9 @@
   is written at each join; the home groups never expire. The tests are `-k "grown or former"` below, and the seeds from 3,000,000.
   Simulated with 48 shards and growth from 6 to 13 groups, then churn or the loss of 60% of the workers, it added at most 0.6% to the
   gradients of a run, and nothing to the step time.
+- **A third gap:** an independent test of the core submitted a job for its whole fleet while two workers were connected. They were
+  drawn into the expected groups, which started the home groups, so nearly all later workers got home group 0. A first draw is now
+  stored only once enough workers respond to fill one group. The test is `-k wait_for_the_fleet` below.
 - **Tests:** `protocol/test_liars_in_every_group.py`, `verification/test_check.py -k home`, `cluster/test_collusion.py -k six_groups`.
   The adversary's seeds from 2,000,000 draw such attacks.
 - **Cost:** simulated with 192 workers and 48 shards, the step time was within 1.5% and the number of gradients equal, after

@@ -95,6 +95,9 @@ class Planner:
                 workers = list(fleet.workers.values())
             groups = assign_groups(groups, workers, usable, *arguments)
             latest = self._control.latest
+            if not latest.groups and len(responsive) < spec.min_group_size:
+                # This draw is for the expected fleet. Stored, it would start the home groups.
+                return select_group_members(spec, fleet, groups, count, now)
             if now < self.took_over_at + REJOIN_SECONDS and _has_moves(latest.groups, groups):
                 stored_count = max(latest.groups.values()) + 1
                 members = select_group_members(spec, fleet, latest.groups, stored_count, now)
