@@ -31,6 +31,8 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 | Dropout, Gaussian noise, batch normalization | The trial makes the first two constant and uses running statistics, so a Dice term beside them is still refused. |
 | Other randomness, padding, own batch statistics | Unequal gradients prove nothing. The counts must add up, and terms without a count must not depend on the samples. A shard's loss weights must be among those of its batch. |
 | A loss weight | An operand without a gradient among a term's nearest 24 elementwise nodes and reductions. It is compared only if it is equal under eight other seeds and perturbed model weights, and only confirms a failed comparison of gradients. |
+| Padding | Only a shard that is padded like its batch has its weights compared, since a factor may depend on the padded length. |
+| A weight that is random or comes from the model | A shard repeats its pass with the batch's result of each reduction over the samples. Such a reduction has equal output shapes and other input shapes in all shards. It is refused if that changes a weight and the gradient, but no carried state. |
 | Weights that were equal for all samples of the trial | Each pass looks for unequal ones, and then compares the weights of two unequal parts of its shard. |
 | A second divisor that the trial did not see | The job stops and names `model.loss_reduction`. |
 
@@ -45,6 +47,7 @@ trial has not seen. The outcome is a function of the weights and the batch, so t
 - Python's `max(count, 8)` reaches PyTorch as a comparison, but so does `if self.step < 8`. It is left to the
   trial, which refuses it if one of its shards is below the limit, and to the later comparisons.
 - Making every random number constant, so that gradients decide. Mixup with `flip` or `roll` would then be refused, and padding remain.
+- Taking a constant mean of varying weights for a normalization. Mixup's weights and a softmax for each sample have one too.
 - Pools of other shards' outputs, for RMSE and Dice, were tried and undone in revision 4 (Y11).
 
 ## Cost

@@ -19,6 +19,9 @@ class Model(nn.Module):
         if kind == "batch_statistics":
             self.register_buffer("average", torch.ones(3))
 
+    def compute_norm(self, weights):
+        return 1
+
     def forward(self, sequences, y, w):
         x = self.layer(sequences).mean(1)  # It includes the padding.
         if self.kind == "random":
@@ -28,7 +31,7 @@ class Model(nn.Module):
             x = x - x.mean(0)
         names = {"x": x, "y": y, "w": w, "errors": (x - y).square().sum(1), "model": self}
         names |= {"torch": torch, "F": nn.functional, "labels": y.argmax(1), "np": np}
-        return eval(self.expression, names | {"checkpoint": checkpoint})
+        return eval(self.expression, names | {"checkpoint": checkpoint, "sequences": sequences})
 
 def pad_samples(samples):
     sequences, *others = zip(*samples)
@@ -81,6 +84,15 @@ def test_weights_that_depend_on_the_batch_are_refused(tmp_path, expression, kind
         ("sum((x[i] - y[i]).square().mean() for i in range(len(x))) / len(x)", "padded"),
         ("checkpoint(torch.mul, errors, w, use_reentrant=False).mean()", "padded"),
         ("((x - y) / model.average).square().mean()", "batch_statistics"),
+        *(("(errors * (r := torch.rand_like(w))).sum() / r.sum()", kind) for kind in KINDS),
+        *(("((x - y).square() * x.detach().softmax(1)).mean()", kind) for kind in KINDS),
+        ("((z := (x - x.max().detach()).exp()) / z.sum(1, True) - y).square().mean()", "padded"),
+        ("(errors * (m := torch.rand_like(w) < 0.2)).sum() / m.sum().clamp(min=1)", "random"),
+        ("errors[m].mean() if (m := torch.rand_like(w) < 0.2).sum() else 0 * x.sum()", "random"),
+        ("sum((e * (r := torch.rand(3)) / r.sum()).mean() for e in errors) / len(x)", "padded"),
+        ("(errors / sequences.shape[1]).mean()", "padded"),
+        ("(errors / sequences.any(2).float().sum(1).max()).mean()", "padded"),
+        ("(errors * (r := torch.arange(sequences.shape[1]) + 1.0)[-1] / r.sum()).mean()", "padded"),
     ],
 )
 def test_weights_of_single_samples_pass_the_trial_and_a_checked_step(tmp_path, expression, kind):
@@ -96,12 +108,46 @@ def test_dropout_before_the_loss_causes_no_comparison(tmp_path):
     assert len(passes) == spec.shard_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="random weights are not compared")
-def test_random_weights_that_the_batch_normalizes_are_refused(tmp_path):
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(errors * ((r := w * torch.rand_like(w)) / r.mean())).mean()",
+        "(errors * (r := errors.detach().sqrt()) / r.max()).mean()",
+        "(errors * (r := torch.rand_like(w))).mean() * (1 / r.mean().item())",
+        "(errors * (m := errors.detach() > 1) * (len(x) / m.sum().clamp(min=1))).mean()",
+        "(errors * ((r := errors.detach()) - r.mean()) / r.std()).mean()",
+        "(errors * errors.detach().softmax(0) * len(x)).mean()",
+        "(errors * F.normalize(torch.rand_like(w), 1, 0) * len(x)).mean()",
+        "(errors * (errors > errors.median())).mean()",
+        "(errors * (r := errors.sqrt()) / r.mean()).mean()",
+        "((x - y).square() * (r := (x - y).detach().abs()) / r.mean(0)).mean()",
+    ],
+)
+def test_random_weights_that_the_batch_normalizes_are_refused(tmp_path, expression, kind):
+    with pytest.raises(InputError, match="weights that are normalized by the batch"):
+        prepare_loss(tmp_path, expression, kind)
+
+
+def test_gaussian_weights_that_the_batch_normalizes_are_refused(tmp_path):
+    with pytest.raises(InputError, match="weights that are normalized by the batch"):
+        prepare_loss(tmp_path, "(errors * (r := torch.randn_like(w).exp()) / r.mean()).mean()", "")
+
+
+def test_random_weights_that_are_normalized_after_the_trial_stop_the_job(tmp_path):
+    expression = "(errors * (r := torch.rand_like(w)) / model.compute_norm(r)).mean()"
+    task = load_task(spec := prepare_loss(tmp_path, expression, "random"))
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+    task._training.model.compute_norm = lambda weights: weights.mean()
+    with pytest.raises(InputError, match="halves of a shard"):
+        compute_batch_gradient(spec, task, version=4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's reductions are not recorded")
+def test_random_weights_that_numpy_normalizes_are_refused(tmp_path):
+    expression = "(errors * torch.tensor((r := np.random.rand(len(x))) / r.mean())).mean()"
     try:
-        prepare_loss(
-            tmp_path, "(errors * ((r := w * torch.rand_like(w)) / r.mean())).mean()", "random"
-        )
+        prepare_loss(tmp_path, expression, "random")
     except InputError:
         return
     raise AssertionError("the job normalizes the weights of each shard by themselves")

@@ -1,9 +1,7 @@
 """A model's padding may differ between shards."""
 
 import pytest
-from torch_jobs import prepare_job
-
-from gradcode.errors import InputError
+from torch_jobs import compute_batch_gradient, load_task, prepare_job
 
 SOURCE = """
 import torch
@@ -17,7 +15,7 @@ class Model(nn.Module):
 
     def forward(self, sequences):
         scores = self.head(self.convolution(sequences.mT).relu().mT).squeeze(2)
-        return nn.functional.softplus(scores.sum(1) / scores.shape[1])
+        return EXPRESSION
 
 def collate_samples(samples):
     sequences, targets = zip(*samples)
@@ -31,10 +29,16 @@ def create_model():
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the length counts as a loss weight")
-def test_model_may_divide_by_the_padded_length(tmp_path):
-    (file := tmp_path / "model.py").write_text(SOURCE)
-    try:
-        prepare_job(tmp_path, "create_model", file=file)
-    except InputError as error:
-        raise AssertionError(error) from error
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "nn.functional.softplus(scores.sum(1) / scores.shape[1])",
+        "scores.sum(1) / scores.shape[1]",
+        "(scores * torch.linspace(0.1, 1, scores.shape[1])).mean(1)",
+    ],
+)
+def test_model_may_depend_on_the_padded_length(tmp_path, expression):
+    (file := tmp_path / "model.py").write_text(SOURCE.replace("EXPRESSION", expression))
+    task = load_task(spec := prepare_job(tmp_path, "create_model", file=file))
+    for version in (1, 2, 4, 8):
+        assert compute_batch_gradient(spec, task, version=version)[1].any()

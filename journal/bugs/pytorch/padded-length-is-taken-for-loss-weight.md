@@ -1,4 +1,4 @@
-# A model that divides by its padded length is refused (open)
+# A model that divides by its padded length was refused
 
 - **Found by:** an independent test of the longer search for loss weights.
 - **How it showed:** a model on padded sequences returns `softplus(scores.sum(1) / scores.shape[1])`, and the loss is `nn.MSELoss()`.
@@ -8,7 +8,8 @@
 - **Cause:** `read_loss_weights` does not know where the loss ends and the model begins. It takes the padded length, which differs
   between a shard and its batch, for a loss weight that the batch normalizes. 1858614 added `Softplus`, `Relu`, `Cat` and others to
   `TRAVERSED_KINDS`, so the search now also passes a model's last activation.
-- **Proposed fix:** end the search at the autograd nodes of the model's outputs if the loss is a separate function. Otherwise skip an
-  operand that equals a padded dimension of the node's input. The workaround is `mean(1)`, or a division by each sample's own length.
-- **Kept:** the search that causes it stops a silently wrong gradient, which is worse. No fix was attempted.
-- **Expected failure:** `pytorch/test_padded_lengths.py`.
+- **Fix:** only the shards that are padded like their batch have their weights compared with it. In the other shards, the
+  [replacement of statistics](rare-loss-terms-are-averaged-over-shards.md) finds normalized weights.
+- **Rejected:** ending the search at the model's outputs, which a model that returns its loss does not have.
+- **Test:** `tests/pytorch/test_padded_lengths.py`, and three cases in `tests/pytorch/test_loss_weights.py`.
+- **Cost:** weights that NumPy normalizes are compared in fewer shards of a padded batch.

@@ -19,8 +19,11 @@
 - **Second fix:** a comparison of gradients proves nothing with padding, batch statistics or random numbers, and without a scan
   no compared step may have a rare sample. So the weights themselves are read from the graph and compared, and the first shard
   whose weights are unequal, unlike the trial's, is checked.
-- **Still open:** in a model with padding, batch statistics or random numbers, normalized weights that are themselves random or
-  depend on the model. They differ between a shard and its batch in a valid loss too, as with mixup.
+- **Third fix:** weights that are random or depend on the model differ between a shard and its batch in a valid loss too. So a shard
+  is compared with itself: its pass is repeated with the batch's results of PyTorch's reductions over the samples. Both passes have
+  the same padding and random numbers. This costs three more forward passes in a checked step of such a model.
+- **Still open:** such weights if NumPy or plain Python normalizes them. NumPy's methods cannot be intercepted, and the values alone
+  do not tell a normalization from mixup ([design](../../design/loss-divisor.md#what-failed-or-was-rejected)).
 - **Test:** `tests/pytorch/test_rare_losses.py` and `tests/pytorch/test_loss_weights.py`, whose expected failure shows the open case.
 - **Cost:** steps 4, 8, 16, 32, each 64th and the last run two more passes and two more forward passes: four to
   eight times the CPU time of a shard in the examples. The leader's deadlines grow with them. Every pass

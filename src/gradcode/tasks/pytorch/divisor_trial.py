@@ -21,7 +21,7 @@ from gradcode.tasks.pytorch.divisor import (
     list_counted_terms,
     list_sample_terms,
 )
-from gradcode.tasks.pytorch.loss_weights import list_varied_keys
+from gradcode.tasks.pytorch.loss_weights import has_changed_weights, list_varied_keys
 from gradcode.tasks.pytorch.manifest import LossStructure, ModelLayout
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
 from gradcode.tasks.pytorch.passes import PassRunner
@@ -38,6 +38,10 @@ from gradcode.tasks.pytorch.shard_comparison import (
 # The shard sizes of each batch. The last suits a model that raises for a few samples.
 SHARD_SIZES = ((2, 2, 3, 9), (2, 2, 2, 2, 3, 5), (8, 16))
 RARE_SHARD_SIZES, MAX_RARE_BATCH_COUNT = (3, 5, 8), 3
+NOT_ADDITIVE_MESSAGE = (
+    "the gradients of a trial batch's shards do not add up to that of the whole batch, "
+    + NOT_ADDITIVE_ADVICE
+)
 
 Penalties = tuple[str, ...]
 
@@ -198,12 +202,10 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
     )
     if is_inconclusive and _has_additive_structure(comparison, batches, penalties):
         structure = by_samples if has_mean_per_sample else by_counts
-        if not any(comparison.has_batch_dependent_weights(x, structure) for x in batches):
+        checks = comparison.has_batch_dependent_weights, comparison.has_normalized_weights
+        if not any(check(batch, structure) for check in checks for batch in batches):
             return _add_checked_keys(comparison, parts, structure)
-    raise InputError(
-        "the gradients of a trial batch's shards do not add up to that of the whole batch, "
-        + NOT_ADDITIVE_ADVICE
-    )
+    raise InputError(NOT_ADDITIVE_MESSAGE)
 
 
 @np.errstate(all="ignore")
@@ -222,5 +224,13 @@ def derive_loss_structure(
     # A dropout mask near the loss is a weight too, but only varies in a pass with noise.
     noisy_passes = ShardComparison(runner, layout, weights, 0, policy, keeps_noise=True)
     parts = [noisy_passes.read_part(x.whole.values, x.whole.sample_count) for x in batches]
+    for batch, part in zip(batches, parts, strict=True):
+        # The comparison of gradients has replaced Gaussian noise and dropout masks by constants.
+        if (
+            has_changed_weights(batch.whole.loss_weights, part.loss_weights, includes_scalars=True)
+            and noisy_passes.has_normalized_weights(batch, structure)
+            and not comparison.has_normalized_weights(batch, structure)
+        ):
+            raise InputError(NOT_ADDITIVE_MESSAGE)
     varied_keys = {key for part in parts for key in list_varied_keys(part.loss_weights)}
     return replace(structure, varied_keys=tuple(sorted(varied_keys)))

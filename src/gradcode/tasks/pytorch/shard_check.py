@@ -37,6 +37,7 @@ from gradcode.tasks.pytorch.shard_comparison import (
     STRICT_RELATIVE_ERROR,
     ShardComparison,
     SplitBatch,
+    list_differing_keys,
     list_penalties,
 )
 
@@ -159,7 +160,14 @@ def _check_halves(
     keys = [
         index_terms(list_sample_terms(x.terms, structure.penalties)).keys() for x in batch.parts
     ]
-    has_dependent_weights = comparison.has_batch_dependent_weights(batch, structure)
+    is_comparable = not (batch.is_random or batch.is_padded or comparison.has_batch_statistics)
+    if is_scheduled:  # The gradients of a comparable batch are compared in any case.
+        needs_statistics = not is_comparable
+    else:
+        needs_statistics = any(list_differing_keys(x, batch.whole, structure) for x in batch.shards)
+    has_dependent_weights = comparison.has_batch_dependent_weights(batch, structure) or (
+        needs_statistics and comparison.has_normalized_weights(batch, structure)
+    )
     has_known_terms = not terms or (are_counted and keys[0] == keys[1] == keys[2])
     if has_known_terms and not (is_scheduled or has_dependent_weights):
         return
@@ -168,9 +176,7 @@ def _check_halves(
             "the loss depends on earlier updates of a torchmetrics object, which are not carried "
             "between steps; use its functional form, or keep the state in a persistent buffer"
         )
-    is_conclusive = has_dependent_weights or not (
-        batch.is_random or batch.is_padded or comparison.has_batch_statistics
-    )
+    is_conclusive = has_dependent_weights or is_comparable
     if not is_conclusive and (are_counted or not comparison.has_term_gradient(batch.whole, terms)):
         return
     tolerance = MAX_RELATIVE_ERROR if are_counted else STRICT_RELATIVE_ERROR

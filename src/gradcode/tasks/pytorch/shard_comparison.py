@@ -8,14 +8,21 @@ from dataclasses import replace
 from functools import partial
 from itertools import accumulate, pairwise
 from math import fsum
-from typing import Any, NamedTuple
+from operator import ne
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
 from torch.autograd.graph import GradientEdge
 from torch.nn.modules.batchnorm import _BatchNorm
 
+from gradcode.errors import find_store_error
 from gradcode.schema.task import FloatArray
+from gradcode.tasks.pytorch.batch_statistics import (
+    ReductionRecorder,
+    ReductionTable,
+    select_batch_statistics,
+)
 from gradcode.tasks.pytorch.batches import WHOLE_BATCH, PartCollator, list_tensors
 from gradcode.tasks.pytorch.divisor import (
     SHARD_MEAN_ADVICE,
@@ -31,14 +38,16 @@ from gradcode.tasks.pytorch.loss_terms import LossTerm, identify_term, list_loss
 from gradcode.tasks.pytorch.loss_weights import (
     WeightTable,
     are_weights_equal,
+    has_changed_weights,
     has_other_weights,
+    has_unit_weights,
     read_loss_weights,
     sort_weights,
 )
 from gradcode.tasks.pytorch.manifest import LossStructure, ModelLayout
 from gradcode.tasks.pytorch.model import split_vector
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, aten, seed_generators
-from gradcode.tasks.pytorch.passes import Batch, PassRunner
+from gradcode.tasks.pytorch.passes import Batch, PassRunner, compute_state_digest, list_state
 from gradcode.tasks.pytorch.reporting_state import copy_metric_state, list_empty_metrics
 
 MAX_RELATIVE_ERROR = 2e-3  # It covers rounding, and a few ReLU units that rounding switches.
@@ -57,6 +66,8 @@ NOT_ADDITIVE_ADVICE = (
     "or a loss that compares samples; return a sum divided by one count, such as "
     f"mask.sum().clamp(min=1), {SHARD_MEAN_ADVICE}"
 )
+
+Result = TypeVar("Result")
 
 
 def _fill_normal(_context: Any, operator: Any, *arguments: Any, **options: Any) -> Any:
@@ -82,6 +93,18 @@ class Part(NamedTuple):
     loss_weights: WeightTable  # Of the terms with a count.
     samples: slice = WHOLE_BATCH  # Its argument of SplitBatch.collate_part.
 
+    @property
+    def shapes(self) -> list[torch.Size]:
+        return [tensor.shape for tensor in list_tensors(self.values) if not tensor.is_nested]
+
+
+class RecordedPass(NamedTuple):
+    reductions: ReductionTable
+    loss_weights: WeightTable
+    # The number of PyTorch calls, and digests of the carried averages after the pass.
+    call_count: int
+    state_digests: list[Any]
+
 
 class SplitBatch(NamedTuple):
     whole: Part
@@ -100,6 +123,17 @@ class SplitBatch(NamedTuple):
         )
         return whole_size != sum(sizes)
 
+    def list_equally_padded_shards(self) -> list[Part]:
+        """Return the shards whose tensors differ from the batch's only along one axis each."""
+        return [
+            shard
+            for shard in self.shards
+            if all(
+                sum(map(ne, *shapes)) <= 1
+                for shapes in zip(shard.shapes, self.whole.shapes, strict=False)
+            )
+        ]
+
 
 def _read_generator_states() -> tuple[Any, ...]:
     _, numpy_keys, *numpy_state = np.random.get_state()
@@ -107,10 +141,34 @@ def _read_generator_states() -> tuple[Any, ...]:
     return torch_state, np.asarray(numpy_keys).tobytes(), numpy_state, random.getstate()
 
 
+def _call_or_skip(function: Callable[..., Result], *arguments: Any) -> Result | None:
+    """Return None if the job's code raises, as it may with the statistics of other samples."""
+    try:
+        with limit_loops():
+            return function(*arguments)
+    except (Exception, SystemExit) as error:
+        if find_store_error(error):
+            raise
+    return None
+
+
 def list_penalties(parts: Sequence[Part]) -> tuple[str, ...]:
     """Return LossStructure.penalties for parts of different sizes."""
     digests = [{term.shape_digest for term in part.terms if term.shape_digest} for part in parts]
     return tuple(sorted(set.intersection(*digests)))
+
+
+def list_differing_keys(shard: Part, whole: Part, structure: LossStructure) -> list[str]:
+    """Return the keys under which shard has a loss weight that its batch, whole, lacks."""
+    # Unless the counts weight the shards, a scalar may be the true count.
+    sort_values = partial(sort_weights, includes_scalars=structure.per_sample is not None)
+    return [
+        key
+        for key in shard.loss_weights
+        if (actual := sort_values(shard.loss_weights, key)) is not None
+        if (expected := sort_values(whole.loss_weights, key)) is not None
+        if has_other_weights(actual, expected)
+    ]
 
 
 class ShardComparison:
@@ -128,6 +186,7 @@ class ShardComparison:
         self._runner, self._weights, self._step_count = runner, weights, step_count
         overrides = policy.overrides | ({} if keeps_noise else NOISE_OVERRIDES)
         self._policy = replace(policy, overrides=overrides)
+        self._average_names = layout.averages
         self._is_initializing = bool(layout.initialized) and not step_count
         modules = runner.model.list_modules().values()
         self._batch_norms = [module for module in modules if isinstance(module, _BatchNorm)]
@@ -287,22 +346,77 @@ class ShardComparison:
         """Return whether the data alone gives a shard's samples other weights than in the batch."""
         if self._is_initializing:  # This pass computes state from its batch, unlike later ones.
             return False
-        # Unless the counts weight the shards, a scalar may be the true count.
-        sort_values = partial(sort_weights, includes_scalars=structure.per_sample is not None)
-        for shard in batch.shards:
-            keys = [
-                key
-                for key in shard.loss_weights
-                if (actual := sort_values(shard.loss_weights, key)) is not None
-                if (expected := sort_values(batch.whole.loss_weights, key)) is not None
-                if has_other_weights(actual, expected)
-            ]
+        # A factor may depend on the padded length.
+        for shard in batch.list_equally_padded_shards():
+            keys = list_differing_keys(shard, batch.whole, structure)
             for part in (shard, batch.whole):
                 tables = self._iterate_probes(batch, part)
                 while keys and (table := next(tables, None)) is not None:
                     keys = [x for x in keys if are_weights_equal(table, part.loss_weights, x)]
             if keys:
                 return True
+        return False
+
+    def _record_pass(
+        self, batch: SplitBatch, part: Part, replacements: ReductionTable
+    ) -> RecordedPass:
+        with ReductionRecorder(replacements) as recorder:
+            part = part._replace(values=batch.collate_part(part.samples, 0))
+            with self._run_forward(part) as loss:
+                call_count = recorder.call_count
+                terms = [*map(identify_term, list_loss_terms(loss, self._policy.pass_context))]
+                weights = read_loss_weights(list_counted_terms(terms, ()), includes_trained=True)
+                state = list_state(self._runner.model) if self._average_names else {}
+                digests = [compute_state_digest(state[name]) for name in self._average_names]
+        return RecordedPass(recorder.reductions, weights, call_count, digests)
+
+    def _has_changed_gradient(
+        self, batch: SplitBatch, shard: Part, replacements: ReductionTable
+    ) -> bool:
+        gradients = []
+        for table in (replacements, {}):
+            with ReductionRecorder(table):
+                part = shard._replace(values=batch.collate_part(shard.samples, 0))
+                gradients.append(np.nan_to_num(self.compute_gradient(part)))
+        return not self.are_gradients_close(gradients[0], gradients[1])
+
+    @np.errstate(all="ignore")
+    def has_normalized_weights(self, batch: SplitBatch, structure: LossStructure) -> bool:
+        """Return whether a statistic of the batch, in place of a shard's own, changes its weights.
+
+        A statistic that enters the carried state is the model's own, as in batch normalization.
+        """
+
+        def record_pass(part: Part, replacements: ReductionTable) -> RecordedPass | None:
+            return _call_or_skip(self._record_pass, batch, part, replacements)
+
+        def changes_weights(expected: RecordedPass, actual: RecordedPass) -> bool:
+            tables = expected.loss_weights, actual.loss_weights
+            return has_changed_weights(*tables, includes_scalars=structure.per_sample is not None)
+
+        whole = None if self._is_initializing else record_pass(batch.whole, {})
+        if whole is None or has_unit_weights(whole.loss_weights):
+            return False
+        passes = [whole, *(record_pass(shard, {}) for shard in batch.shards)]
+        tables = [item.reductions if item else {} for item in passes]
+        dimensions = [{size for shape in part.shapes for size in shape} for part in batch.parts]
+        selections = select_batch_statistics(tables, dimensions)
+        for shard, expected, statistics in zip(batch.shards, passes[1:], selections, strict=True):
+            if expected is None or not statistics:
+                continue
+            actual = record_pass(shard, statistics)  # For most losses, this one pass decides.
+            is_same_graph = actual and actual.call_count == expected.call_count
+            if actual and is_same_graph and not changes_weights(expected, actual):
+                continue
+            for site, reductions in statistics.items():
+                if (
+                    (actual := record_pass(shard, {site: reductions}))
+                    and actual.call_count == expected.call_count
+                    and actual.state_digests == expected.state_digests
+                    and changes_weights(expected, actual)
+                    and _call_or_skip(self._has_changed_gradient, batch, shard, {site: reductions})
+                ):
+                    return True
         return False
 
     def depends_on_metric_state(self, batch: SplitBatch) -> bool:
