@@ -33,7 +33,7 @@ from gradcode.training import chain
 from gradcode.training.numerics import Numerics
 
 FACTORY = """
-import itertools, torch
+import itertools, os, torch
 from torch.utils.data import DataLoader, IterableDataset, random_split
 from gradcode.torch import ParquetDataset
 
@@ -170,13 +170,52 @@ def test_factory_may_catch_the_error_of_an_absent_file(tmp_path):
     assert task.load_batch(1, 0).sample_count == 33
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only training files are recorded")
-def test_new_validation_file_stops_a_resume(tmp_path):
+VALIDATED_DATASETS = "rows, ParquetDataset(path + '-validation', ['x', 'y'], rows.transform)"
+
+
+def test_new_validation_file_stops_a_resume_and_a_validation(tmp_path):
     directory = write_rows(tmp_path / "rows-validation")
-    datasets = "rows, ParquetDataset(path + '-validation', ['x', 'y'], rows.transform)"
-    spec = prepare_datasets(tmp_path, datasets)
+    spec = prepare_datasets(tmp_path, VALIDATED_DATASETS)
+    os.utime(directory / "0.parquet", (1, 1))
+    assert describe_change(spec) is None
     shutil.copy(directory / "0.parquet", directory / "3.parquet")
-    assert describe_change(spec) is not None
+    assert "validation dataset has other files" in str(describe_change(spec))
+    task = load_task(spec)
+    task.export(weights := task.create_weights(), tmp_path / "export")
+    with pytest.raises(GradcodeError, match=r"validation dataset .* has other files"):
+        task.evaluate(weights)
+
+
+@pytest.mark.parametrize("scan_timeout", [60, 0])
+def test_rewritten_validation_file_stops_a_resume_and_a_validation(tmp_path, scan_timeout):
+    directory = write_rows(tmp_path / "rows-validation")
+    task = load_task(spec := prepare_scanned_job(tmp_path, scan_timeout, None, VALIDATED_DATASETS))
+    assert describe_change(spec) is None and task.evaluate(weights := task.create_weights())
+    swap_labels(directory / "1.parquet")
+    assert "other samples" in str(describe_change(spec))
+    with pytest.raises(InputError, match=r"1\.parquet has (changed|the mtime)"):
+        task.evaluate(weights)
+
+
+@pytest.mark.parametrize("is_unseeded", [False, True])
+def test_changed_validation_tensor_stops_a_resume_unless_it_always_differs(tmp_path, is_unseeded):
+    (file := tmp_path / "rows.txt").write_text("1")
+    value = "os.urandom(4)" if is_unseeded else "open(path + '.txt', 'rb').read()"
+    spec = prepare_datasets(tmp_path, f"rows, [(torch.ones(2), torch.tensor([*{value}]) / 1)]")
+    assert describe_change(spec) is None
+    file.write_text("2")
+    assert (describe_change(spec) is None) == is_unseeded
+
+
+def test_failed_read_of_a_block_is_no_change_of_the_data(tmp_path, monkeypatch):
+    def fail_read(*_):
+        raise StoreUnavailable("status 503")
+
+    spec = prepare_scanned_job(tmp_path, 60)
+    monkeypatch.setattr(parquet, "_read_block_digest", fail_read)
+    for function in (partial(describe_change, spec), partial(prepare_datasets, tmp_path, "rows")):
+        with pytest.raises(StoreUnavailable, match="status 503"):
+            function()
 
 
 def swap_labels(path):
@@ -189,8 +228,8 @@ def swap_labels(path):
     assert pyarrow.parquet.read_table(path)["y"] != table["y"]
 
 
-def prepare_scanned_job(directory, scan_timeout, location=None):
-    spec = prepare_datasets(directory, "rows")
+def prepare_scanned_job(directory, scan_timeout, location=None, datasets="rows"):
+    spec = prepare_datasets(directory, datasets)
     if location:
         model = replace(spec.config.model, arguments={"path": location})
         spec = replace(spec, config=replace(spec.config, model=model))

@@ -1,7 +1,9 @@
-# Changed validation files pass a resume (open)
+# Changed validation files passed a resume
 
 - **Found by:** an independent test of PyTorch jobs.
-- **How it shows:** a validation `ParquetDataset` got a new file. The resume exited 0, and `export --best` compared losses of different rows.
-- **Cause:** the manifest identifies only the files of the training dataset.
-- **Fix:** none tried. The manifest would also need the validation files' footers and versions.
-- **Test:** the expected failure `test_new_validation_file_stops_a_resume` in `tests/pytorch/test_large_datasets.py`.
+- **How it showed:** a validation `ParquetDataset` got a new file. The resume exited 0, and `export --best` compared losses of different rows.
+- **Cause:** the manifest identified only the training dataset.
+- **Fix:** it also has the footers, the versions and the scan of the validation files. A resume and each validation compare them. A
+  resume also compares the samples of a map-style validation set, unless two calls of the factory give different ones.
+- **Test:** the three tests of a changed validation set in `tests/pytorch/test_large_datasets.py`.
+- **Cost:** a submission and a resume read the validation set once, for up to 60 s at the submission. Jobs of 0.4.0 have no such record.

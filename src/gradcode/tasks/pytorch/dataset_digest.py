@@ -3,7 +3,7 @@
 import logging
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager
 from dataclasses import fields, is_dataclass
 from itertools import islice
 from types import SimpleNamespace
@@ -14,8 +14,10 @@ import torch
 from torch.utils.data import Dataset
 
 from gradcode.common.hashing import compute_digest, compute_object_digest
+from gradcode.errors import find_store_error
 from gradcode.tasks.pytorch.batches import BatchSource, list_tensors
 from gradcode.tasks.pytorch.inspection import read_values
+from gradcode.tasks.pytorch.manifest import ValidationIdentity
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_tensor_digest
 from gradcode.tasks.pytorch.parquet import ParquetDataset
@@ -76,28 +78,26 @@ def _list_items(value: Any, depth: int) -> list[Any]:
 
 
 def _compute_sample_digest(source: BatchSource, policy: OperatorPolicy) -> str | None:
-    """Return a digest of evenly spaced samples as the model gets them, or None if a read raises."""
+    """Return a digest of evenly spaced samples as the model gets them."""
     if (sample_count := source.count_samples()) is None:
         return None  # The manifest has the digest of a history.
     count = min(sample_count, MAX_READ_SAMPLE_COUNT)
     indices = [index * sample_count // count for index in range(count)]
     batch_count, byte_count = -(-count // READ_BATCH_SIZE), 0
     digests: list[str] = []
-    with suppress(Exception, SystemExit):  # A job fails only if it draws such a sample.
-        for start in range(batch_count):
-            tensors = list_tensors(source.read_batch(indices[start::batch_count], start, policy))
-            digests += map(compute_tensor_digest, tensors)
-            byte_count += sum(tensor.numel() * tensor.itemsize for tensor in tensors)
-            if byte_count >= MAX_READ_BYTES:
-                break
-        return compute_object_digest(digests)
-    return None
+    for start in range(batch_count):
+        tensors = list_tensors(source.read_batch(indices[start::batch_count], start, policy))
+        digests += map(compute_tensor_digest, tensors)
+        byte_count += sum(tensor.numel() * tensor.itemsize for tensor in tensors)
+        if byte_count >= MAX_READ_BYTES:
+            break
+    return compute_object_digest(digests)
 
 
 def _compute_scan_digest(
     source: BatchSource, policy: OperatorPolicy, timeout: float, on_batch: BatchCallback
 ) -> str | None:
-    """Return a digest of all samples, or None if a read raises or they take longer than timeout.
+    """Return a digest of all samples, or None if their reads take longer than timeout.
 
     The process may be paused, so this omits the longest read and projects from the median read.
     """
@@ -121,18 +121,16 @@ def _chain_digests(read: Callable[[int], list[str]], count: int, timeout: float)
     if not timeout:
         return None
     digest, elapsed, max_duration, slow_read_count = "", 0.0, 0.0, 0
-    with suppress(Exception, SystemExit):
-        for index in range(count):
-            fraction = MIN_SCAN_FRACTION if 2 * slow_read_count > index else 1
-            if elapsed - max_duration > fraction * timeout:
-                return None
-            started_at = time.monotonic()
-            digest = compute_object_digest([digest, *read(index)])
-            duration = time.monotonic() - started_at
-            elapsed, max_duration = elapsed + duration, max(max_duration, duration)
-            slow_read_count += duration * count > timeout
-        return digest
-    return None
+    for index in range(count):
+        fraction = MIN_SCAN_FRACTION if 2 * slow_read_count > index else 1
+        if elapsed - max_duration > fraction * timeout:
+            return None
+        started_at = time.monotonic()
+        digest = compute_object_digest([digest, *read(index)])
+        duration = time.monotonic() - started_at
+        elapsed, max_duration = elapsed + duration, max(max_duration, duration)
+        slow_read_count += duration * count > timeout
+    return digest
 
 
 def list_memory_digests(value: Any) -> list[str]:
@@ -181,18 +179,40 @@ class SampleDigests(NamedTuple):
         )
 
 
+@contextmanager
+def _read_dataset(skips_errors: bool) -> Iterator[None]:
+    """A job fails only if it draws a sample that raises, so a submission omits such a digest."""
+    try:
+        with limit_read_time(READ_TIMEOUT_SECONDS):
+            yield
+    except (Exception, SystemExit) as error:
+        if not skips_errors or find_store_error(error):
+            raise
+        if isinstance(error, ReadTimeout):
+            logger.warning("The dataset's digest is incomplete: %s.", error)
+
+
 def compute_sample_digests(
     source: BatchSource,
     policy: OperatorPolicy,
     scan_timeout: float,
     on_batch: BatchCallback = lambda *_: None,
+    skips_errors: bool = True,
 ) -> SampleDigests:
     spaced = scan = None
-    try:
-        with limit_read_time(READ_TIMEOUT_SECONDS):
-            spaced = _compute_sample_digest(source, policy)
-            if spaced or source.count_samples() is None:
-                scan = _compute_scan_digest(source, policy, scan_timeout, on_batch)
-    except ReadTimeout as error:
-        logger.warning("The dataset's digest is incomplete: %s.", error)
+    with _read_dataset(skips_errors):
+        spaced = _compute_sample_digest(source, policy)
+        scan = _compute_scan_digest(source, policy, scan_timeout, on_batch)
     return SampleDigests(source.count_samples(), spaced, scan)
+
+
+def identify_validation(
+    source: BatchSource, policy: OperatorPolicy, scan_timeout: float, skips_errors: bool = True
+) -> ValidationIdentity:
+    scan = None
+    with _read_dataset(skips_errors):
+        scan = _compute_scan_digest(source, policy, scan_timeout, lambda *_: None)
+    if not isinstance(source.dataset, ParquetDataset):
+        return ValidationIdentity(source.count_samples(), scan)
+    versions = source.dataset.reader.list_file_versions()
+    return ValidationIdentity(None, scan, source.describe_files(), versions)

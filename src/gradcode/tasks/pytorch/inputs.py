@@ -43,6 +43,7 @@ from gradcode.tasks.pytorch.dataset_digest import (
     compute_dataset_digest,
     compute_sample_digests,
     has_preallocated_cache,
+    identify_validation,
     list_memory_digests,
 )
 from gradcode.tasks.pytorch.divisor_trial import derive_loss_structure
@@ -313,7 +314,7 @@ def prepare_torch_inputs(
                 model, groups, tensors, policy, config.model.weight_average_decay
             )
             scheduler_reads.check_reads([*layout.counters, *layout.averages])
-    samples, sample_bytes = SampleDigests(sample_count, None, None), 0
+    samples, sample_bytes, validation = SampleDigests(sample_count, None, None), 0, None
     if layout is not None:
         digest_samples = partial(compute_sample_digests, policy=OperatorPolicy(revision))
         if selection.locates_files:  # Only then can the nodes lack a file that the factory reads.
@@ -321,7 +322,7 @@ def prepare_torch_inputs(
         selection.unload_local_modules()
         with report_model_errors(source, selection.describe_missing_files()):
             model = create_model(history, export, series_ids, config, revision, factory)
-            batch_source = open_batch_sources(model.training, revision)[0]
+            batch_source, validation_source = open_batch_sources(model.training, revision)
             package = factory.get_package_name()
             if compute_constant_digest(model, batch_source, package) != constant_digest:
                 constant_digest = None
@@ -350,6 +351,10 @@ def prepare_torch_inputs(
                 samples.scan and has_preallocated_cache(batch_source.dataset, memory_digests)
             ):
                 dataset_digest = None  # It may include uninitialized memory.
+            if validation_source is not None:
+                validation = identify_validation(
+                    validation_source, OperatorPolicy(revision), scan_timeout
+                )
         selection.warn_about_unlisted_files()
     has_loaded_extra_state = bool(extra_state) and export is not None and rules.loads_extra_state
     manifest = TorchManifest(
@@ -378,6 +383,7 @@ def prepare_torch_inputs(
         scan_digest=samples.scan,
         configured_steps=get_configured_steps(model.training),
         dataset_files=dataset_files,
+        validation=validation,
     )
     if isinstance(batch_source.dataset, ParquetDataset):
         manifest = replace(manifest, file_versions=batch_source.dataset.reader.list_file_versions())

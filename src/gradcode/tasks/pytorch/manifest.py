@@ -78,6 +78,15 @@ class FileVersion(Struct, frozen=True, array_like=True):
     block_digests: tuple[str, ...]  # Of the first blocks, which the scan has read.
 
 
+class ValidationIdentity(Struct, frozen=True, omit_defaults=True):
+    """The validation set at the submission. Losses of different sets cannot be compared."""
+
+    sample_count: int | None
+    scan_digest: str | None  # This and the following fields are like those of TorchManifest.
+    files: dict[str, str] = {}  # Only of a ParquetDataset.
+    file_versions: tuple[FileVersion, ...] = ()
+
+
 class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", tag="pytorch"):
     format_version: int
     torch_version: str
@@ -107,6 +116,7 @@ class TorchManifest(Struct, frozen=True, omit_defaults=True, tag_field="task", t
     configured_steps: int = 0  # The max_steps of a LightningModule. A resume does not change it.
     dataset_files: dict[str, str] = {}  # See BatchSource.describe_files.
     file_versions: tuple[FileVersion, ...] = ()  # Of a ParquetDataset, from revision 6.
+    validation: ValidationIdentity | None = None  # From revision 6.
 
 
 def read_manifest(inputs: JobInputs, read_blob: BlobReader) -> TorchManifest:

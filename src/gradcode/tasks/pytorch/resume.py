@@ -18,15 +18,17 @@ from gradcode.schema.job import JobSpec, OptimizerSettings
 from gradcode.schema.task import BlobReader
 from gradcode.stores.blobs import read_chunks
 from gradcode.tasks.pytorch.batch_sources import open_batch_sources
+from gradcode.tasks.pytorch.batches import unwrap_loader
 from gradcode.tasks.pytorch.dataset_digest import (
     compute_constant_digest,
     compute_dataset_digest,
     compute_sample_digests,
+    identify_validation,
 )
 from gradcode.tasks.pytorch.export import read_export
 from gradcode.tasks.pytorch.files import FileSelection
 from gradcode.tasks.pytorch.interface import History
-from gradcode.tasks.pytorch.manifest import TorchManifest, read_manifest
+from gradcode.tasks.pytorch.manifest import TorchManifest, ValidationIdentity, read_manifest
 from gradcode.tasks.pytorch.model import FlatModel
 from gradcode.tasks.pytorch.numerics import OperatorPolicy
 from gradcode.tasks.pytorch.optimizer import check_stored_schedules
@@ -97,10 +99,37 @@ def _describe_data_change(
             return f"the dataset may have other samples: {change}"
     if manifest.sample_digest is not None or is_scanned:
         # If the submission read every sample, so does a resume, however slow its machine is.
-        samples = compute_sample_digests(source, OperatorPolicy(revision), inf if is_scanned else 0)
+        policy, timeout = OperatorPolicy(revision), inf if is_scanned else 0
+        samples = compute_sample_digests(source, policy, timeout, skips_errors=False)
         if (samples.spaced, samples.scan) != (manifest.sample_digest, manifest.scan_digest):
             return "the dataset has other samples"
     return None
+
+
+def _describe_validation_change(
+    model: FlatModel,
+    rebuild_model: Callable[[], FlatModel],
+    expected: ValidationIdentity,
+    revision: int,
+) -> str | None:
+    def read_identity(model: FlatModel) -> ValidationIdentity | None:
+        if (source := open_batch_sources(model.training, revision)[1]) is None:
+            return None
+        policy, timeout = OperatorPolicy(revision), inf if expected.scan_digest else 0
+        return identify_validation(source, policy, timeout, skips_errors=False)
+
+    if (actual := read_identity(model)) is None or actual.files != expected.files:
+        return "the validation dataset has other files"
+    if expected.file_versions and not expected.scan_digest:
+        reader = unwrap_loader(model.training.validation).reader
+        reader.expect_file_versions(expected.file_versions)
+        change = reader.describe_changed_file()
+        return change and f"the validation dataset may have other samples: {change}"
+    if (actual.sample_count, actual.scan_digest) == (expected.sample_count, expected.scan_digest):
+        return None
+    # A set that differs in each call of the factory, as after an unseeded draw, has no identity.
+    is_reproducible = read_identity(rebuild_model()) == actual
+    return "the validation dataset has other samples" if is_reproducible else None
 
 
 @use_working_directory()
@@ -136,7 +165,10 @@ def describe_torch_change(
     build_model = partial(create_model, history, export, series_ids, config, spec.revision, factory)
     with report_model_errors(subject):
         model, package = build_model(), factory.get_package_name()
-        if change := _describe_data_change(model, build_model, manifest, package, spec.revision):
+        change = _describe_data_change(model, build_model, manifest, package, spec.revision)
+        if not change and (validation := manifest.validation):
+            change = _describe_validation_change(model, build_model, validation, spec.revision)
+        if change:
             return f"{subject}: {change}"
         if export and not _has_initial_weights(model, manifest, read_blob):
             return f"model.warm_start = {warm_start!r} has other weights"

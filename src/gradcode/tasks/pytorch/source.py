@@ -29,7 +29,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_object_digest
-from gradcode.errors import InputError
+from gradcode.errors import InputError, StoreUnavailable, find_store_error
 from gradcode.stores.blobs import MAX_BLOB_SIZE
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch.private_directory import create_locked_directory
@@ -135,6 +135,8 @@ def report_model_errors(source: str, advice: str = "") -> Iterator[None]:
     except InputError as error:
         raise InputError(f"{source}: {error}{advice}") from error
     except (Exception, SystemExit) as error:
+        if store_error := find_store_error(error):
+            raise StoreUnavailable(f"{source}: {store_error}") from error
         report = traceback.TracebackException.from_exception(error)
         frames = [frame for frame in report.stack if frame.filename.startswith(PACKAGE_PREFIX)]
         if frames:

@@ -31,7 +31,7 @@ from gradcode.tasks.forecaster.features import (
     restore_input_filters,
 )
 from gradcode.tasks.machine import DATASET_PROPERTY, describe_machine
-from gradcode.tasks.pytorch.batch_sources import open_batch_sources
+from gradcode.tasks.pytorch.batch_sources import ParquetSource, open_batch_sources
 from gradcode.tasks.pytorch.batches import PartCollator, compute_loss
 from gradcode.tasks.pytorch.class_weights import run_weighted_loss
 from gradcode.tasks.pytorch.covariates import restore_covariates
@@ -140,6 +140,7 @@ class TorchTask:
         self._dataset_files = {} if self._file_errors else self._source.describe_files()
         if manifest.file_versions and self._dataset_files == manifest.dataset_files:
             self._source.dataset.reader.expect_file_versions(manifest.file_versions)
+        self._has_other_validation_files = not self._expect_validation_files()
         self._model = FlatModel(self._training, spec.revision)
         self._factory_digests: dict[str, str] = {}
         self._base_digests = list_base_digests(self._model.module)  # The runner replaces tensors.
@@ -154,6 +155,17 @@ class TorchTask:
             module = self._model.module
             state = decode_extra_state(read_chunks(read_blob, list(manifest.extra_state)))
             module.load_state_dict(select_loadable_state(module, state), strict=False)
+
+    def _expect_validation_files(self) -> bool:
+        """Make later reads compare the files' versions. Return whether their footers are equal."""
+        expected, source = self._manifest.validation, self._validation_source
+        if expected is None or not expected.files:
+            return True
+        with suppress(*FILE_ERROR_TYPES):
+            if isinstance(source, ParquetSource) and source.describe_files() == expected.files:
+                source.dataset.reader.expect_file_versions(expected.file_versions)
+                return True
+        return False
 
     def _call_factory(self, history: History | None) -> Training:
         config, policy, steps = (
@@ -304,6 +316,11 @@ class TorchTask:
         self, weights: FloatArray, previous_features: FeatureSpec | None
     ) -> dict[str, float]:
         dataset, source = self._training.dataset, self._validation_source
+        if self._has_other_validation_files:
+            raise GradcodeError(
+                f"the validation dataset of {self._factory} has other files on this machine than "
+                "when the job was prepared"
+            )
         if source is None and not isinstance(dataset, WindowDataset):
             return {}
         self._clear_evaluation_caches(weights)
