@@ -1,5 +1,6 @@
 """Parquet files and IterableDatasets, of which a process holds only a part."""
 
+import itertools
 import os
 import random
 import shutil
@@ -190,7 +191,8 @@ def test_new_validation_file_stops_a_resume_and_a_validation(tmp_path):
 def test_rewritten_validation_file_stops_a_resume_and_a_validation(tmp_path, scan_timeout):
     directory = write_rows(tmp_path / "rows-validation")
     task = load_task(spec := prepare_scanned_job(tmp_path, scan_timeout, None, VALIDATED_DATASETS))
-    assert describe_change(spec) is None and task.evaluate(weights := task.create_weights())
+    task.evaluate(weights := task.create_weights())
+    assert describe_change(spec) is None
     swap_labels(directory / "1.parquet")
     assert "other samples" in str(describe_change(spec))
     with pytest.raises(InputError, match=r"1\.parquet has (changed|the mtime)"):
@@ -426,6 +428,23 @@ def test_stream_of_uneven_files_gives_the_batches_of_a_data_loader(skipped_count
     keys = [(version, shard) for version in range(1, 41) for shard in range(4)]
     ids = [sample["id"] for key in keys for sample in reader.read_shard(*key, [3, 3, 2, 2])]
     assert ids == ([*range(skipped_count, 200)] * 3)[:400]
+
+
+def test_shard_that_skips_the_end_of_a_stream_does_not_read_it_again():
+    class Stream(list):
+        read_count = 0
+
+        def skip(self, count):
+            return itertools.islice(self, count, None)
+
+        def __iter__(self):
+            for sample in super().__iter__():
+                self.read_count += 1
+                yield sample
+
+    reader = StreamReader(stream := Stream(range(95)))
+    samples = [reader.read_shard(version, 0, [2, 8]) for version in range(1, 12)]
+    assert samples[-2:] == [[90, 91], [5, 6]] and stream.read_count == 102
 
 
 def test_stored_job_keeps_the_splits_of_its_stream(tmp_path):

@@ -243,6 +243,8 @@ def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
         "import matplotlib.pyplot as plt\n_, axes = plt.subplots(); axes.imshow(self.layer.weight)",
         "import lane_scores\nlane_scores.report(self.outputs, self.bias.clone(), float(self.bias))",
         "norms = []\nfor x in self.parameters(): norms.append(torch.norm(x.grad)); norms.sort()",
+        "from sklearn.decomposition import PCA\npca = PCA(); pca.fit(self.layer.weight.data)",
+        "from scipy import stats\nself.log('kurtosis', stats.kurtosis(self.bias.data.numpy()))",
         "values = np.asarray(self.outputs); values -= 1; np.random.shuffle(values)",
     ],
 )
@@ -286,6 +288,11 @@ def test_functions_of_an_installed_module_are_followed(tmp_path):
         "from lane_pruning import prune_rows; self.log('zeros', prune_rows(self.layer.weight))",
         "import lane_pruning; pruner = lane_pruning.Pruner(); pruner.prune(self.state_dict())",
         "fill_array(self.bias.detach().numpy())",
+        "from sklearn.preprocessing import scale; x = scale(self.bias.data.numpy(), copy=False)",
+        "from sklearn import preprocessing; scaler = preprocessing.Normalizer(copy=False); "
+        "scaler.fit_transform(self.layer.weight.data.numpy())",
+        "from scipy import ndimage; x = self.bias.data.numpy(); ndimage.shift(x, 1, x)",
+        "from scipy import ndimage; x = self.bias.data.numpy(); y = ndimage.shift(x, 1, output=x)",
     ],
 )
 def test_hook_that_changes_a_weight_in_another_library_is_refused(statement):

@@ -29,6 +29,18 @@ def create_model():
 """
 
 
+def test_activation_estimate_does_not_multiply_the_padding_of_a_longer_batch(tmp_path):
+    estimates = []
+    for length in ("100", "100 if len(samples) > 16 else 60"):
+        source = SOURCE.replace("EXPRESSION", "scores.mean(1)").replace(
+            "pad_sequence(sequences, batch_first=True)", f"torch.ones(len(samples), {length}, 2)"
+        )
+        (file := tmp_path / "model.py").write_text(source)
+        spec = prepare_job(tmp_path, "create_model", file=file)
+        estimates.append(spec.inputs.sample_activation_bytes)
+    assert estimates[1] == pytest.approx(estimates[0], rel=0.01)
+
+
 @pytest.mark.parametrize(
     "expression",
     [

@@ -39,6 +39,19 @@ def test_scheduler_that_reads_changing_state_is_refused(tmp_path, factor):
         prepare_schedule(tmp_path, factor)
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "model.warmup_steps.fill_(step)",
+        "setattr(model, 'warmup_steps', torch.tensor(step))",
+        "model.bias.data.mul_(0.5)",
+    ],
+)
+def test_scheduler_that_changes_a_tensor_is_refused(tmp_path, statement):
+    with pytest.raises(InputError, match=r"the scheduler changes (warmup_steps|bias)"):
+        prepare_schedule(tmp_path, f"[{statement}, 1][1]")
+
+
 def test_scheduler_may_read_a_constant_buffer(tmp_path):
     spec = prepare_schedule(tmp_path, "(step + 1) / int(model.warmup_steps)")
     assert spec.inputs.regions[0].optimizer.rate_schedule == ((1, 0.05), (20, 1))

@@ -11,3 +11,5 @@
 - **Test:** `test_hook_that_changes_a_weight_in_another_library_is_refused` in `tests/pytorch/test_lightning_hooks.py`.
 - **Cost:** a hook that passes a weight to an unlisted library only to report it must pass a clone. The check reads names, so
   it does not see a NumPy call that both writes to a positional argument and has its result used.
+- **Second fix:** SciPy, scikit-learn and OpenCV counted as libraries that only read, but `copy=False` or `output=` makes them write.
+  They now follow NumPy's rule, and such an option is refused.

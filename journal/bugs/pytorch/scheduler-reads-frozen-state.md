@@ -7,3 +7,5 @@
 - **Fix:** it exits 2 if the scheduler reads `optimizer.state`, or a buffer that the trial sees change.
 - **Test:** `tests/pytorch/test_schedule_inputs.py`.
 - **Cost:** such a scheduler must use its own step.
+- **A scheduler that writes:** a buffer that a scheduler annealed started the job at its last recorded value, and kept it. The submission
+  now compares the model's tensors before and after it records the schedule, and exits 2 if one differs.

@@ -31,10 +31,14 @@ def measure_sample_bytes(
             torch.autograd.graph.saved_tensors_hooks(record_tensor, lambda tensor: tensor),
             runner.run_forward(batch, policy),
         ):
+            for tensor in runner.model.list_parameters().values():
+                sizes.pop(tensor.untyped_storage().data_ptr(), None)
             return sum(sizes.values())
 
     # torch.func refuses such hooks. The figure only serves estimates.
     with suppress(Exception):
         small, large = map(measure_batch, (TRIAL_BATCH_SIZE, OTHER_BATCH_SIZE))
-        return max(large - small, 0) // (OTHER_BATCH_SIZE - TRIAL_BATCH_SIZE)
+        growth = max(large - small, 0) // (OTHER_BATCH_SIZE - TRIAL_BATCH_SIZE)
+        # The growth includes more padding for the samples of the smaller batch.
+        return min(growth, large // OTHER_BATCH_SIZE)
     return 0

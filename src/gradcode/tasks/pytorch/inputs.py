@@ -78,7 +78,7 @@ from gradcode.tasks.pytorch.purity import (
 )
 from gradcode.tasks.pytorch.rare_samples import RareSampleFinder
 from gradcode.tasks.pytorch.reporting_state import list_empty_metrics
-from gradcode.tasks.pytorch.schedule_inputs import BufferReadRecorder
+from gradcode.tasks.pytorch.schedule_inputs import BufferReadRecorder, refuse_tensor_writes
 from gradcode.tasks.pytorch.source import (
     Factory,
     read_factory,
@@ -295,7 +295,10 @@ def prepare_torch_inputs(
         constant_digest: str | None = None
         if rules.has_model_layout:
             constant_digest = compute_constant_digest(model, batch_source, first_package)
-        with BufferReadRecorder(model.list_buffers()) as scheduler_reads:
+        with (
+            refuse_tensor_writes(lambda: model.list_parameters() | model.list_buffers()),
+            BufferReadRecorder(model.list_buffers()) as scheduler_reads,
+        ):
             groups = translate_optimizer(model.training, config.training)
         regions = model.plan_regions(groups)
         weights, buffers = model.read_weights(), copy_tensors(model.list_buffers())

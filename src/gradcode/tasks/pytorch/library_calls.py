@@ -1,5 +1,6 @@
 """Decides by their names whether other libraries' functions may change or alias a weight."""
 
+import ast
 import sys
 
 # These return the tensors of a module.
@@ -23,8 +24,8 @@ _ALIASING_NAMES = """
 # The result of these functions and methods may share memory with an argument or the receiver.
 ALIASING_NAMES = frozenset(_ALIASING_NAMES.split())
 _READING_PACKAGE_NAMES = """
-    PIL aim altair bokeh clearml comet_ml cv2 h5py imageio joblib lightning loguru matplotlib mlflow
-    neptune pandas plotly polars pytorch_lightning rich safetensors scipy seaborn sklearn
+    PIL aim altair bokeh clearml comet_ml h5py imageio joblib lightning loguru matplotlib mlflow
+    neptune pandas plotly polars pytorch_lightning rich safetensors seaborn
     tensorboard tensorboardX torchmetrics torchvision tqdm umap wandb
 """
 READING_PACKAGES = frozenset(_READING_PACKAGE_NAMES.split()) | {
@@ -33,12 +34,21 @@ READING_PACKAGES = frozenset(_READING_PACKAGE_NAMES.split()) | {
     if name.lstrip("_") not in ("ctypes", "heapq", "operator", "random")
 }
 # Their functions either return a result, or change an argument, or have one of WRITING_PREFIXES.
-ARRAY_PACKAGES = ("einops", "numpy", "torch")
-WRITING_PREFIXES = ("_assert", "assert", "dump", "export", "save", "tofile")
+ARRAY_PACKAGES = ("cv2", "einops", "numpy", "scipy", "sklearn", "torch")
+WRITING_PREFIXES = ("_assert", "assert", "dump", "export", "imshow", "imwrite", "save", "tofile")
 
 
 def may_change_weight(package: str, name: str, is_result_used: bool) -> bool:
     """Return whether a function or method of package may change a weight that it gets."""
     if package in READING_PACKAGES or name.startswith(WRITING_PREFIXES):
         return False
-    return package not in ARRAY_PACKAGES or not is_result_used
+    is_fit = package == "sklearn" and name in ("fit", "partial_fit")  # It changes its estimator.
+    return package not in ARRAY_PACKAGES or not (is_result_used or is_fit)
+
+
+def permits_overwrite(keyword: ast.keyword) -> bool:
+    """Return whether keyword lets a function of SciPy or scikit-learn write to its input."""
+    name, value = keyword.arg or "", ast.unparse(keyword.value)
+    if name in ("copy", "copy_X", "copy_x"):
+        return value != "True"
+    return name.startswith("overwrite_") and value != "False"

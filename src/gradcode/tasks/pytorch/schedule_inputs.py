@@ -1,6 +1,6 @@
-"""Finds the state that a scheduler reads. It does not change while a schedule is recorded."""
+"""Finds the state that a scheduler reads or writes. A job stores only the recorded rates."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
@@ -9,6 +9,7 @@ from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_leaves
 
 from gradcode.errors import InputError
+from gradcode.tasks.pytorch.passes import compute_state_digest
 
 SCHEDULER_ADVICE = "compute the rate from the scheduler's own step"
 
@@ -27,6 +28,21 @@ class BufferReadRecorder(TorchFunctionMode):
     def check_reads(self, changing_names: list[str]) -> None:
         for name in sorted(self._read_names.intersection(changing_names)):
             raise InputError(f"the scheduler reads {name}, which passes change; {SCHEDULER_ADVICE}")
+
+
+@contextmanager
+def refuse_tensor_writes(list_tensors: Callable[[], Mapping[str, torch.Tensor]]) -> Iterator[None]:
+    def compute_digests() -> dict[str, Any]:
+        return {name: compute_state_digest(tensor) for name, tensor in list_tensors().items()}
+
+    expected = compute_digests()
+    yield
+    for name, digest in compute_digests().items():
+        if digest != expected.get(name):
+            raise InputError(
+                f"the scheduler changes {name}, but a job stores only its rates and momenta; "
+                "compute that value in the forward pass, from a buffer that counts the steps"
+            )
 
 
 class _UnreadableState(Mapping[Any, Any]):

@@ -25,6 +25,7 @@ from gradcode.tasks.pytorch.library_calls import (
     STATE_METHODS,
     TENSOR_ATTRIBUTES,
     may_change_weight,
+    permits_overwrite,
 )
 from gradcode.tasks.pytorch.source import PACKAGE_PREFIX
 
@@ -354,6 +355,11 @@ class _Scope:
             return False  # Only listed methods are allowed on it.
         package = self._find_package(receiver or node.func)
         has_weight = any(map(self._is_weight, _list_arguments(node)))
+        if has_weight and package in ("cv2", "scipy", "sklearn"):
+            outputs = [item.value for item in node.keywords if item.arg in ("dst", "output")]
+            keywords = [item for item in ast.walk(node) if isinstance(item, ast.keyword)]
+            if any(map(self._is_weight, outputs)) or any(map(permits_overwrite, keywords)):
+                return True
         return bool(package) and has_weight and may_change_weight(package, name, is_result_used)
 
     def _resolve_value(self, node: ast.expr) -> Any:

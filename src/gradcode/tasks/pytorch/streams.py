@@ -61,14 +61,17 @@ class StreamReader:
             position = start + len(samples)
             position %= self._lengths.get(index, position + 1)
             cursor = self._cursors.pop(shard, None)  # A failed read must not leave it.
-            if cursor is None or cursor.position > position:
+            is_continued = cursor is not None and cursor.position <= position
+            if cursor is None or not is_continued:
                 cursor = _Cursor(iter(split.skip(position) if position else split), position)
-            gap = position - cursor.position
-            samples += (part := list(islice(cursor.iterator, gap, gap + missing_count)))
+            gap = sum(1 for _ in islice(cursor.iterator, position - cursor.position))
+            has_ended = cursor.position + gap < position
+            part = [] if has_ended else list(islice(cursor.iterator, missing_count))
+            samples += part
             if len(part) == missing_count:
                 self._cursors[shard] = _Cursor(cursor.iterator, position + missing_count)
-            elif part:
-                self._lengths[index] = position + len(part)
+            elif part or (is_continued and index not in self._lengths):
+                self._lengths[index] = cursor.position + gap + len(part)
             elif index in self._lengths or not (length := sum(1 for _ in split)):
                 raise InputError("the IterableDataset is empty, or changes its length")
             else:
