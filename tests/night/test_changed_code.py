@@ -9,6 +9,7 @@ from night.scripted_nights import ScriptedNights
 
 from gradcode.cli.main import main
 from gradcode.client.submission import create_job_record
+from gradcode.schema.quality import judge_quality
 from gradcode.tasks.validation import compute_validation_metrics
 
 pytest.importorskip("torch")
@@ -96,11 +97,13 @@ def test_night_publishes_if_the_previous_model_does_not_fit_the_dataset(tmp_path
     assert (nights.state / "current").resolve() != tmp_path / "old"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a job runs the old weights under its own code"
-)
-def test_job_scores_the_previous_model_with_its_own_code(tmp_path, previous_wape):
-    spec = export_model(tmp_path, "new", 2, warm_start=str(tmp_path / "old"))[0]
+@pytest.mark.parametrize("offset", [1, 2])
+def test_job_has_a_previous_model_wape_only_with_that_models_code(tmp_path, previous_wape, offset):
+    spec, wape = export_model(tmp_path, "new", offset, warm_start=str(tmp_path / "old"))
     job, task = create_job_record(spec, 16, None, None), open_task(spec)
     metrics = compute_validation_metrics(job, task, task.create_weights())
-    assert metrics.get("previous_model_wape", previous_wape) == pytest.approx(previous_wape)
+    names = ["previous_model_wape", "initial_weights_wape"]
+    expected = [pytest.approx(previous_wape), None] if offset == 1 else [None, pytest.approx(wape)]
+    assert [metrics.get(name) for name in names] == expected
+    metrics |= {"validation_wape": 2 * wape, "seasonal_naive_wape": 2 * wape}
+    assert judge_quality(spec.config.training, 1000, metrics).result == "failed"

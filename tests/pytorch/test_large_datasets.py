@@ -202,8 +202,8 @@ def test_rewritten_validation_file_stops_a_resume_and_a_validation(tmp_path, sca
 @pytest.mark.parametrize("is_unseeded", [False, True])
 def test_changed_validation_tensor_stops_a_resume_unless_it_always_differs(tmp_path, is_unseeded):
     (file := tmp_path / "rows.txt").write_text("1")
-    value = "os.urandom(4)" if is_unseeded else "open(path + '.txt', 'rb').read()"
-    spec = prepare_datasets(tmp_path, f"rows, [(torch.ones(2), torch.tensor([*{value}]) / 1)]")
+    value = "int.from_bytes(os.urandom(6))" if is_unseeded else "int(open(path + '.txt').read())"
+    spec = prepare_datasets(tmp_path, f"rows, [(torch.ones(2), torch.ones(1) * {value})]")
     assert describe_change(spec) is None
     file.write_text("2")
     assert (describe_change(spec) is None) == is_unseeded

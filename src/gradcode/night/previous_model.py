@@ -1,8 +1,7 @@
 """Compares a PyTorch model with the warm start of its night, each under its own code.
 
-The job's previous_model_wape has the old weights under the job's code, because a cluster does not
-run the code of a warm start. After a change of the code, that is not the published model. If those
-weights do not fit the new code, the job has no such figure.
+A cluster does not run the code of a warm start. So after a change of the code, the job has no
+previous_model_wape, and its gate has not compared the new model with the published one.
 """
 
 import json

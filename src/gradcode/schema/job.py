@@ -95,6 +95,7 @@ class JobInputs(Struct, frozen=True):
     # The chunks of a copy of the blobs that an export reads from dataset_location.
     export_archive: tuple[str, ...] = ()
     ignores_warm_start: bool = False  # The weights of model.warm_start did not fit the job.
+    changes_model_code: bool = False  # The export of model.warm_start has other code or arguments.
     has_gradient_metadata: bool = False  # The task is a schema.task.MetadataTask.
     sample_activation_bytes: int = 0  # Of a PyTorch model; only for estimates.
 

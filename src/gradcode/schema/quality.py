@@ -15,6 +15,7 @@ BASELINES = {
     "seasonal_naive": "seasonal naive",
     "covariate_baseline": "the covariate baseline",
     "previous_model": "the previous model",
+    "initial_weights": "the warm start under this job's code",
 }
 TRIMMED_PREFIX = "trimmed_"  # Of the WAPEs without outliers, if the windows have any.
 # Of forecast_level_ratio. The validation says nothing about a forecast this far above its level.

@@ -188,11 +188,13 @@ def compute_validation_metrics(job: JobRecord, task: Task, weights: FloatArray) 
     if job.has_previous_model:
         assert isinstance(task, WarmStartTask)
         previous_values = task.evaluate_previous_model()
-        metrics["previous_model_wape"] = previous_values["validation_wape"]
+        # A job runs no code of its warm start, so other code does not give the previous model.
+        name = "initial_weights" if job.spec.inputs.changes_model_code else "previous_model"
+        metrics[f"{name}_wape"] = previous_values["validation_wape"]
         if (wape := previous_values.get(f"{TRIMMED_PREFIX}validation_wape")) is not None:
-            metrics[f"{TRIMMED_PREFIX}previous_model_wape"] = wape
-        baselines["previous_model"] = [previous_values[key] for key in keys]
-        baseline_terms["previous_model"] = [previous_values[key] for key in terms]
+            metrics[f"{TRIMMED_PREFIX}{name}_wape"] = wape
+        baselines[name] = [previous_values[key] for key in keys]
+        baseline_terms[name] = [previous_values[key] for key in terms]
     metrics["validation_windows"] = float(len(keys))
     for name, wapes in baselines.items():
         metrics[f"{name}_wins"] = float(

@@ -99,6 +99,23 @@ def list_frozen_digests(module: torch.nn.Module, trained: Tensors) -> dict[str, 
     }
 
 
+def _encode_arguments(factory: Factory) -> dict[str, Any]:
+    return encode_literals(redact_values(factory.arguments), encodes_infinity=True)
+
+
+def has_other_code(export: Export, factory: Factory) -> bool:
+    """Return whether export records another call, or other shipped files, than those of factory."""
+    if (description := export.description) is None:
+        return False
+    arguments = msgspec.json.decode(msgspec.json.encode(_encode_arguments(factory)))
+    files = {description.file_name: factory.source} | factory.modules
+    return (
+        (description.function_name, description.arguments) != (factory.function_name, arguments)
+        or set(description.module_files) != set(factory.modules)
+        or any(read_file(export.directory, name) != data for name, data in files.items())
+    )
+
+
 def write_export(
     directory: Path,
     module: torch.nn.Module,
@@ -138,7 +155,7 @@ def write_export(
         FORMAT_VERSION,
         factory.file_name,
         factory.function_name,
-        encode_literals(redact_values(factory.arguments), encodes_infinity=True),
+        _encode_arguments(factory),
         history,
         revision,
         tuple(factory.modules),

@@ -47,7 +47,13 @@ from gradcode.tasks.pytorch.dataset_digest import (
     list_memory_digests,
 )
 from gradcode.tasks.pytorch.divisor_trial import derive_loss_structure
-from gradcode.tasks.pytorch.export import Export, check_file_names, load_export, read_export
+from gradcode.tasks.pytorch.export import (
+    Export,
+    check_file_names,
+    has_other_code,
+    load_export,
+    read_export,
+)
 from gradcode.tasks.pytorch.files import FileSelection
 from gradcode.tasks.pytorch.forecasts import check_forecasts
 from gradcode.tasks.pytorch.interface import History, WindowDataset
@@ -400,6 +406,7 @@ def prepare_torch_inputs(
         regions,
         location,
         dataset_location,
+        changes_model_code=export is not None and has_other_code(export, factory),
         has_gradient_metadata=layout is not None,
         sample_activation_bytes=sample_bytes,
     )
