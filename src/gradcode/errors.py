@@ -45,6 +45,10 @@ class StoreUnavailable(GradcodeError, OSError):
     """An input of a job cannot be read now. No node is at fault, and a retry may succeed."""
 
 
+class PackageIndexUnavailable(GradcodeError):
+    """A download of model.requirements has failed, and a retry may succeed."""
+
+
 class DeviceError(GradcodeError):
     """A GPU or its driver has failed. This says nothing about a shard, so it is never signed."""
 

@@ -9,9 +9,10 @@ import zipfile
 from importlib import metadata
 
 import pytest
+from mock_store import serve_directory
 from torch_jobs import compute_gradient, prepare_job
 
-from gradcode.errors import InputError
+from gradcode.errors import ExitStatus, GradcodeError, InputError, get_exit_status
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.pytorch.requirements import lock_requirements
 from gradcode.tasks.pytorch.resume import describe_torch_change
@@ -91,6 +92,17 @@ def test_node_refuses_a_wheel_with_another_hash(tmp_path, prepare_requirements):
     write_wheel(tmp_path / "wheels", "lane_loss", 1, "VALUE = 9")
     with pytest.raises(InputError, match="Hash mismatch"):
         compute_loss_in_task_process(spec)
+
+
+def test_outage_of_the_index_is_no_bad_input(tmp_path, prepare_requirements, monkeypatch):
+    monkeypatch.setenv("UV_HTTP_RETRIES", "0")
+    with serve_directory(tmp_path / "wheels") as server:
+        server.outage_status = 503
+        monkeypatch.setenv("UV_DEFAULT_INDEX", server.url)
+        (tmp_path / "uv.toml").write_text("")
+        with pytest.raises(GradcodeError, match="503") as error:
+            prepare_requirements("lane_loss==1")
+    assert get_exit_status(error.value) == ExitStatus.FAILED
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
 
 from gradcode.common.hashing import compute_digest, compute_object_digest
-from gradcode.errors import GradcodeError, InputError
+from gradcode.errors import GradcodeError, InputError, PackageIndexUnavailable
 from gradcode.redaction import redact_text
 from gradcode.tasks.pytorch.private_directory import (
     create_locked_directory,
@@ -37,6 +37,7 @@ UV_ADVICE = (
 )
 
 _PINNED_LINE = re.compile(r"([\w.-]+(?:\[[^]]*\])?==[^@]+?)((?: --hash=\w+:[0-9a-f]+)+)")
+_DOWNLOAD_FAILURE = re.compile("Failed to (fetch|download)")  # uv has no exit status for it.
 _installation_locks: dict[Path, ExitStack] = {}  # Held until the process ends.
 
 Distributions = dict[str, metadata.Distribution]  # By canonical name.
@@ -59,15 +60,22 @@ def run_uv(arguments: Sequence[str], directory: Path, environment: Mapping[str, 
     Its cache is off: uv neither verifies nor evicts those files, and the user may not have one.
     """
     command = [sys.executable, "-P", "-m", "uv", "--quiet", "--color=never", "--no-cache", "pip"]
-    result = subprocess.run(
-        [*command, *arguments, "--only-binary=:all:", f"--python={sys.executable}"],
-        capture_output=True,
-        text=True,
-        timeout=UV_TIMEOUT_SECONDS,
-        env={**environment, "TMPDIR": str(directory)},
-    )
+    try:
+        result = subprocess.run(
+            [*command, *arguments, "--only-binary=:all:", f"--python={sys.executable}"],
+            capture_output=True,
+            text=True,
+            timeout=UV_TIMEOUT_SECONDS,
+            env={**environment, "TMPDIR": str(directory)},
+        )
+    except subprocess.TimeoutExpired as error:
+        message = f"model.requirements: uv has not finished in {UV_TIMEOUT_SECONDS} s"
+        raise PackageIndexUnavailable(message) from error
     if result.returncode:
-        raise InputError(f"model.requirements: uv failed: {redact_text(result.stderr.strip())}")
+        text = redact_text(result.stderr.strip())
+        is_outage = _DOWNLOAD_FAILURE.search(text) and "Hash mismatch" not in text
+        error_type = PackageIndexUnavailable if is_outage else InputError
+        raise error_type(f"model.requirements: uv failed: {text}")
 
 
 def parse_pins(text: str) -> list[tuple[Requirement, list[str]]]:

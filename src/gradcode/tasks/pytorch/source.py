@@ -29,7 +29,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_object_digest
-from gradcode.errors import InputError, StoreUnavailable, find_store_error
+from gradcode.errors import InputError, PackageIndexUnavailable, StoreUnavailable, find_store_error
 from gradcode.stores.blobs import MAX_BLOB_SIZE
 from gradcode.tasks.pytorch.numerics import OperatorPolicy, compute_reproducibly
 from gradcode.tasks.pytorch.private_directory import create_locked_directory
@@ -132,6 +132,8 @@ def report_model_errors(source: str, advice: str = "") -> Iterator[None]:
     """Raise InputError for any failure of the user's code in source, with its traceback."""
     try:
         yield
+    except PackageIndexUnavailable:
+        raise
     except InputError as error:
         raise InputError(f"{source}: {error}{advice}") from error
     except (Exception, SystemExit) as error:
