@@ -9,6 +9,7 @@ from gradcode.errors import InputError
 from gradcode.job_file import load_job_config
 from gradcode.schema.job import create_job_spec
 from gradcode.stores.blobs import open_input_reader
+from gradcode.tasks import registry
 from gradcode.tasks.registry import prepare_inputs, prepare_new_inputs
 from gradcode.tasks.resume import prepare_resumed_inputs
 
@@ -60,6 +61,18 @@ def test_optional_warm_start_that_does_not_fit_is_ignored(tmp_path, change):
 def test_optional_warm_start_that_fits_is_used(tmp_path):
     config = load_job_config(None, [*SETTINGS, "model.warm_start=model"])
     assert not prepare_new_inputs(config, tmp_path / "next", True).ignores_warm_start
+
+
+def test_transient_error_does_not_drop_an_optional_warm_start(tmp_path, monkeypatch):
+    def fail_once(*_):
+        monkeypatch.setattr(registry, "prepare_inputs", prepare_inputs)
+        raise InputError("holiday.csv is empty")
+
+    config = load_job_config(None, [*SETTINGS, "model.warm_start=model"])
+    monkeypatch.setattr(registry, "prepare_inputs", fail_once)
+    inputs = prepare_new_inputs(config, tmp_path / "next", is_warm_start_optional=True)
+    assert not inputs.ignores_warm_start
+    assert inputs.manifest == prepare_inputs(config, tmp_path / "warm").manifest
 
 
 @pytest.mark.parametrize("change", ["horizon", "covariate", "open_column"])

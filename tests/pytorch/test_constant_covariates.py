@@ -59,3 +59,11 @@ def test_warm_start_rescales_a_column_that_has_begun_to_vary(tmp_path):
     task._training.model.register_forward_hook(lambda _, items, __: inputs.append(items[0]))
     task.evaluate_previous_model()
     assert inputs[-1].unique().tolist() == [-6, 0]
+    # A small change gets inputs of the usual size, unless the whole column has moved.
+    for prices, expected in [([2000] * 4 + [1999.875], [-1, 0]), ([1900, 1899.875], [-6])]:
+        task = load_model(prices, warm_start=tmp_path / "export")
+        assert task.load_batch(1, 0).values[0].unique().tolist() == pytest.approx(expected, 0.05)
+    flagged = load_model([0] * 19 + [1])
+    flagged.export(flagged.create_weights(), tmp_path / "flagged")
+    task = load_model([0] * 18 + [0.5, 1], warm_start=tmp_path / "flagged")
+    assert task._manifest.features.future_covariates[0].deviation == 1

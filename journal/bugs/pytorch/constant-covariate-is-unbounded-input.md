@@ -8,5 +8,8 @@
   with which no warm start could learn the column once it varies.
 - **Regression of the fix:** an independent test found that every later warm start kept the deviation 1, so all discounts stayed equal.
   A warm start now refits a deviation that has more than tripled, as the built-in forecaster does, and scores the previous model with the old one.
+- **Small values:** another test found that a discount of 0.05 kept the deviation 1, and so an input 65 times too small. A warm start now also
+  takes the new spread around the old mean if that is below a third. The built-in forecaster shares the rule. A trained flag has
+  the deviation 1 too, so a column whose old mean is between 0 and 1 keeps it.
 - **Test:** `tests/pytorch/test_constant_covariates.py`.
 - **Cost:** none.

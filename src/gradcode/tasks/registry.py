@@ -57,13 +57,15 @@ def prepare_new_inputs(
     """Like prepare_inputs. Ignores an optional warm start if the job is valid only without it."""
     try:
         return prepare_inputs(config, work_directory)
-    except InputError as error:
+    except InputError:
         if not (is_warm_start_optional and config.model.warm_start):
             raise
-        reason = str(error)
     model = replace(config.model, warm_start=None)
     inputs = prepare_inputs(replace(config, model=model), work_directory)
-    logger.warning("The job starts from new weights, because its warm start fails: %s", reason)
+    try:  # The first error may have been transient, such as a factory's failed download.
+        return prepare_inputs(config, work_directory)
+    except InputError as error:
+        logger.warning("The job starts from new weights, because its warm start fails: %s", error)
     return replace(inputs, ignores_warm_start=True)
 
 
