@@ -108,8 +108,15 @@ def test_commands_work_after_a_program_has_kept_filling_the_disks(
     client, directory = cluster.client, cluster.directory
     client.timeout = 120
     submit = ["submit", job_file, f"--cluster={directory}", f"--workers={WORKER_COUNT}"]
-    call_main(*submit, "--steps=100000", "--set=training.quality_gate=false")
-    next(client.watch_versions(3))
+    call_main(
+        *submit,
+        "--steps=100000",
+        "--set=training.quality_gate=false",
+        "--set=storage.snapshot_interval=2",
+    )
+    wait_until(
+        lambda: all(list(path.glob("snapshots/*/*")) for path in cluster.run.replicas.iterdir())
+    )
     records, job_id = client.list_versions(), client.list_jobs()[0].job_id
     paths = [cluster.get_data_directory(name) / "filler" for name in COORDINATOR_NAMES[:full_count]]
     deadline = time.monotonic() + 12

@@ -7,6 +7,7 @@ import shutil
 import tempfile
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -18,6 +19,7 @@ from gradcode.jobs.retention import estimate_payload_bytes, find_first_kept_inde
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.schema.records import CONTROL_STREAM, ControlState
 from gradcode.storage.files import sum_file_sizes
+from gradcode.storage.membership import Membership
 from gradcode.storage.replica import LeadershipLost
 from gradcode.storage.rules import RetentionRules
 from gradcode.storage.service import FAILED_TASK_BACKOFF_S
@@ -277,6 +279,16 @@ def test_reserve_outlasts_a_program_that_keeps_writing(disk):
     space.resize_reserve(may_grow=True)
     assert shutil.disk_usage("").free == 16 << 20
     space.check_space(1, uses_reserve=True)
+
+
+@pytest.mark.parametrize("has_filled", [True, False])
+def test_only_unexplained_exits_of_etcd_release_the_whole_reserve(disk, has_filled):
+    """A filling program may not yet have taken the step that was released last."""
+    membership = AsyncMock(_store=Mock(space=disk.space), _restart_count=0, _restarted_at=0.0)
+    disk.capacity += 0 if has_filled else 16 << 20
+    for _ in range(2):
+        asyncio.run(Membership._restart_member(membership))
+    assert (membership.start.await_args.args[0] == MIN_FREE_BYTES) != has_filled
 
 
 def test_reserve_repays_the_blocks_of_root_without_a_command(disk):

@@ -29,7 +29,8 @@
   member, so commands failed even after it was stopped. No rule of timing helps, because a full disk does not show whether
   a writer still waits. A coordinator now releases two steps, and each further one only for a `stop` or a deletion, which
   the client announces to all three. Meanwhile it neither restarts nor discards its member. A first attempt still lost the
-  reserve: etcd's exits on the full disk counted as repeated failures, which release it all. The tests are
+  reserve: etcd's exits on the full disk counted as repeated failures, which release it all. Excusing only an exit
+  that followed a release failed in 2 of about 40 runs, so none counts within a minute of one. The tests are
   `test_reserve_outlasts_a_program_that_keeps_writing` and `test_commands_work_after_a_program_has_kept_filling_the_disks`.
   The cost: a coordinator stops voting after such a program has taken 32 MiB of the reserve, not 96 MiB. While the program
   runs, it takes what a command or a restart releases, as it would take what a deletion frees.

@@ -335,7 +335,8 @@ class Membership:
 
     async def _restart_member(self) -> None:
         await asyncio.to_thread(self._store.space.release_reserve)
-        was_disk_full = self._store.space.released_at > self._restarted_at  # That explains an exit.
+        # Exits while another program is filling the disk are no failures of this member.
+        was_disk_full = time.monotonic() - self._store.space.released_at < STABLE_UPTIME_S
         if was_disk_full or time.monotonic() - self._restarted_at > STABLE_UPTIME_S:
             self._restart_count = 0
         self._restart_count += 1
