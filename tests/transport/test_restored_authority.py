@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -260,6 +261,19 @@ def test_merge_during_a_restore_withdraws_no_token(create_backup, tmp_path, has_
         (authority.directory / "tokens").mkdir()
     authority.update_records()
     shutil.copytree(backup / "tokens", authority.directory / "tokens", dirs_exist_ok=True)
+    assert enroll_worker(1) == 1
+
+
+def test_restore_that_skips_unchanged_files_withdraws_no_token(create_backup, tmp_path):
+    """As rsync does with an older backup, and then with the current one."""
+    enroll_worker, _ = create_backup()
+    authority, backup = Authority.load(tmp_path / "cluster"), tmp_path / "backup"
+    time.sleep(0.02)  # The resolution of a ctime.
+    for name in ("created-tokens", "tokens"):
+        shutil.rmtree(authority.directory / name)
+    for name in ("created-tokens", "tokens"):
+        shutil.copytree(backup / name, authority.directory / name)
+        authority.update_records()
     assert enroll_worker(1) == 1
 
 

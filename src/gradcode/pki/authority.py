@@ -43,7 +43,7 @@ from gradcode.schema.revocations import ClusterRevocations, RevocationRecord, Re
 
 AUTHORITY_DIRECTORY = "authority"
 KEY_DIRECTORY = "keys"  # An empty file NAME.GENERATION.PUBLIC_KEY for each certificate.
-# A file for each one that tokens/ has had, with the _get_copy_id of the directory that had it.
+# A marker for each file that tokens/ has had. It holds the ctime of an empty file beside it.
 CREATED_TOKEN_DIRECTORY = "created-tokens"
 # For each token, the nodes that have used it: ADDRESS, or ADDRESS/SUFFIX if nodes_per_address > 1.
 # A grant is never written again, since that would undo a concurrent deletion of it.
@@ -74,6 +74,17 @@ def create_node_record(grant_path: Path, node: str) -> RevocationRecord:
     """Return the unsigned record that the token has admitted node."""
     digest = compute_digest(f"{get_token_id(grant_path)} {node}".encode())
     return RevocationRecord("token_node", digest[:32])
+
+
+def _get_sentinel_path(marker: Path) -> Path:
+    return marker.with_name(f".{marker.stem}")
+
+
+def _is_original_marker(marker: Path) -> bool:
+    """Return False if marker is absent or a copy: no copy keeps the ctime of its sentinel."""
+    with suppress(FileNotFoundError):
+        return marker.read_bytes() == str(_get_sentinel_path(marker).stat().st_ctime_ns).encode()
+    return False
 
 
 def _compute_description_digest(description: str) -> int:
@@ -322,15 +333,13 @@ class Authority:
             return RevocationRecord("enrolled_name", name)
         return RevocationRecord("enrolled_name", name, _compute_description_digest(description))
 
-    def _get_copy_id(self) -> bytes:
-        """Return a value that a restore changes: no copy keeps the ctime of a file."""
-        return str(self._node_issuer.key_path.stat().st_ctime_ns).encode()
-
     def mark_grant(self, grant_path: Path) -> None:
         """Note that this copy of the directory has had grant_path, so its absence is a deletion."""
         marker = self.directory / CREATED_TOKEN_DIRECTORY / grant_path.name
-        if not (marker.exists() and marker.read_bytes() == self._get_copy_id()):
-            write_credentials_file(marker, self._get_copy_id())
+        if not _is_original_marker(marker):
+            if not (sentinel := _get_sentinel_path(marker)).exists():
+                write_credentials_file(sentinel, b"")
+            write_credentials_file(marker, str(sentinel.stat().st_ctime_ns).encode())
 
     def _list_token_records(self) -> list[RevocationRecord]:
         records = []
@@ -347,7 +356,7 @@ class Authority:
         for path in self.directory.glob(f"{CREATED_TOKEN_DIRECTORY}/[!.]*"):
             # A restore in progress may have copied the marker, but not yet the grant.
             is_absent = not (self.directory / "tokens" / path.name).exists()
-            if is_absent and path.read_bytes() == self._get_copy_id():
+            if is_absent and _is_original_marker(path):
                 records.append(RevocationRecord("withdrawn_token", get_token_id(path)))
         return records
 

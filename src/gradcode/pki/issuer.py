@@ -106,8 +106,8 @@ class Issuer:
         self._prefix = prefix
         self._ca_path = directory / (prefix + CA_FILE)
         self._certificate = x509.load_pem_x509_certificate(self._ca_path.read_bytes())
-        self.key_path = directory / f"{prefix}ca-{KEY_FILE}"
-        key = serialization.load_pem_private_key(self.key_path.read_bytes(), password=None)
+        key_path = directory / f"{prefix}ca-{KEY_FILE}"
+        key = serialization.load_pem_private_key(key_path.read_bytes(), password=None)
         if not isinstance(key, PrivateKey):
             raise ValueError(f"{prefix}ca-{KEY_FILE} holds an unsupported type of key")
         self._key = key
