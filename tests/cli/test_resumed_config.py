@@ -11,6 +11,7 @@ from gradcode import Client
 from gradcode.client import submission
 from gradcode.errors import InputError
 from gradcode.job_file import load_job_config, load_job_settings
+from gradcode.jobs.queue import UNSTARTED_VERDICT
 from gradcode.schema.job import JobInputs, Region, create_job_spec, redact_source_paths
 
 URL = "http://reader:s3cr3t@127.0.0.1/dataset"
@@ -36,6 +37,14 @@ def test_omitted_keys_keep_their_stored_values():
     )
     assert resume_job(job) == job.spec.config
     assert resume_job(job, "storage.keep_jobs=2").storage.keep_jobs == 2
+
+
+def test_job_that_never_started_is_refused_before_its_inputs_are_read():
+    job, client = replace(create_job(), state="cancelled", quality_gate=UNSTARTED_VERDICT), Mock()
+    client.get_ledger.return_value.get_job.return_value = job
+    with pytest.raises(InputError, match="never started"):
+        submission.prepare_remote_job(client, job.spec.config, 32, resume=True, job_id="job")
+    client.open_input_reader.assert_not_called()
 
 
 def test_new_colluder_limit_replaces_stored_audits():

@@ -25,7 +25,7 @@ from gradcode.job_file import (
     replace_values,
 )
 from gradcode.jobs.export_archive import add_export_archive
-from gradcode.jobs.queue import check_direct_start
+from gradcode.jobs.queue import UNSTARTED_VERDICT, check_direct_start
 from gradcode.redaction import MASK
 from gradcode.schema.config import CodingConfig, JobConfig
 from gradcode.schema.job import (
@@ -200,7 +200,9 @@ def prepare_remote_job(
     status = client.get_status()
     if not (resume or queue):  # The leader checks again, but only after the upload.
         check_direct_start(ControlState(status.job), "")
-    stored = client.get_ledger(job_id).get_job().spec if resume else None
+    stored = client.get_ledger(job_id).get_job() if resume else None
+    if stored and stored.quality_gate == UNSTARTED_VERDICT:  # Retention keeps none of its inputs.
+        raise InputError(f"job {stored.spec.job_id} cannot be resumed: it has never started")
     latest = client.get_ledger().job if resume else None
     if worker_count is None:
         worker_count = sum(n.role == "worker" and n.state in READY_STATES for n in status.nodes)
@@ -216,7 +218,7 @@ def prepare_remote_job(
             inputs = call_with_fixed_hash_seed(prepare) if config.model.factory else prepare()
             spec = create_job_spec(create_job_id(), config, inputs, worker_count)
         else:
-            spec = prepare_resumed_spec(client, stored, config, Path(work_directory))
+            spec = prepare_resumed_spec(client, stored.spec, config, Path(work_directory))
         if has_remote_dataset(spec.inputs):
             spec = add_export_archive(spec, Path(work_directory))
         _upload_inputs(client, create_job_record(spec, worker_count, deadline, provenance))

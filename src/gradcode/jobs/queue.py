@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gradcode.errors import InputError
 from gradcode.jobs.control_entry import encode_control_state
+from gradcode.schema.quality import QualityVerdict
 from gradcode.schema.records import ControlState, JobRecord
 from gradcode.storage.entry import MAX_BODY_SIZE
 
@@ -20,6 +21,7 @@ MAX_NAME_LENGTH = 100
 MAX_LOAD_COUNT = 3  # Of a queued job, if no other coordinator takes the lease.
 MAX_UPLOAD_SECONDS = 24 * 3600.0  # From the upload of an input to the submission of its job.
 MAX_CLOCK_SKEW_SECONDS = 600.0  # Between the leader's clock and a coordinator's file times.
+UNSTARTED_VERDICT = QualityVerdict("off", "the job has not started")  # Of a dequeued job.
 
 
 def check_job_name(name: str) -> None:

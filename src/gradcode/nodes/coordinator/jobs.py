@@ -261,12 +261,13 @@ class JobManager:
         if queue.find_queued_job(latest, job.spec.job_id):
             # A job leaves `dequeued` only after an entry of the log has recorded it.
             unsaved = [item for item in latest.dequeued if item not in saved.dequeued]
-            verdict = QualityVerdict("off", "the job has not started")
             await self._update_control(
                 queue=queue.remove_job(latest.queue, job.spec.job_id),
                 dequeued=(
                     *unsaved,
-                    replace(job, state=state, message=message, quality_gate=verdict),
+                    replace(
+                        job, state=state, message=message, quality_gate=queue.UNSTARTED_VERDICT
+                    ),
                 ),
             )
 
