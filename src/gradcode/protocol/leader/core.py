@@ -165,6 +165,12 @@ class LeaderCore:
             digest
         )
 
+    def count_awaited_workers(self) -> int:
+        """Return for how many workers a restart of the job waits: all but the stragglers."""
+        count = sum(self.fleet.is_reachable(m.name) for m in self.fleet.list_compatible_workers())
+        count -= self._job.spec.config.coding.max_stragglers
+        return min(max(count, self._job.spec.min_group_size), self.pipeline.expected_worker_count)
+
     def handle_join(self, identity: Identity, address: RelayAddress | None = None) -> None:
         """Admit a worker, or a relay with its address."""
         if exclusion := self._control.latest.exclusions.get(identity.name):
@@ -411,7 +417,7 @@ class LeaderCore:
             self._fleet_size, self._grown_at = known_count + len(fleet.workers), now
         quiet_seconds = TAKEOVER_QUIET_SECONDS if self._is_takeover else NEW_JOB_QUIET_SECONDS
         quiet_seconds *= 3 if known_count < len(fleet.workers) else 1
-        expected_count = pipeline.record.expected_worker_count
+        expected_count = pipeline.expected_worker_count
         is_large = self._job.spec.inputs.parameter_count >= MIN_SLOW_LOAD_PARAMETER_COUNT
         is_complete = known_count >= expected_count or (
             is_large

@@ -71,6 +71,7 @@ class Pipeline:
         self.owner = OwnerCore(self._environment, numerics, services.name, lambda: self.saved)
         self.weights = WeightServer(self._environment, sum(numerics.chunk_sizes))
         self.is_started = self.is_committing = self.is_ended = False
+        self.expected_worker_count = self.record.expected_worker_count  # For is_started.
         self.wait_reason: str | None = None
         self._scale_note = ScaleSearchNote(self._environment, numerics.spec.job_id, notes)
         self._timing_note = TimingNote(self._environment, self.record, notes)

@@ -46,7 +46,7 @@ def describe_activity(pipeline: Pipeline, fleet: Fleet) -> tuple[str, bool]:
             )
     if not pipeline.is_started:
         joined_count = len(fleet.list_compatible_workers())
-        expected_count = pipeline.record.expected_worker_count
+        expected_count = pipeline.expected_worker_count
         condition = f"the job starts with {expected_count}, or once no more arrive"
         return f"{JOIN_WAIT_PREFIX}: {joined_count} have joined; {condition}", True
     if pipeline.wait_reason:
