@@ -318,6 +318,17 @@ def test_job_list_omits_a_version_whose_payload_every_replica_has_lost(
         assert Client(tmp_path).read_weights(version).size
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the listing reads no input")
+def test_job_list_omits_the_versions_of_a_job_whose_inputs_are_lost(job_file, tmp_path, call_main):
+    run, dataset = tmp_path / "run", tmp_path / "dataset"
+    call_main("prepare", job_file.parent / "history.csv", dataset)
+    write_history(run, create_spec(run / "inputs", dataset))
+    shutil.rmtree(run / "inputs")
+    with pytest.raises(GradcodeError, match="cannot read the job's inputs"):
+        Client(run).export(tmp_path / "model")
+    assert Client(run).list_jobs()[0].first_exportable_version > STEP_COUNT
+
+
 def test_job_list_omits_a_version_whose_payload_is_corrupt_on_every_replica(replicas, tmp_path):
     (digest,) = OfflineLog(replicas).read_entries("job")[0].blobs
     for replica in replicas:

@@ -1,6 +1,8 @@
 """The cluster learns of every key that `enroll` replaces."""
 
+import errno
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +13,7 @@ from gradcode.client.authority_sync import AuthorityClient
 from gradcode.client.remote import RemoteCluster
 from gradcode.errors import GradcodeError
 from gradcode.nodes.coordinator.denials import find_denial
+from gradcode.pki.authority import Authority
 from gradcode.pki.credentials import Credentials
 from gradcode.schema.records import ControlState
 
@@ -36,6 +39,25 @@ def test_enroll_that_refuses_one_name_invalidates_the_other_old_keys(merged_reco
     assert run_enroll(tmp_path, "second", "--site=west") == 0
     assert run_enroll(tmp_path, "first", "second", "--site=east") == 2
     assert merged_records[-1].key_generations == {"first": 1}
+
+
+def test_enroll_refuses_a_revoked_name_that_was_never_enrolled(
+    merged_records, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(AuthorityClient, "get_ledger", lambda _: Mock(exclusions=()))
+    Authority.load(tmp_path / "cluster").record_revocation("worker-9")
+    assert run_enroll(tmp_path, "worker-9", "--site=east") == 2
+
+
+def test_revoke_needs_no_space_beside_the_authority(merged_records, tmp_path, monkeypatch):
+    assert run_enroll(tmp_path, "worker-9", "--site=east") == 0
+    refuse_write = Mock(side_effect=OSError(errno.ENOSPC, "No space left on device"))
+    monkeypatch.setattr("gradcode.pki.files.open_atomically", refuse_write)
+    monkeypatch.setattr(Authority, "add_records", refuse_write)
+    monkeypatch.setattr(AuthorityClient, "merge_revocations", refuse_write)
+    monkeypatch.setattr(AuthorityClient, "_send_write", send_write := Mock())
+    assert main(["revoke", "worker-9", f"--cluster={tmp_path / 'cluster'}"]) == 0
+    send_write.assert_called_once_with("/v1/revocations/worker-9")
 
 
 def test_new_key_of_an_operator_invalidates_the_old_one(merged_records, tmp_path):

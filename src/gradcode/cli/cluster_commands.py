@@ -261,8 +261,9 @@ def run_enroll(args: argparse.Namespace) -> int:
         raise InputError(f"name {AUTHORITY_NAME!r} is reserved")
     authority = Authority.load(args.cluster)
     is_reachable = _try_merge_revocations(authority)
-    if known_names := [name for name in args.names if authority.is_enrolled_node(name)]:
-        _check_not_barred(authority, known_names)
+    known_names = [name for name in args.names if authority.is_enrolled_node(name)]
+    if known_names or set(args.names).intersection(authority.list_revoked_names()):
+        _check_not_barred(authority, args.names)
 
     def enroll_name(name: str) -> None:
         directory = args.output_dir or authority.directory.parent / name
@@ -285,10 +286,10 @@ def run_enroll(args: argparse.Namespace) -> int:
 
 
 def _try_merge_revocations(authority: "Authority") -> bool:
-    """Update an authority that may be a restored one. Return False if no leader answers."""
+    """Update an authority that may be a restored one. Return False if the merge fails."""
     from gradcode.client.authority_sync import AuthorityClient
 
-    with suppress(GradcodeError):
+    with suppress(GradcodeError, OSError):  # A full disk must not prevent a revocation.
         AuthorityClient(authority, timeout=0).merge_revocations()
         return True
     return False

@@ -1,5 +1,6 @@
 """The requests of every client, with failover and retries."""
 
+import logging
 import re
 import secrets
 import time
@@ -37,6 +38,7 @@ if TYPE_CHECKING:
     from gradcode.pki.authority import Authority
     from gradcode.schema.task import BlobReader, FloatArray
 
+logger = logging.getLogger(__name__)
 Result = TypeVar("Result")
 MAX_RESTORE_RETRIES = 20
 RETRY_SECONDS = 0.1
@@ -272,7 +274,15 @@ class BaseClient(ABC):
         check_label("name", name := name.removesuffix("/relay"))
         self._send_write(f"/v1/revocations/{name}")
         if authority := self._find_authority():
-            authority.record_revocation(name)
+            try:
+                authority.record_revocation(name)
+            except OSError as error:
+                logger.warning(
+                    "%s lacks the revocation of %s until its next merge: %s",
+                    authority.directory,
+                    name,
+                    error,
+                )
 
     def readmit(self, name: str) -> None:
         """Lift the exclusion of name. The ledger's readmissions record who did so, and when."""

@@ -76,6 +76,11 @@ def create_node_record(grant_path: Path, node: str) -> RevocationRecord:
     return RevocationRecord("token_node", digest[:32])
 
 
+def _read_public_files(directory: Path) -> list[bytes | None]:
+    paths = (directory / name for name in (CA_FILE, CLUSTER_FILE))
+    return [path.read_bytes() if path.exists() else None for path in paths]
+
+
 def _get_sentinel_path(marker: Path) -> Path:
     return marker.with_name(f".{marker.stem}")
 
@@ -202,10 +207,10 @@ class Authority:
         """Return the directory of the credentials of AUTHORITY_NAME, with current public files."""
         directory = self.directory / AUTHORITY_NAME
         with lock_directory(self.directory):
-            if (directory / CLUSTER_FILE).exists():
-                self.write_public_files(directory)
-            else:
+            if not (directory / CLUSTER_FILE).exists():
                 self.enroll(AUTHORITY_NAME, "operator", "none", "localhost", directory)
+            elif _read_public_files(directory) != _read_public_files(self.directory):
+                self.write_public_files(directory)
         return directory
 
     def certify_key(
