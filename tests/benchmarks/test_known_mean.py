@@ -53,10 +53,11 @@ def expect_failure(reason):
         pytest.param("PatternTable", 28, id="hourly"),
         pytest.param("KnownMeanTable", 920, id="monthly"),
         pytest.param("WarmStartTable", 1, id="warm_start"),
+        pytest.param("KnownMeanTable", 2003, id="large_monthly"),
         pytest.param(
             "KnownMeanTable",
-            2003,
-            id="large_monthly",
+            3023,
+            id="intermittent_monthly",
             marks=expect_failure("24 months do not identify the median of an intermittent lane"),
         ),
     ],
@@ -67,6 +68,12 @@ def test_table_has_no_settled_gross_error(table_type, seed):
 
 
 @pytest.mark.long
-@expect_failure("a change of two to four months resembles an outlier or a season")
+def test_rare_closures_give_no_factor_to_the_month_of_a_reopening():
+    errors, _ = measure_errors("KnownMeanTable", 2036)
+    assert [item.series_id for item in errors if item.lane.kind == "closure"] == []
+
+
+@pytest.mark.long
+@expect_failure("a rise of two or three months is replaced as an outlier")
 def test_gross_errors_of_a_large_monthly_table_are_rare():
     assert measure_errors("KnownMeanTable", 2003)[1] <= 0.0025

@@ -177,3 +177,14 @@ def test_series_that_began_on_the_last_day_of_a_month_gets_a_whole_month(tmp_pat
     export_model(spec, tmp_path / "model", 20)
     run_command("predict", tmp_path / "model", "--data", table, "--output", tmp_path / "out.csv")
     assert float(read_csv(tmp_path / "out.csv")[-2]["forecast"]) == pytest.approx(3100, rel=0.3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline's season is the day")
+def test_small_hourly_table_forecasts_a_weekly_peak_of_two_hours(tmp_path):
+    hours = np.arange(24 * 64)
+    targets = np.where(np.isin(hours % 168, [8, 9]), 800, 100)
+    table, output = write_series(tmp_path, targets[:-24], 60), tmp_path / "forecast.csv"
+    export_model(create_spec(tmp_path, table, horizon=24), tmp_path / "model", 20)
+    run_command("predict", tmp_path / "model", "--data", table, "--output", output)
+    forecasts = [float(row["forecast"]) for row in read_csv(output)[:24]]
+    np.testing.assert_allclose(forecasts, targets[-24:], rtol=0.4)

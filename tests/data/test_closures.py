@@ -166,3 +166,15 @@ def test_series_that_reopens_in_a_table_of_offsets_is_forecast_at_its_former_lev
     targets = np.vstack([1000 * flags[:1], 100 * flags[1:] - 50])
     spec = create_closure_spec(tmp_path, flags, targets)
     assert compute_wape(compute_forecasts(spec, tmp_path)[0][:1], targets[:1]) < 0.15
+
+
+@pytest.mark.parametrize(("closure_count", "lags"), [(3, []), (40, [1])])
+def test_day_after_a_closure_has_a_shared_effect_only_with_many_closures(
+    tmp_path, closure_count, lags
+):
+    is_closed = np.zeros(FLAGS.shape, int)
+    is_closed[0, 100 : 100 + 9 * closure_count : 9] = 1
+    targets = DEMAND * (1 - is_closed) * (1 + 3 * np.roll(is_closed, 1, axis=1))
+    spec = create_closure_spec(tmp_path, 1 - is_closed, targets)
+    effects = open_task(spec).features.covariate_effects
+    assert [term.lag for term in (effects.terms if effects else ())] == lags

@@ -159,3 +159,51 @@ def test_level_with_ordinary_factors_is_no_event_after_earlier_promotions():
     factors = np.where((weeks < 66) & (weeks % 4 == 0) | (weeks >= 110), 4, 1)
     means = factors[:104] * np.where(weeks[:104] < 66, 100, 300)
     np.testing.assert_allclose(np.nanmean(select_level(means, "week", factors)), 300, rtol=0.1)
+
+
+@pytest.mark.parametrize("factor", [0, 0.1, 10])
+def test_four_months_are_a_new_level_and_three_are_not(factor):
+    for age, is_change in [(4, True), (3, False)]:
+        selected = select_level(1000 * np.where(np.arange(24, 0, -1) <= age, factor, 1), "month")
+        assert (np.isnan(selected[:, 0]) == is_change).all()
+
+
+def test_ended_peak_of_three_months_is_no_new_level():
+    assert not np.isnan(select_level([1000] * 20 + [10_000] * 3 + [1000], "month")).any()
+
+
+@pytest.mark.parametrize("later", [5, 100])
+@pytest.mark.parametrize("age", [2, 3])
+def test_reopened_monthly_series_has_the_level_since_its_stop(age, later):
+    selected = select_level([1000] * (12 - age) + [0] * 12 + [10 * later] * age, "month")
+    assert np.isnan(selected[:, :-age]).all()
+    assert selected[:, -age:].mean() == pytest.approx(10 * later, rel=0.05)
+
+
+@pytest.mark.parametrize("last_values", [[0, 100], [100, 0], [100, 0, 100], [100, 100, 0]])
+def test_isolated_shipments_do_not_reopen_a_monthly_series(last_values):
+    means = [100] * (12 - len(last_values)) + [0] * 12 + last_values
+    np.testing.assert_array_equal(np.nanmedian(select_level(means, "month"), axis=1), 0)
+
+
+def test_rise_in_the_middle_of_a_peak_season_is_no_event():
+    days = np.arange(70)
+    factors = np.where((days >= 30) & (days < 66), 2, 1)
+    means = factors[:56] * np.where(days[:56] < 47, 100, 400)
+    np.testing.assert_allclose(np.nanmean(select_level(means, "day", factors)), 400, rtol=0.1)
+
+
+@pytest.mark.parametrize("week", [[1] * 7, WEEKS["quiet_weekend"]])
+@pytest.mark.parametrize("age", [14, 17, 20])
+def test_last_monthly_peak_stays_in_the_context_after_its_end(week, age):
+    """The network would otherwise learn that a peak follows every masked context."""
+    is_peak = (np.arange(55, -1, -1) - age) % 30 < 6
+    selected = select_level(100 * np.tile(week, 8) * (1 + 5 * is_peak), "day")
+    assert not np.isnan(selected[:, -age - 30 :]).any()
+
+
+@pytest.mark.parametrize("later", [0, 25])
+def test_drop_at_the_end_of_a_monthly_peak_is_followed(later):
+    ages = np.arange(55, -1, -1)
+    means = np.where(ages < 14, later, np.where((ages - 14) % 30 < 6, 600, 100))
+    np.testing.assert_allclose(np.nanmean(select_level(means, "day")), later, rtol=0.05)

@@ -182,3 +182,15 @@ def test_extreme_day_in_the_holdout_does_not_hide_a_deficient_model(tmp_path, in
 def test_two_extreme_days_around_a_closed_weekend_are_outliers():
     history = np.array([[10, 10, 10, 10, 10, 0, 0] * 7 + [10, 10, 10, 10, 300, 0, 0, 300]], "f4")
     assert replace_outliers(history, 7, 3, 1).max() == 10
+
+
+@pytest.mark.parametrize("rise", [[330, 155, 510, 380, 410], [300, 410, 900, 380]])
+def test_peaks_of_a_noisy_rise_that_outlasts_a_burst_are_no_outliers(rise):
+    history = np.array([[56] * (24 - len(rise)) + rise], np.float32)
+    np.testing.assert_array_equal(replace_outliers(history, 12, 3, 6), history)
+    assert replace_outliers(history, 12, 3, 6, keeps_last_level=False)[0, -1] == 56
+
+
+def test_burst_of_four_times_a_new_level_is_an_outlier():
+    history = np.array([[50] * 20 + [150, 150, 150, 700]], np.float32)
+    assert replace_outliers(history, 12, 3, 1).max() == 150

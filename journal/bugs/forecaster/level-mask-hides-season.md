@@ -18,3 +18,7 @@
 
 **Open:** a series with only one earlier month cannot show whether a rise is lasting or monthly. The expected failure is
 `test_lasting_rise_a_month_after_a_single_peak_is_followed_in_a_short_series`.
+
+No rule can be right for both. A series of 56 days with two monthly peaks of 400 and one with a single peak and a lasting rise
+have the same rows, and their next days are 100 and 400. Following the rise, as 0.4.0 did, only moves the error of 4 times to every
+monthly peak in a table of two to three months. The rise must also begin 28 to 31 days after a peak of like height, so I take it for the rarer case.

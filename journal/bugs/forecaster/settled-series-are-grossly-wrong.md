@@ -2,11 +2,11 @@
 
 - **Found by:** `benchmarks/known_mean.py`.
 - **How it showed:** On seeds 900 to 971, 8 of 47,039 series whose last change is over two horizons old; 0.4.0 has 6.
-- **Cause:** Five rules, below. What remains has no wrong rule behind it that I could find.
+- **Cause:** Five rules, below. [Recent changes](monthly-rise-or-reopening-is-missed.md) have their own file.
 - **Fix:** Each rule is narrower. Those of the context and the effects belong to job revision 6; the check
   also applies to stored exports.
 - **Test:** In `tests/data/`, as listed. `tests/benchmarks/test_known_mean.py` has two expected failures:
-  `test_table_has_no_settled_gross_error[large_monthly]` and `test_gross_errors_of_a_large_monthly_table_are_rare`.
+  `test_table_has_no_settled_gross_error[intermittent_monthly]` and `test_gross_errors_of_a_large_monthly_table_are_rare`.
 - **Cost:** A table with offsets searches each context for a change of level twice.
 
 ## Each rule
@@ -35,10 +35,18 @@ The WAPE of the 38 public and freight tables is 0.981 to 1.006 times the earlier
 
 ## What remains
 
-The rate of 0.37% on those seeds misses the goal of 0.25%; the tuning seeds have 0.24%. Most of these errors are monthly
-lanes that rose or reopened two to five months ago.
+Seeds 3000 to 3071, measured once with the final code, have 6 settled errors in 47,627 series; the goal is none.
 
-The settled errors are lanes whose context is a rare sample of their distribution. One ships in over half of the months and has
+| Seed and lane | Forecast | Cause |
+| --- | --- | --- |
+| 3023, 1305 and 1983; 3029, 998 | Under a fifth of the true mean | Intermittent monthly lanes with 8 to 10 shipments in 24 months; see below. |
+| 3023, 165 | 0.25 for 2.3 | A steady lane ends with 0, 1, 1, 2, and four months can now be a new level. |
+| 3035, 2130 | 4.3 for 26 | The price rose by 23% near the table's highest, where the last segment of the shared term falls from 0.06 to 0.01. |
+| 3064, 738 | 64 for 3.8 | The network's answer to 5 shipments in 104 weeks. It is flagged `too_high`, but the baseline does not win the holdout. |
+
+I changed nothing for these, because the figure would then be one of tuning seeds.
+
+Most settled errors are lanes whose context is a rare sample of their distribution. One ships in over half of the months and has
 8 shipments in 24; a lane with a third has the same context more often, and a true median of 0. Another has one shipment in
 24 months where several are expected. A third ends with 10 after two years near 1.4, as a real change of level does. A median or a mean
 that is right for the likelier lane is wrong for these.

@@ -54,6 +54,8 @@ MIN_GAIN, PARAMETER_COST = 0.003, 4
 DISTANCE_PENALTY = 8
 # In scales. The errors after a change of level are larger, and must not decide a group's values.
 MAX_GROUP_ERROR = 20
+# Beside a closure, for a lagged term of data.open_column. Contexts alone can give it any factor.
+MIN_CLOSURE_TARGET_COUNT = 10
 MIN_FACTOR = 1e-3  # Relative to the largest factor of its term.
 BUSY_FRACTION, REDUCTION_RATIOS = 0.1, (2, 1.4, 1.2, 1.1, 1.05)  # See _refit_reduction.
 MIN_INTERACTION_GAIN = 0.02
@@ -395,9 +397,20 @@ class _Regression:
                 return new_terms
         return None
 
+    def _lacks_closure_targets(self, term: EffectTerm) -> bool:
+        """Return whether term is a lag of data.open_column that few distinct targets determine."""
+        windows = self._windows
+        if not (self._is_refined and term.lag and term.column == windows.open_index):
+            return False
+        positions = np.add(*term.locate_inputs(windows))[:, windows.history.shape[1] :]
+        rows, steps = np.nonzero(self._has_target & (positions.round() < len(term.knots) - 1))
+        cells = np.unique([windows.series[rows], windows.origins[rows] + steps], axis=1)
+        return cells.shape[1] < MIN_CLOSURE_TARGET_COUNT
+
     def fit_effects(self) -> tuple[float, CovariateEffects]:
         """Return the error and the effects."""
         candidates = _list_terms(self._features, self._windows, self._form)
+        candidates = [term for term in candidates if not self._lacks_closure_targets(term)]
         terms: Terms = {}
         for _ in range(ROUND_COUNT):
             terms = self._refit_terms(terms, candidates)

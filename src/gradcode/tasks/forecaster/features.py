@@ -93,7 +93,9 @@ class FeatureSpec(Struct, frozen=True, omit_defaults=True):
         if keeps_peak_days and self.lookback_length:
             values = replace_outliers(values, self.season_length, MIN_BURST_LENGTH, ratio)
             ratio = max(ratio, REPEATED_BURST_RATIO)
-        return replace_outliers(values, self.season_length, burst_length, ratio)
+        return replace_outliers(
+            values, self.season_length, burst_length, ratio, self.selects_lasting_levels
+        )
 
     def select_level(self, history: FloatArray, factors: Float64Array | None = None) -> FloatArray:
         if self.selects_lasting_levels:

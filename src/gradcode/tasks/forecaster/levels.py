@@ -16,10 +16,13 @@ from gradcode.tasks.forecaster.effects import Float64Array
 
 # A working week passes. Holidays and promotions of up to four time steps do not.
 MIN_STEP_COUNT = 4.25
+MIN_MONTH_COUNT = 3.5  # Replaces it for monthly data: four months pass, and a burst of three fails.
+MIN_REOPENED_COUNT = 2  # The consecutive nonzero months that end a level of zero.
 MIN_LEVEL_RATIO = 2.5
 MIN_F_STATISTIC = 20
 MIN_EVENT_RATIO = 1.5  # Of a temporary level or its covariates' factors, over the ordinary ones.
 MONTH_LAGS = range(28, 32)  # In days.
+COMPARED_PEAK_LENGTH, MAX_PEAK_LENGTH = 5, 10  # In days, before the end of a monthly peak.
 EARLIER_MONTH_LAGS, PEAK_LOOKBACK_LENGTH = (*range(56, 64), *range(84, 93)), 112
 MIN_SEASON_COUNT = 4  # In which a phase must be zero for that to count as its schedule.
 MIN_SPARSE_FRACTION = 0.1  # Of zeros outside a schedule, in an intermittent series.
@@ -170,6 +173,19 @@ def _match_monthly_peaks(history: FloatArray, starts: IntegerArray, week_length:
     return result
 
 
+def _match_ended_peaks(history: FloatArray, starts: IntegerArray, week_length: int) -> np.ndarray:
+    """Return [sample, 1]: whether the last level follows a peak that the previous month had too,
+    and equals the level between the two peaks."""
+    ages, lags = starts - np.arange(history.shape[1]), _convert_to_steps(MONTH_LAGS, week_length)
+    count, max_count = (round(n * week_length / 7) for n in (COMPARED_PEAK_LENGTH, MAX_PEAK_LENGTH))
+    compute_level = _create_level_function(history, week_length)
+    peak, *runs = (compute_level((ages > lag) & (ages <= lag + count)) for lag in (0, *lags))
+    later, between = compute_level(ages <= 0), compute_level((ages > max_count) & (ages <= lags[0]))
+    is_monthly = _is_nearer(np.fmax.reduce(runs), peak, between)
+    has_returned = ~_differ_by_ratio(later, between, MIN_EVENT_RATIO)
+    return np.asarray(is_monthly & has_returned & (peak > MIN_LEVEL_RATIO * between))
+
+
 def measure_monthly_peaks(
     history: FloatArray, frequency: Frequency, season_length: int
 ) -> IntegerArray:
@@ -208,6 +224,8 @@ def _match_covariate_events(
     length = history.shape[1]
     masks = [(np.arange(length) >= starts) == flag for flag in (False, True)]
     earlier, later = (_average_values(history, mask) for mask in masks)
+    # An event starts with its level, so the factors of a longer span before it do not count.
+    masks[0] &= np.arange(length) >= 2 * starts - length
     # A mean would make the ordinary factor look like an event after a span with many promotions.
     old, new = (_compute_medians(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
     ratios = np.maximum(old / new, new / old)
@@ -216,6 +234,16 @@ def _match_covariate_events(
     )
     has_ended = _is_nearer(factors[:, length:], old, new).any(axis=1, keepdims=True)
     return np.asarray((ratios > MIN_EVENT_RATIO) & is_explained & has_ended)
+
+
+def _find_reopenings(history: FloatArray, starts: IntegerArray) -> IntegerArray:
+    """Return [sample, 1]: the index after the last zero, or 0 unless history is zero from starts to
+    that index and has at least MIN_REOPENED_COUNT nonzero values from there on."""
+    indices = np.arange(history.shape[1])
+    ends = np.where(history == 0, indices + 1, 0).max(axis=1, keepdims=True)
+    has_stopped = _average_values(history, (indices >= starts) & (indices < ends)) == 0
+    counts = ((history > 0) & (indices >= ends)).sum(axis=1, keepdims=True)
+    return np.asarray(ends * (has_stopped & (counts >= MIN_REOPENED_COUNT)))
 
 
 def _restore_phases(history: FloatArray, starts: IntegerArray, period: int) -> FloatArray:
@@ -250,6 +278,8 @@ def select_lasting_level(
     """
     length = history.shape[1]
     period, min_step_count = _choose_period(frequency, season_length, length)
+    if is_monthly := frequency.unit == "month" and frequency.step == 1:
+        min_step_count = MIN_MONTH_COUNT
     starts = find_level_starts(history, period, min_step_count)
     if period + min_step_count <= length < 3 * period and period == season_length:
         starts = np.maximum(starts, _find_outage_ends(history, period))
@@ -268,5 +298,11 @@ def select_lasting_level(
         is_temporary |= _match_covariate_events(last_levels, starts, factors[rows])
     result = history.copy()
     selected = np.where(is_temporary, earlier, _restore_phases(values, starts, period))
+    if is_daily(frequency):
+        is_unchanged = _match_ended_peaks(values, starts, frequency.week_length)
+        selected = np.where(is_unchanged, values, selected)
+    elif is_monthly:
+        ends = _find_reopenings(values, starts)
+        selected = np.where(ends > 0, np.where(np.arange(length) < ends, np.nan, values), selected)
     result[rows] = np.where(_match_random_zeros(last_levels, starts, period), last_levels, selected)
     return result

@@ -83,12 +83,19 @@ def _detect_new_level(
 
 
 def _find_extreme_values(
-    magnitudes: FloatArray, season_length: int, burst_length: int, min_ratio: float
+    magnitudes: FloatArray,
+    season_length: int,
+    burst_length: int,
+    min_ratio: float,
+    keeps_last_level: bool,
 ) -> np.ndarray:
     """Return a mask of [sample, time]. A window that is nearly all zero has none."""
     length, typical_peaks = magnitudes.shape[1], _compute_typical_peaks(magnitudes, burst_length)
     is_near = np.abs(np.arange(length) - magnitudes.argmax(axis=1, keepdims=True)) < burst_length
     other_peaks = np.where(is_near, 0, magnitudes).max(axis=1, keepdims=True)
+    if keeps_last_level:  # is_near spans nearly two bursts, and can contain all of a new level.
+        last_levels = magnitudes[:, -1 - burst_length :].min(axis=1, keepdims=True)
+        other_peaks = np.maximum(other_peaks, last_levels)
     is_in_burst = magnitudes / SINGLE_BURST_RATIO > other_peaks
     is_extreme = is_in_burst | (magnitudes / REPEATED_BURST_RATIO > typical_peaks)
     is_extreme &= magnitudes / min_ratio > typical_peaks
@@ -99,18 +106,23 @@ def _find_extreme_values(
 
 
 def replace_outliers(
-    history: FloatArray, season_length: int, burst_length: int, min_ratio: float
+    history: FloatArray,
+    season_length: int,
+    burst_length: int,
+    min_ratio: float,
+    keeps_last_level: bool = True,
 ) -> FloatArray:
     """Return history with each outlier replaced by the mean of its phase in the other seasons.
 
     Extreme values in half of a phase's seasons, and in more than one, are a seasonal peak. No value
-    up to min_ratio times the typical peak is an outlier.
+    up to min_ratio times the typical peak is an outlier. With keeps_last_level, a single burst must
+    also exceed the least of the last burst_length + 1 values by SINGLE_BURST_RATIO.
     """
     length = history.shape[1]
     if not burst_length:
         return history
     is_extreme = _find_extreme_values(
-        np.fmax(np.abs(history), 0), season_length, burst_length, min_ratio
+        np.fmax(np.abs(history), 0), season_length, burst_length, min_ratio, keeps_last_level
     )
     if not len(rows := np.flatnonzero(is_extreme.any(axis=1))):
         return history
