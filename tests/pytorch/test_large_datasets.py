@@ -44,6 +44,14 @@ class Stream(IterableDataset):
     def __iter__(self):
         return ((torch.ones(2) * row / 500 + self.noise * torch.rand(2), torch.ones(1)) for row in self.rows)
 
+class GeneratingDataset:
+    def __init__(self, seed):
+        self.generator = torch.Generator().manual_seed(seed)
+    def __len__(self):
+        return 10
+    def __getitem__(self, index):
+        return torch.rand(2, generator=self.generator), torch.ones(1)
+
 class SplitStream(Stream):
     def shard(self, num_shards, index):
         return SplitStream(self.rows[index::num_shards], self.noise)
@@ -207,6 +215,24 @@ def test_changed_validation_tensor_stops_a_resume_unless_it_always_differs(tmp_p
     assert describe_change(spec) is None
     file.write_text("2")
     assert (describe_change(spec) is None) == is_unseeded
+
+
+@pytest.mark.parametrize(
+    "validation",
+    [
+        "DataLoader([(torch.ones(n, 2), torch.ones(n, 1) * {}) for n in (1, 2)], 1)",
+        "Stream(range({}, 500))",
+        "GeneratingDataset({})",
+    ],
+)
+def test_resume_compares_the_batches_that_a_validation_reads(tmp_path, validation):
+    (file := tmp_path / "rows.txt").write_text("1")
+    spec = prepare_datasets(
+        tmp_path, "rows, " + validation.format("int(open(path + '.txt').read())")
+    )
+    assert describe_change(spec) is None
+    file.write_text("2")
+    assert "validation dataset has other samples" in str(describe_change(spec))
 
 
 def test_failed_read_of_a_block_is_no_change_of_the_data(tmp_path, monkeypatch):

@@ -244,6 +244,8 @@ def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
         "import lane_scores\nlane_scores.report(self.outputs, self.bias.clone(), float(self.bias))",
         "norms = []\nfor x in self.parameters(): norms.append(torch.norm(x.grad)); norms.sort()",
         "from sklearn.decomposition import PCA\npca = PCA(); pca.fit(self.layer.weight.data)",
+        "from sklearn.decomposition import PCA\nx = PCA(); x.fit_transform(self.layer.weight.data)",
+        "from scipy.io import wavfile\nwavfile.write('bias.wav', 8000, self.bias.data.numpy())",
         "from scipy import stats\nself.log('kurtosis', stats.kurtosis(self.bias.data.numpy()))",
         "values = np.asarray(self.outputs); values -= 1; np.random.shuffle(values)",
     ],

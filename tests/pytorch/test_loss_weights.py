@@ -120,6 +120,8 @@ def test_dropout_before_the_loss_causes_no_comparison(tmp_path):
         "(errors * (errors.detach().softmax(0) * len(x))).mean()",
         "(errors * (F.normalize(torch.rand_like(w), 1, 0) * len(x))).mean()",
         "(errors * (errors > errors.median())).mean()",
+        "(errors * (errors >= errors.detach().sort().values[len(x) // 2])).mean()",
+        "(errors * (errors >= errors.kthvalue(1 + len(x) // 2).values)).mean()",
         "(errors * (r := errors.sqrt()) / r.mean()).mean()",
         "((x - y).square() * (r := (x - y).detach().abs()) / r.mean(0)).mean()",
     ],

@@ -54,3 +54,25 @@ def test_model_may_depend_on_the_padded_length(tmp_path, expression):
     task = load_task(spec := prepare_job(tmp_path, "create_model", file=file))
     for version in (1, 2, 4, 8):
         assert compute_batch_gradient(spec, task, version=version)[1].any()
+
+
+@pytest.mark.parametrize(
+    "inputs",
+    ["(x - x.mean((0, 1))) / x.std((0, 1))", "x.masked_fill(torch.rand_like(x) < 0.1, x.mean())"],
+)
+def test_statistic_that_enters_a_layer_is_no_loss_weight(tmp_path, inputs):
+    source = SOURCE.replace("EXPRESSION", "scores.mean(1)").replace(
+        "sequences.mT", f"(lambda x: {inputs})(sequences).mT"
+    )
+    loss = "lambda x, y: nn.functional.gaussian_nll_loss(x, y, x.exp())"
+    (file := tmp_path / "model.py").write_text(source.replace("nn.MSELoss()", loss))
+    task = load_task(spec := prepare_job(tmp_path, "create_model", file=file))
+    assert compute_batch_gradient(spec, task, version=4)[1].any()
+
+
+def test_equally_padded_halves_do_not_stop_a_model_with_batch_statistics(tmp_path):
+    source = SOURCE.replace("EXPRESSION", "(scores - scores.mean(0)).mean(1)")
+    (file := tmp_path / "model.py").write_text(source.replace("int(n)", "min(int(n), 50)"))
+    task = load_task(spec := prepare_job(tmp_path, "create_model", file=file))
+    for version in (4, 8, 16):
+        assert compute_batch_gradient(spec, task, version=version)[1].any()

@@ -7,3 +7,5 @@
   resume also compares the samples of a map-style validation set, unless two calls of the factory give different ones.
 - **Test:** the three tests of a changed validation set in `tests/pytorch/test_large_datasets.py`.
 - **Cost:** a submission and a resume read the validation set once, for up to 60 s at the submission. Jobs of 0.4.0 have no such record.
+- **Corrections:** an independent test found that samples of unequal sizes and streams had no digest. The scan now reads the batches of a
+  validation. It also precedes the trial's read, which advanced a dataset's own generator and so made an unchanged resume exit 2.

@@ -13,3 +13,4 @@
   it does not see a NumPy call that both writes to a positional argument and has its result used.
 - **Second fix:** SciPy, scikit-learn and OpenCV counted as libraries that only read, but `copy=False` or `output=` makes them write.
   They now follow NumPy's rule, and such an option is refused.
+  That at first refused `wavfile.write` and an unused `fit_transform`, as an independent test found; both pass again.

@@ -33,3 +33,8 @@
 - **Corrections of the second fix:** an independent test found that a quantile loss on padded sequences stopped a healthy job, because
   the sign of an error survived probes of 0.1%. The probes now grow until they exceed the model's weights. It also found that
   `loss[loss != loss] = 0`, `clamp` and `maximum` ended the search for weights, which now continues through them.
+- **Corrections of the third fix:** an independent test found that a statistic of the model's input was refused under a Gaussian
+  likelihood, whose quotient counts as a weight. A statistic that changes a layer's input is now the model's own. It also found that
+  thresholds from `sort` and `kthvalue` passed, which are now replaced too. A selection by rank, as with `topk`, has no statistic to replace.
+- **Equally padded halves:** the same test found that a checked step stopped a padded model with its own normalization if both halves
+  had equal lengths. The job now records that its trial's gradients were not comparable (`tests/pytorch/test_padded_lengths.py`).

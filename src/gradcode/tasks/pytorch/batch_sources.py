@@ -79,7 +79,7 @@ class ParquetSource(BatchSource):
         return lambda part, seed: self._collate_rows(rows[part], seed, policy)
 
     def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
-        for index, rows in enumerate(self.dataset.reader.iterate_rows(self._batch_size)):
+        for index, rows in enumerate(self.dataset.reader.iterate_rows(self.batch_size)):
             yield self._collate_rows(rows, index, policy), len(rows)
 
 
@@ -166,7 +166,7 @@ class StreamSource(BatchSource):
         for index in count():
             with compute_reproducibly(index, policy):
                 iterator = iterator or iter(self.dataset)
-                if not (samples := list(islice(iterator, self._batch_size))):
+                if not (samples := list(islice(iterator, self.batch_size))):
                     return
                 batch = (self.collate_fn or collate_by_default)(samples)
             yield batch, len(samples)

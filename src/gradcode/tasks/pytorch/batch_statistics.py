@@ -12,10 +12,12 @@ from typing import Any, NamedTuple
 
 import torch
 from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 
 _REDUCTION_NAMES = """
-    amax amin aminmax bincount count_nonzero histc linalg_norm linalg_vector_norm logsumexp max mean
-    median min nanmean nanmedian nanquantile nansum norm quantile std std_mean sum var var_mean
+    amax amin aminmax bincount count_nonzero histc kthvalue linalg_norm linalg_vector_norm logsumexp
+    max mean median min mode nanmean nanmedian nanquantile nansum norm prod quantile std std_mean
+    sum var var_mean
 """
 REDUCTION_NAMES = frozenset(_REDUCTION_NAMES.split())
 NORMALIZATION_NAMES = ("softmax", "log_softmax", "normalize")
@@ -39,6 +41,15 @@ def _get_call_site() -> CallSite:
     return frame.f_code, frame.f_lasti
 
 
+def _has_weight_matrix(arguments: Any) -> bool:
+    leaves = tree_leaves(arguments)
+    return any(isinstance(item, torch.nn.Parameter) and item.ndim > 1 for item in leaves)
+
+
+def _get_address(tensor: torch.Tensor) -> int:
+    return tensor.untyped_storage().data_ptr() if tensor.layout is torch.strided else 0
+
+
 class ReductionRecorder(TorchFunctionMode):
     """The reductions at a call site of replacements return the results that it lists."""
 
@@ -47,6 +58,9 @@ class ReductionRecorder(TorchFunctionMode):
         self._replacements = replacements
         self.reductions: dict[CallSite, list[Reduction]] = {}
         self.call_count = 0  # Of all functions. It differs if a replacement selects another branch.
+        self.layer_norms: list[str] = []  # Of the input of each call that gets a weight matrix.
+        # By the address of a sorted result: the input, and that result, which keeps the address.
+        self._sorts: dict[int, tuple[torch.Tensor, torch.Tensor]] = {}
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         self.call_count += 1
@@ -54,7 +68,14 @@ class ReductionRecorder(TorchFunctionMode):
         result = func(*args, **kwargs)
         if not args or not isinstance(values := args[0], torch.Tensor) or values.is_nested:
             return result
-        if name in REDUCTION_NAMES:
+        if values.is_floating_point() and _has_weight_matrix((args[1:], kwargs)):
+            self.layer_norms.append(float(values.detach().abs().sum()).hex())
+        if name in ("sort", "topk"):
+            self._sorts[_get_address(result[0])] = values, result[0]
+        elif name == "__getitem__" and self._sorts and not result.ndim:
+            if source := self._sorts.get(_get_address(values)):  # The result is a quantile.
+                self._record_reduction(source[0], [result := result.clone()])
+        elif name in REDUCTION_NAMES:
             self._record_reduction(values, result if isinstance(result, tuple) else (result,))
         elif name in NORMALIZATION_NAMES and values.ndim:
             dim = kwargs.get("dim", args[1] if len(args) > 1 else None)

@@ -55,7 +55,7 @@ class BatchSource:
 
     def __init__(self, dataset: Any, collate_fn: Callable[..., Any] | None, field: str) -> None:
         self.dataset, self.collate_fn, self._field = dataset, collate_fn, field
-        self._batch_size = VALIDATION_BATCH_SIZE
+        self.batch_size = VALIDATION_BATCH_SIZE
         self.cumulative_weights: np.ndarray | None = None
         if isinstance(dataset, WindowDataset) and field == "dataset":
             if collate_fn is not None:
@@ -83,7 +83,7 @@ class BatchSource:
             )
         if loader.batch_size is None:
             raise InputError(f"{subject} has a batch_sampler or batch_size=None; pass a batch_size")
-        self._batch_size = loader.batch_size
+        self.batch_size = loader.batch_size
         if loader.collate_fn is not data.default_collate:
             if self._field == "dataset" and self.collate_fn not in (None, loader.collate_fn):
                 raise InputError(f"{subject} and Training have different values of collate_fn")
@@ -200,8 +200,8 @@ class BatchSource:
 
     def iterate_batches(self, policy: OperatorPolicy) -> Iterator[tuple[Any, int]]:
         """Yield every sample once, as batches with their sample counts."""
-        for start in range(0, len(self.dataset), self._batch_size):
-            indices = list(range(start, min(start + self._batch_size, len(self.dataset))))
+        for start in range(0, len(self.dataset), self.batch_size):
+            indices = list(range(start, min(start + self.batch_size, len(self.dataset))))
             yield self.read_batch(indices, start, policy), len(indices)
 
 

@@ -209,10 +209,17 @@ def compute_sample_digests(
 def identify_validation(
     source: BatchSource, policy: OperatorPolicy, scan_timeout: float, skips_errors: bool = True
 ) -> ValidationIdentity:
-    scan = None
+    """Digest the batches of a validation; of a stream, only its first samples."""
+    scan, sample_count = None, source.count_samples()
+    if isinstance(source.dataset, ParquetDataset):
+        with _read_dataset(skips_errors):
+            scan = _compute_scan_digest(source, policy, scan_timeout, lambda *_: None)
+        versions = source.dataset.reader.list_file_versions()
+        return ValidationIdentity(None, scan, source.describe_files(), versions)
+    batch_count = -(-(sample_count or MAX_READ_SAMPLE_COUNT) // source.batch_size)
+    batches = source.iterate_batches(policy)
     with _read_dataset(skips_errors):
-        scan = _compute_scan_digest(source, policy, scan_timeout, lambda *_: None)
-    if not isinstance(source.dataset, ParquetDataset):
-        return ValidationIdentity(source.count_samples(), scan)
-    versions = source.dataset.reader.list_file_versions()
-    return ValidationIdentity(None, scan, source.describe_files(), versions)
+        scan = _chain_digests(
+            lambda _: list_memory_digests(next(batches, [None])[0]), batch_count, scan_timeout
+        )
+    return ValidationIdentity(sample_count, scan)

@@ -204,7 +204,7 @@ def _select_structure(comparison: ShardComparison, batches: list[SplitBatch]) ->
         structure = by_samples if has_mean_per_sample else by_counts
         checks = comparison.has_batch_dependent_weights, comparison.has_normalized_weights
         if not any(check(batch, structure) for check in checks for batch in batches):
-            return _add_checked_keys(comparison, parts, structure)
+            return _add_checked_keys(comparison, parts, replace(structure, is_comparable=False))
     raise InputError(NOT_ADDITIVE_MESSAGE)
 
 

@@ -35,14 +35,17 @@ READING_PACKAGES = frozenset(_READING_PACKAGE_NAMES.split()) | {
 }
 # Their functions either return a result, or change an argument, or have one of WRITING_PREFIXES.
 ARRAY_PACKAGES = ("cv2", "einops", "numpy", "scipy", "sklearn", "torch")
-WRITING_PREFIXES = ("_assert", "assert", "dump", "export", "imshow", "imwrite", "save", "tofile")
+WRITING_PREFIXES = (
+    *("_assert", "assert", "dump", "export", "hb_write", "imshow", "imwrite", "mmwrite"),
+    *("save", "tofile", "write"),
+)
 
 
 def may_change_weight(package: str, name: str, is_result_used: bool) -> bool:
     """Return whether a function or method of package may change a weight that it gets."""
     if package in READING_PACKAGES or name.startswith(WRITING_PREFIXES):
         return False
-    is_fit = package == "sklearn" and name in ("fit", "partial_fit")  # It changes its estimator.
+    is_fit = package == "sklearn" and name.startswith(("fit", "partial_fit"))
     return package not in ARRAY_PACKAGES or not (is_result_used or is_fit)
 
 

@@ -160,7 +160,9 @@ def _check_halves(
     keys = [
         index_terms(list_sample_terms(x.terms, structure.penalties)).keys() for x in batch.parts
     ]
-    is_comparable = not (batch.is_random or batch.is_padded or comparison.has_batch_statistics)
+    is_comparable = structure.is_comparable and not (
+        batch.is_random or batch.is_padded or comparison.has_batch_statistics
+    )
     if is_scheduled:  # The gradients of a comparable batch are compared in any case.
         needs_statistics = not is_comparable
     else:

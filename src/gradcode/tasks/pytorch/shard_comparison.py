@@ -101,9 +101,8 @@ class Part(NamedTuple):
 class RecordedPass(NamedTuple):
     reductions: ReductionTable
     loss_weights: WeightTable
-    # The number of PyTorch calls, and digests of the carried averages after the pass.
-    call_count: int
-    state_digests: list[Any]
+    call_count: int  # Of PyTorch's functions.
+    model_digests: list[Any]  # Of the layers' inputs, and of the carried averages after the pass.
 
 
 class SplitBatch(NamedTuple):
@@ -363,12 +362,12 @@ class ShardComparison:
         with ReductionRecorder(replacements) as recorder:
             part = part._replace(values=batch.collate_part(part.samples, 0))
             with self._run_forward(part) as loss:
-                call_count = recorder.call_count
+                call_count, layer_norms = recorder.call_count, recorder.layer_norms.copy()
                 terms = [*map(identify_term, list_loss_terms(loss, self._policy.pass_context))]
                 weights = read_loss_weights(list_counted_terms(terms, ()), includes_trained=True)
                 state = list_state(self._runner.model) if self._average_names else {}
                 digests = [compute_state_digest(state[name]) for name in self._average_names]
-        return RecordedPass(recorder.reductions, weights, call_count, digests)
+        return RecordedPass(recorder.reductions, weights, call_count, [*layer_norms, *digests])
 
     def _has_changed_gradient(
         self, batch: SplitBatch, shard: Part, replacements: ReductionTable
@@ -384,7 +383,7 @@ class ShardComparison:
     def has_normalized_weights(self, batch: SplitBatch, structure: LossStructure) -> bool:
         """Return whether a statistic of the batch, in place of a shard's own, changes its weights.
 
-        A statistic that enters the carried state is the model's own, as in batch normalization.
+        A statistic that enters a layer or the carried state is the model's own.
         """
 
         def record_pass(part: Part, replacements: ReductionTable) -> RecordedPass | None:
@@ -412,7 +411,7 @@ class ShardComparison:
                 if (
                     (actual := record_pass(shard, {site: reductions}))
                     and actual.call_count == expected.call_count
-                    and actual.state_digests == expected.state_digests
+                    and actual.model_digests == expected.model_digests
                     and changes_weights(expected, actual)
                     and _call_or_skip(self._has_changed_gradient, batch, shard, {site: reductions})
                 ):

@@ -357,7 +357,9 @@ class _Scope:
         has_weight = any(map(self._is_weight, _list_arguments(node)))
         if has_weight and package in ("cv2", "scipy", "sklearn"):
             outputs = [item.value for item in node.keywords if item.arg in ("dst", "output")]
-            keywords = [item for item in ast.walk(node) if isinstance(item, ast.keyword)]
+            # An earlier statement may have created an estimator with such an option.
+            nodes = ast.walk(find_definition(self._function) or node)
+            keywords = [item for item in nodes if isinstance(item, ast.keyword)]
             if any(map(self._is_weight, outputs)) or any(map(permits_overwrite, keywords)):
                 return True
         return bool(package) and has_weight and may_change_weight(package, name, is_result_used)
