@@ -445,7 +445,7 @@ def test_corrections_of_sums_that_return_to_earlier_bytes_are_delivered(
     nights, tmp_path, first_name
 ):
     nights.job_file.write_text(SUMS)
-    for day, target in enumerate([777, 777, 7770, 777, 777], 1):
+    for day, target in enumerate([777, 777, 7770, 777, 777, 7770, 777], 1):
         name = first_name if day == 1 else "corrections"
         history = write_csv(tmp_path / "history.csv", rows := build_rows(days=range(60 + day)))
         path = write_csv(tmp_path / f"{name}.csv", corrections := [("a", get_date(5), target)])
@@ -497,3 +497,30 @@ def test_corrected_day_of_sums_is_appended_with_a_new_day(
         expected |= {} if expected_status else index_rows(rows)
     assert nights.run_night(2, f"--data={directory}") == expected_status
     assert read_targets(nights.state / "dataset") == expected
+
+
+def test_night_skips_a_changed_file_that_prepare_has_summed(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    table, dataset = tmp_path / "today.csv", nights.state / "dataset"
+    write_csv(table, build_rows(days=range(40)))
+    assert nights.run_night(1, f"--data={table}") == 0
+    write_csv(table, [*build_rows(days=[40]), ("a", get_date(35), 5)])
+    assert main(["prepare", str(table), str(dataset), "--append", "--set=data.overlap=add"]) == 0
+    expected = read_targets(dataset)
+    assert nights.run_night(2, f"--data={table}") == 0
+    assert read_targets(dataset) == expected
+
+
+def test_night_accepts_a_directory_after_each_advised_replacement(nights, tmp_path):
+    nights.job_file.write_text(SUMS)
+    directory, dataset = tmp_path / "days", nights.state / "dataset"
+    directory.mkdir()
+    write_csv(directory / "north.csv", rows := build_rows(days=range(40)))
+    write_csv(directory / "south.csv", [("south", get_date(35), 1)])
+    assert nights.run_night(1, f"--data={directory}") == 0
+    for day, target in (2, 2), (4, 1), (6, 2):
+        write_csv(directory / "south.csv", correction := [("south", get_date(35), target)])
+        assert nights.run_night(day, f"--data={directory}") == 2
+        assert main(["prepare", str(directory), str(dataset), "--append", "--replace"]) == 0
+        assert nights.run_night(day + 1, f"--data={directory}") == 0
+        assert read_targets(dataset) == index_rows(rows, correction)

@@ -90,15 +90,22 @@ class SummedTable(Struct, frozen=True):
     def _list_reverted_files(
         self, files: dict[int, AddedFile], records: list[AddedFile]
     ) -> set[int]:
-        """Return the files that replace their sums again, having returned to earlier bytes."""
+        """Return the files that replace their sums again, having returned to earlier bytes.
+
+        Other bytes must have been summed from the path since, which the order of records shows.
+        """
         if self.config.overlap not in REPLACING_RULES:
             return set()
         # These also have what `prepare` has appended from a path before any night.
         summed_files = {(record.path, record.digest) for record in records}
+        path_positions = {record.path: position for position, record in enumerate(records)}
+        digest_positions = {record.digest: position for position, record in enumerate(records)}
         return {
             index
-            for index in self.changed_files.keys() & files.keys()
-            if self.changed_files[index] or (files[index].path, files[index].digest) in summed_files
+            for index, file in files.items()
+            if index in self.changed_files
+            and (self.changed_files[index] or (file.path, file.digest) in summed_files)
+            and digest_positions.get(file.digest, -1) < path_positions.get(file.path, -1)
         }
 
     def find_skipped_files(
@@ -112,9 +119,11 @@ class SummedTable(Struct, frozen=True):
             [] if self.rereads_files else records,
             rule,
         )
-        skipped -= self._list_reverted_files(files, records)
-        if self.rereads_files:
-            new_records = list((Counter(new_records) - Counter(records)).elements())
+        reverted = skipped & self._list_reverted_files(files, records)
+        skipped -= reverted
+        new_records += [files[index] for index in sorted(reverted)]
+        if self.rereads_files or reverted:  # A file that is summed again moves to the end.
+            records = list((Counter(records) - Counter(new_records)).elements())
         if rule == "add" and skipped and len(self.files) == 1 and f"?{MASK}" in self.files[0].name:
             raise InputError(
                 f"{self.files[0].name} has the path and the bytes of a file that the dataset "
