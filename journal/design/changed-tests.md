@@ -349,7 +349,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 | `pytorch.md`: a changed or new Parquet file stops a resume | Not a validation file (a known issue). The behavior is as before. | Record those files' footers too. |
 | `deployment.md`: an address whose node is connected cannot enroll | It can if that node has moved, whose key then becomes invalid. | Done: the newcomer gets another name, and that key stays valid. |
 | `upgrading.md`: an old `float32` job keeps its digests | Only until a floor or a tie applies. In return it meets the error bound. Saved versions keep their digests. | None exists: a digest determines the gradient, and the step of `data/branches -k resumed_float32` has 1.74 times the bound under the old rules. The brief's bound on every saved gradient and that digest cannot both hold. |
-| `forecaster.md`: 0.26% gross errors | 0.37 to 0.42% on new seeds, against 0.23 to 0.25% on the former ones; fewer are in settled series. The figures of `mean` were measured with a rule that has since been removed, which only the journal says. | Measure again, with both releases on equal seeds. |
+| `forecaster.md`: 0.26% gross errors | 0.37 to 0.42% on new seeds, against 0.23 to 0.25% on the former ones; fewer are in settled series. The figures of `mean` were measured with a rule that has since been removed, which only the journal says. | Restored. On the unused seeds 3000 to 3071, 0.4.0 has 0.31% and this release 0.24%; `mean` has 0.41% and 0.24%. |
 | `README.md`, `protocol.md`, `python-api.md`, `commands.md` | Only the text changed: 1 to 3 bits hold "in a typical step"; equal digests on every fleet exclude a PyTorch job with a lowered budget; a PyTorch `predict` uses one process; hidden state can prevent a resume. | None |
 
 No promise of `security.md` is weaker.

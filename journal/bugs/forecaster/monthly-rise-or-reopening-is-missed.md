@@ -25,6 +25,7 @@ The first three together leave 152 of the 255. With all changes, that of [monthl
 | --- | --- | --- | --- | --- |
 | 2000 to 2071, before | 171, 0.37% (2) | 193 (8) | 0 | 0.1675 |
 | 2000 to 2071, after; they guided the changes | 118, 0.26% (0) | 134 (8) | 0 | 0.1639 |
+| 3000 to 3071, release 0.4.0; one table fails its gate | 0.31% (8) | 0.41% (26) | Not counted | 0.1680 |
 | 3000 to 3071, after; measured once | 112, 0.24% (6) | 115 (6) | 0 | 0.1638 |
 
 The new seeds meet the goal by 7 series, which is within their noise. The WAPE of the 38 public and freight tables is 0.997 to 1.008 times
