@@ -188,3 +188,17 @@ def test_small_hourly_table_forecasts_a_weekly_peak_of_two_hours(tmp_path):
     run_command("predict", tmp_path / "model", "--data", table, "--output", output)
     forecasts = [float(row["forecast"]) for row in read_csv(output)[:24]]
     np.testing.assert_allclose(forecasts, targets[-24:], rtol=0.4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its busy hours are outliers")
+def test_hourly_context_loses_the_night_hours_of_a_single_peak_day(tmp_path):
+    """A network can rebuild the peak from them, and forecast it again a week later."""
+    hours = np.arange(24 * 63)
+    ordinary = np.where((hours % 24 >= 6) & (hours % 24 < 20), 100, 30)
+    table = write_series(tmp_path, ordinary * np.where(hours // 24 == 56, 6, 1), 60)
+    task = open_task(create_spec(tmp_path, table, horizon=24))
+    [windows] = WindowReader(task.dataset, 168, 24).iterate_forecast_windows()
+    windows = add_earlier_evidence(task.features, task.dataset, windows)
+    np.testing.assert_allclose(
+        filter_windows(task.features, windows)[0].history[0], ordinary[-168:], rtol=0.1
+    )
