@@ -24,6 +24,7 @@ from gradcode.nodes.coordinator import audit_pool
 from gradcode.nodes.coordinator.environment import LeadershipEnvironment
 from gradcode.nodes.coordinator.standby import load_job
 from gradcode.nodes.local_cluster import LocalCluster
+from gradcode.schema.task import TrialExportTask
 from gradcode.stores.blobs import open_input_reader
 from gradcode.tasks.registry import create_task
 
@@ -389,3 +390,22 @@ def test_five_jobs_on_the_same_nodes_do_not_affect_each_other(tmp_path, monkeypa
         assert changed.head.model_digest != first.head.model_digest == repeated.head.model_digest
         assert repeated.exclusions == ()
         assert all(map(cluster.is_running, cluster.names("coordinator") + cluster.names("worker")))
+
+
+def test_trial_export_reads_the_inputs_of_an_export_and_writes_no_file(tmp_path):
+    job, digests = CommandJob(tmp_path), {"trial": set(), "export": set()}
+    for name, read_digests in digests.items():
+
+        def read_blob(digest, read_digests=read_digests):
+            read_digests.add(digest)
+            return open_input_reader(job.spec.inputs)(digest)
+
+        (directory := tmp_path / name).mkdir()
+        with closing(create_task(job.spec, read_blob)) as task:
+            if name == "trial":
+                assert isinstance(task, TrialExportTask)
+                task.run_trial_export(directory)
+            else:
+                task.export(task.create_weights(), directory)
+        assert any(directory.iterdir()) == (name == "export")
+    assert digests["trial"] == digests["export"]

@@ -123,7 +123,7 @@ class TaskServer:
     def evaluate_previous_model(self) -> dict[str, float]:
         return self._task.evaluate_previous_model()
 
-    def export_weights(self, output_directory: Path) -> None:
+    def export_weights(self, output_directory: Path | None) -> None:
         self._task.export(self._evaluated_weights, output_directory)
 
 

@@ -99,7 +99,7 @@ class WarmStartTask(Protocol):
 @runtime_checkable
 class TrialExportTask(Protocol):
     def run_trial_export(self, output_directory: Path) -> None:
-        """Read every input that export reads, at a cost that does not follow the model's size."""
+        """Read every input that export reads, without writing files of the model's size."""
 
 
 @runtime_checkable

@@ -236,7 +236,10 @@ class ProcessTask:
         with self._evaluation_lock:
             return self._call_process("evaluate_previous_model")
 
-    def export(self, weights: FloatArray, output_directory: Path) -> None:
+    def run_trial_export(self, output_directory: Path) -> None:
+        self.export(self.create_weights(), None)
+
+    def export(self, weights: FloatArray, output_directory: Path | None) -> None:
         with self._evaluation_lock:
             np.copyto(self._evaluated_weights, weights)
-            self._call_process("export_weights", output_directory.absolute())
+            self._call_process("export_weights", output_directory and output_directory.absolute())

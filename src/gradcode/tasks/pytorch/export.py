@@ -117,7 +117,7 @@ def has_other_code(export: Export, factory: Factory) -> bool:
 
 
 def write_export(
-    directory: Path,
+    directory: Path | None,
     module: torch.nn.Module,
     factory: Factory,
     history: HistoryDescription | None,
@@ -131,7 +131,10 @@ def write_export(
     configured_steps: int = 0,
     model_call: ModelCall | None = None,
 ) -> None:
-    """factory_digests has the tensors to omit if they are unchanged; see list_frozen_digests."""
+    """factory_digests has the tensors to omit if they are unchanged; see list_frozen_digests.
+
+    Without a directory, the files are encoded but not written.
+    """
     metadata, state = {"format": "pt", "format_version": str(FORMAT_VERSION)}, module.state_dict()
     files = {}
     tensors = {key: value for key, value in state.items() if isinstance(value, torch.Tensor)}
@@ -170,7 +173,7 @@ def write_export(
         logger.warning("The export has the shipped file %s in place of the model's own.", name)
     files |= pretrained_files
     files |= factory.list_files() | {TORCH_DESCRIPTION_FILE: msgspec.json.encode(description)}
-    for name, data in files.items():
+    for name, data in files.items() if directory is not None else ():
         write_file(str(directory), name, data)
 
 

@@ -380,7 +380,10 @@ class TorchTask:
         )
         return {"validation_loss": total_loss / max(sample_count, 1), **metrics}
 
-    def export(self, weights: FloatArray, output_directory: Path) -> None:
+    def run_trial_export(self, output_directory: Path) -> None:
+        self.export(self.create_weights(), None)
+
+    def export(self, weights: FloatArray, output_directory: Path | None) -> None:
         history = None
         if self._dataset is not None and self._manifest.features is not None:
             history = HistoryDescription(
@@ -392,7 +395,7 @@ class TorchTask:
         self._call_job_code(self._write_export, weights, output_directory, history)
 
     def _write_export(
-        self, weights: FloatArray, output_directory: Path, history: HistoryDescription | None
+        self, weights: FloatArray, output_directory: Path | None, history: HistoryDescription | None
     ) -> None:
         runner, spec = self._calibrate_buffers(weights), self._spec
         probe_forecast: list[float] = []
