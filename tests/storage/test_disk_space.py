@@ -291,6 +291,32 @@ def test_only_unexplained_exits_of_etcd_release_the_whole_reserve(disk, has_fill
     assert (membership.start.await_args.args[0] == MIN_FREE_BYTES) != has_filled
 
 
+def test_reads_leave_two_steps_of_the_reserve(disk):
+    disk.writes = True
+    for _ in range(10):
+        disk.space.permit_release(is_for_read=True)
+        disk.space.resize_reserve(may_grow=True)
+    assert disk.space.get_unused_bytes() == 32 << 20
+
+
+@long
+async def test_two_replicas_with_space_need_no_third_that_withholds_its_reserve(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr("gradcode.storage.decisions.STUCK_MEMBER_TIMEOUT_S", 1.0)
+    await cluster.bootstrap(1)
+    await cluster.wait_until_ready()
+    full_indices = {1, 2}
+    for index in (1, 2):
+        service = cluster[index]._service
+        service.store.space.is_reserve_withheld = partial(full_indices.__contains__, index)
+        await cluster[index]._bridge.run(service.membership._process.kill())
+    await asyncio.sleep(8)  # The healthy replica notices that its quorum is gone.
+    full_indices.remove(1)
+    await asyncio.wait_for(cluster[1].wait_until_ready(), 30)
+    assert await cluster[1].read_head(STREAM) == cluster.saved[-1]
+
+
 def test_reserve_repays_the_blocks_of_root_without_a_command(disk):
     disk.root_bytes = 60 << 20
     for _ in range(40):

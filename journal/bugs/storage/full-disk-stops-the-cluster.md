@@ -32,5 +32,8 @@
   reserve: etcd's exits on the full disk counted as repeated failures, which release it all. Excusing only an exit
   that followed a release failed in 2 of about 40 runs, so none counts within a minute of one. The tests are
   `test_reserve_outlasts_a_program_that_keeps_writing` and `test_commands_work_after_a_program_has_kept_filling_the_disks`.
+  An independent test found two regressions of that fix. `status`, `jobs` and `export` failed although 64 MiB were left, so they
+  now get steps too, but not the last two. And the healthy peer gave up its member after 30 s, although no founding could start
+  without the full one. It now keeps it, and a replica that a founding needs stops withholding.
   The cost: a coordinator stops voting after such a program has taken 32 MiB of the reserve, not 96 MiB. While the program
   runs, it takes what a command or a restart releases, as it would take what a deletion frees.

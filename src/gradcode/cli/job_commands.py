@@ -177,6 +177,7 @@ def run_jobs(args: argparse.Namespace) -> int:
     from gradcode.client import Client
 
     client = Client(args.cluster, single_replica=args.single_replica)
+    client.request_reserve_release(is_for_read=args.delete is None)
     if args.delete is not None:
         client.delete_job(args.delete)
         print(f"Deleted job {args.delete}", file=sys.stderr)

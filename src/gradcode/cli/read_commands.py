@@ -78,6 +78,7 @@ def run_status(args: argparse.Namespace) -> int:
     from gradcode.client import Client
 
     client = Client(args.cluster, timeout=10, single_replica=args.single_replica)
+    client.request_reserve_release(is_for_read=True)
     status = client.get_status()
     exclusions = status.exclusions if args.evidence else []
     evidence = {exclusion.name: client.read_evidence(exclusion) for exclusion in exclusions}
@@ -111,6 +112,7 @@ def run_export(args: argparse.Namespace) -> int:
 
     use_all_cores()
     client = Client(args.cluster, single_replica=args.single_replica)
+    client.request_reserve_release(is_for_read=True)
     version, job_id = args.version, args.job
     if args.best:
         ledger = client.wait_for_verdict(job_id)

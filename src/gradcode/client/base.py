@@ -121,11 +121,13 @@ class BaseClient(ABC):
         """Return every job that has not been deleted, oldest first and then the queue."""
         return self._retry(lambda source: source.list_jobs())
 
-    def request_reserve_release(self) -> None:
-        """Let coordinators with a full disk use their reserve for a command that frees space."""
+    def request_reserve_release(self, is_for_read: bool = False) -> None:
+        """Let coordinators with a full disk use their reserve for an operator's command."""
+        if self._run is not None and not self._run.is_running():
+            return
         with suppress(ClusterUnavailable):  # The command itself retries.
             if isinstance(source := self._open_source(), RemoteCluster):
-                source.request_reserve_release()
+                source.request_reserve_release(is_for_read)
 
     def delete_job(self, job_id: str) -> None:
         """Delete the models, payloads and inputs of a job that has ended."""

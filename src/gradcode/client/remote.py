@@ -148,12 +148,12 @@ class RemoteCluster:
         """Return whether the coordinator name has made data durable on a majority."""
         return self._post_once(name, "/v1/blobs", data) is not None
 
-    def request_reserve_release(self) -> None:
+    def request_reserve_release(self, is_for_read: bool) -> None:
         """Send the request to each coordinator, without waiting for a frozen one."""
         if time.monotonic() - self._release_requested_at >= MIN_RELEASE_INTERVAL_SECONDS:
             self._release_requested_at = time.monotonic()
             for name in self._servers:
-                arguments = (name, RESERVE_RELEASE_PATH, b"")
+                arguments = (name, RESERVE_RELEASE_PATH + "?read" * is_for_read, b"")
                 threading.Thread(target=self._post_once, args=arguments, daemon=True).start()
 
     def _post_once(self, name: str, path: str, body: Buffer) -> bytes | None:

@@ -75,6 +75,11 @@ def has_intact_majority(statuses: Sequence[Status]) -> bool:
     return intact_count >= MAJORITY and not any(status.accept_data_loss for status in statuses)
 
 
+def is_founding_needed(peers: Sequence[Status]) -> bool:
+    """Return whether a peer has given up its member, and no peer has a quorum."""
+    return not all(peer.generation for peer in peers) and not any(peer.has_quorum for peer in peers)
+
+
 def decide_founding(statuses: Sequence[Status]) -> Decision:
     """Decide whether the three replicas together certainly hold every saved entry."""
     if len(list_histories(statuses)) > 1:

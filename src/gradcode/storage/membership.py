@@ -19,6 +19,7 @@ from gradcode.storage.decisions import (
     compute_generation,
     decide_recovery,
     has_intact_majority,
+    is_founding_needed,
     list_histories,
 )
 from gradcode.storage.divergence import LogCopy, find_diverged_replica
@@ -150,6 +151,7 @@ class Membership:
             accept_data_loss=self.accept_data_loss and not is_loss_settled,
             free_bytes=self._store.space.get_unused_bytes(),
             available_bytes=available_bytes,
+            is_reserve_withheld=self._store.space.is_reserve_withheld(),
             warning="has a full disk" if is_full else self._describe_warning(),
             linked_names=self._list_linked_names(),
             time_factor=self._starvation.time_factor,
@@ -233,6 +235,8 @@ class Membership:
             await self.stop_member()
             await self._store.reset_database()
             await self._discard_member()
+        if is_founding_needed([peer.status for peer in self._peers if peer.status]):
+            self._store.space.permit_release()  # No founding can start without this replica.
         if not self._process.is_running:
             await self._check_member_fits()
             if self._store.state.generation:
@@ -246,7 +250,8 @@ class Membership:
         if own.generation and (cause := decide_suspension(stall, own.has_quorum, link_count)):
             return await self._suspend_member(cause)
         has_faulty_link = link_count < len(self._peers) or stall.duration_s >= MIN_RAFT_STALL_S
-        is_stuck = own.generation and not own.has_quorum and not has_faulty_link
+        is_explained = has_faulty_link or any(item.is_reserve_withheld for item in statuses)
+        is_stuck = own.generation and not own.has_quorum and not is_explained
         self._stuck_s = self._stuck_s + CYCLE_INTERVAL_S if is_stuck else 0.0
         action, reason = decide_recovery(own, statuses, self._stuck_s)
         if not (own.lost_position and action in (Action.FOUND, Action.JOIN)):  # They repeat it.

@@ -63,6 +63,7 @@ class Status(Struct, frozen=True):
     health: Health | None = None  # None unless a job is running.
     free_bytes: int | None = None
     available_bytes: int = 0  # See DiskSpace.get_available_bytes.
+    is_reserve_withheld: bool = False  # Its etcd member may be stopped until it has space.
     warning: str = ""  # From the application; see CoordinatorStatus.
     linked_names: tuple[str, ...] = ()  # See progress.py.
     time_factor: float = 1.0  # See starvation.py.

@@ -277,10 +277,10 @@ class Replica:
         """See DiskSpace.get_unused_bytes."""
         return self._get_service().store.space.get_unused_bytes()
 
-    def permit_reserve_release(self) -> None:
+    def permit_reserve_release(self, is_for_read: bool) -> None:
         """Let a full disk use one further step of its reserve."""
         if self._service is not None:
-            self._service.store.space.permit_release()
+            self._service.store.space.permit_release(is_for_read)
 
     def set_max_entry_bytes(self, size: int) -> None:
         """Reserve disk space for the blobs of one entry of this size."""

@@ -28,8 +28,9 @@ HARD_MIN_FREE_BYTES = 48 << 20  # The same limit for a write with uses_reserve.
 RESERVE_FILE_BYTES = 96 << 20
 # The file shrinks by one step at a time, because the other program may still be writing.
 RESERVE_STEP_BYTES = 16 << 20
-# After this many steps, the rest of the file waits for an operator's command that frees space.
+# After this many steps, the rest of the file waits for an operator's command.
 AUTOMATIC_RELEASE_COUNT = 2
+MIN_RESERVE_BYTES_AFTER_READS = 2 * RESERVE_STEP_BYTES  # For the commands that free space.
 MIN_UNALLOCATED_BYTES = 4 << 20
 MIN_NEW_MEMBER_BYTES = ETCD_LOG_BYTES + 2 * RESERVE_STEP_BYTES
 RECENT_REFUSAL_S = 10.0
@@ -108,15 +109,16 @@ class DiskSpace:
         """Return whether the disk has filled again after each permitted release."""
         return not self._permitted_release_count and self._get_free_bytes() < MIN_UNALLOCATED_BYTES
 
-    def permit_release(self) -> None:
-        self._permitted_release_count = max(self._permitted_release_count, 1)
+    def permit_release(self, is_for_read: bool = False) -> None:
+        if not is_for_read or self._get_reserve_bytes() > MIN_RESERVE_BYTES_AFTER_READS:
+            self._permitted_release_count = max(self._permitted_release_count, 1)
 
     def check_reserve(self) -> None:
         """Raise DiskFull if is_reserve_withheld."""
         if self.is_reserve_withheld():
             raise DiskFull(
                 "the disk is full, and has filled again after each release of its reserve; stop "
-                "the program that fills it, then run `gradcode stop` or `gradcode jobs --delete`"
+                "the program that fills it, then repeat the command or restart this coordinator"
             )
 
     def check_space(self, size: int, uses_reserve: bool = False) -> None:

@@ -198,7 +198,7 @@ class OperatorApi:
         return web.Response()
 
     async def _permit_reserve_release(self, request: web.Request) -> web.Response:
-        self._replica.permit_reserve_release()
+        self._replica.permit_reserve_release("read" in request.query)
         return web.Response()
 
     async def _get_trace(self, request: web.Request) -> web.Response:
