@@ -107,3 +107,17 @@ def test_job_has_a_previous_model_wape_only_with_that_models_code(tmp_path, prev
     assert [metrics.get(name) for name in names] == expected
     metrics |= {"validation_wape": 2 * wape, "seasonal_naive_wape": 2 * wape}
     assert judge_quality(spec.config.training, 1000, metrics).result == "failed"
+
+
+@pytest.mark.usefixtures("previous_wape")
+@pytest.mark.parametrize("name", ["old", "new"])
+@pytest.mark.parametrize("statement", ["import torch", "return past"])
+def test_night_does_not_publish_if_a_model_fails_to_load_or_to_forecast(
+    tmp_path, monkeypatch, name, statement
+):
+    nights = create_nights(tmp_path, monkeypatch)
+    nights.metrics = {"validation_wape": export_model(tmp_path, "new", 2)[1]}
+    file = tmp_path / name / "model.py"
+    file.write_text(file.read_text().replace(statement, f"import absent_package; {statement}"))
+    assert nights.run_night(1, f"--dataset={tmp_path / 'd'}") == 1
+    assert (nights.state / "current").resolve() == tmp_path / "old"

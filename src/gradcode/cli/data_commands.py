@@ -334,12 +334,7 @@ def run_predict(arguments: argparse.Namespace) -> int:
         part=arguments.part and Part(*arguments.part),
     )
     if output_file is None:
-        try:
-            score = score_holdout(model, arguments.data, options)
-        except InputError as error:  # Unlike an export that cannot be loaded, this is no failure.
-            print(f"The model does not fit the holdout: {error}", file=sys.stderr)
-            score = {}
-        Path(output).write_text(json.dumps(score))
+        Path(output).write_text(json.dumps(score_holdout(model, arguments.data, options)))
         return ExitStatus.DONE
     with _convert_storage_errors(output):
         summary = write_forecasts(model, arguments.data, output_file, options)

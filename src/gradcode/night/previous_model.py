@@ -8,7 +8,7 @@ import json
 from pathlib import Path
 
 from gradcode.client.provenance import read_provenance
-from gradcode.errors import ExitStatus, GradcodeError
+from gradcode.errors import GradcodeError
 from gradcode.night.commands import logger
 from gradcode.night.forecasts import run_predict
 from gradcode.night.options import NightOptions
@@ -37,7 +37,7 @@ def compare_changed_model(
 ) -> dict[str, float]:
     """Return the holdout's validation_wape and previous_model_wape, if PyTorch code differs.
 
-    Both are omitted if the models cannot forecast the same targets.
+    Both are omitted if previous_model cannot forecast the targets of model.
     """
     code, previous_code = _read_model_code(model), _read_model_code(previous_model)
     if code is None or previous_code in (None, code) or _has_trained_on_holdout(previous_model):
@@ -45,14 +45,15 @@ def compare_changed_model(
     output, scores = model.with_name(".holdout.json"), []
     for path in (model, previous_model):
         status = run_predict(options, data, path, dataset, output, "--score-holdout")
-        if status == ExitStatus.BAD_INPUT and path == model:  # The predict stage reports it.
-            return {}
         if status:
+            message = f"cannot score {path} on the holdout: exit status {status}"
             advice = ". To publish without that comparison, delete the link `current` and run again"
-            raise GradcodeError(f"cannot score {path} on the holdout: exit status {status}{advice}")
+            raise GradcodeError(message if path == model else message + advice)
         scores.append(json.loads(output.read_bytes()))
         output.unlink()
-    if not all(scores) or scores[0]["target_count"] != scores[1]["target_count"]:
+    if not scores[0]:
+        raise GradcodeError(f"cannot score {model} on the holdout: it does not fit the dataset")
+    if not scores[1] or scores[0]["target_count"] != scores[1]["target_count"]:
         logger.warning("night: %s forecasts other targets, so it is not compared", previous_model)
         return {}
     return {"validation_wape": scores[0]["wape"], "previous_model_wape": scores[1]["wape"]}

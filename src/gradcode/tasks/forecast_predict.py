@@ -1,5 +1,6 @@
 """Forecasts every series of a table with an exported model, into a file or an Arrow table."""
 
+import logging
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -17,6 +18,8 @@ from gradcode.tasks.prediction.columns import ForecastColumns
 from gradcode.tasks.prediction.inputs import open_prediction_inputs
 from gradcode.tasks.prediction.output_files import OutputFile
 from gradcode.tasks.prediction.predictor import Forecasts, PredictionSummary, Predictor
+
+logger = logging.getLogger("gradcode.data")
 
 
 class PredictOptions(Struct, frozen=True):
@@ -89,10 +92,14 @@ def compute_forecasts(model: ForecastModel, table: str, options: PredictOptions)
 
 
 def score_holdout(model: ForecastModel, table: str, options: PredictOptions) -> dict[str, float]:
-    """Return the result of Predictor.score_holdout for table."""
+    """Return the result of Predictor.score_holdout, or {} if model does not fit table."""
     with tempfile.TemporaryDirectory(prefix="gradcode-predict-") as directory:
         settings = options.config, options.explicit_keys
-        inputs = open_prediction_inputs(model, table, *settings, (), directory)
+        try:
+            inputs = open_prediction_inputs(model, table, *settings, (), directory)
+        except InputError as error:  # Unlike an error of the model's code, this is no failure.
+            logger.warning("The model does not fit the holdout: %s", error)
+            return {}
         return Predictor(model, inputs.dataset).score_holdout()
 
 
