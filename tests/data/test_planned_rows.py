@@ -1,6 +1,7 @@
 """Appends to weekly and monthly sums that restate or revise the plan of the current period."""
 
 import random
+from contextlib import nullcontext
 from datetime import timedelta
 from itertools import product
 
@@ -16,8 +17,10 @@ from data.data_fixtures import (
 from data.test_appends import list_seeds
 from data.test_covariate_tables import read_column
 
-from gradcode.dataset.reader import find_dataset
+from gradcode.cli.main import main
+from gradcode.dataset.reader import find_dataset, read_pointer
 from gradcode.errors import InputError
+from gradcode.ingest import planned_rows
 
 WEEKLY_SUMS = {"frequency": "week", "duplicates": "sum", "future_columns": ("x",)}
 
@@ -60,8 +63,9 @@ def test_rows_replace_only_the_planned_values_of_their_series_and_times(
 
 def test_new_day_of_a_growing_directory_keeps_the_plan_of_a_skipped_file(location, tmp_path):
     write_days(tmp_path / "tables/1.csv", "ab", [71], [])
-    run_command("prepare", tmp_path / "tables", location, "--append")
-    assert count_promotion_days(location) == [3, 3]
+    for _ in range(2):  # The second append skips every file.
+        run_command("prepare", tmp_path / "tables", location, "--append")
+        assert count_promotion_days(location) == [3, 3]
 
 
 def test_planned_value_for_a_day_with_a_target_is_refused(location, tmp_path):
@@ -116,3 +120,48 @@ def test_nightly_plans_give_the_dataset_of_the_latest_rows(tmp_path, seed, frequ
         table = write_csv(tmp_path / "all.csv", [r for v in latest.values() for r in v], header)
         expected = prepare_table(table, tmp_path / "expected", **data)
         assert find_dataset(str(location)).digest == expected.digest, last_day
+
+
+def test_planned_row_beside_a_skipped_file_replaces_only_its_day(location, tmp_path):
+    write_days(tmp_path / "tables/1.csv", "a", [], [74])
+    run_command("prepare", tmp_path / "tables", location, "--append")
+    assert count_promotion_days(location) == [2, 3]
+    write_days(tmp_path / "tables/2.csv", "a", [], [81], [81])
+    with pytest.raises(InputError, match="only the mean of that period"):
+        run_command("prepare", tmp_path / "tables", location, "--append")
+
+
+@pytest.mark.parametrize("has_records", [True, False])
+def test_first_target_of_a_series_may_follow_the_first_day_of_its_planned_week(
+    tmp_path, monkeypatch, has_records
+):
+    if not has_records:
+        monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 0)
+    table = write_days(tmp_path / "history.csv", "ab", range(70), range(70, 84), [71, 74])
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    for day in range(70, 77):
+        table = write_days(tmp_path / f"{day}.csv", "ab" if day > 70 else "a", [day], [], [71, 74])
+        run_command("prepare", table, location, "--append")
+    assert read_column(find_dataset(str(location)), 10, 11)[:, 0] == pytest.approx([2 / 7, 2 / 6])
+
+
+@pytest.mark.parametrize(("limit", "has_records"), [(14, True), (13, False)])
+def test_period_with_too_many_values_has_no_records_and_keeps_the_refusal(
+    tmp_path, monkeypatch, limit, has_records
+):
+    monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", limit)
+    table = write_days(tmp_path / "0.csv", "ab", range(71), range(71, 84), [74])
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    assert bool(read_pointer(str(location)).planned_rows) == has_records
+    with nullcontext() if has_records else pytest.raises(InputError, match="only the mean"):
+        run_command("prepare", write_days(tmp_path / "1.csv", "a", [], [74]), location, "--append")
+    assert count_promotion_days(location) == [0 if has_records else 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unplanned week has no records")
+def test_plan_can_follow_a_history_that_ends_within_a_week(tmp_path):
+    table = write_days(tmp_path / "history.csv", "ab", range(72), [])
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    table = write_days(tmp_path / "plan.csv", "ab", [], range(72, 84), [74])
+    assert main(["prepare", str(table), str(location), "--append"]) == 0
+    assert count_promotion_days(location) == [1, 1]

@@ -249,7 +249,10 @@ class GroupWriter:
         )
         counts = old_planes[self._layout.channel_count :][: len(old), :, offsets]
         limits = [self._settings.revised_indices[start + offset] for offset in offsets]
-        if offsets and len(cells := np.argwhere((np.abs(new - old) > 0) & (counts > limits))):
+        # The first rows with a target replace the mean of a plan, on any day of the period.
+        is_first = np.isnan(old_planes[0][:, offsets]) & ~np.isnan(planes[0][:, offsets])
+        is_revised = (np.abs(new - old) > 0) & (counts > limits) & ~is_first
+        if offsets and len(cells := np.argwhere(is_revised)):
             column, row, position = cell = tuple(cells[0])
             name = self._settings.config.future_columns[column]
             problem = f"{name!r} = {old[cell]:g} in the dataset and {new[cell]:g} in the table for"
@@ -283,7 +286,9 @@ class GroupWriter:
                 if not (is_partial[row] or is_added[row]):  # The new mean replaces the stored one.
                     changes[key] = merge_rows(CellRows(), rows)
                     continue
-                if not (stored or had_target[row]) and period.is_covered(rows):
+                if not (stored or had_target[row]) and (
+                    not np.isnan(new[0, row]) or period.is_covered(rows)
+                ):
                     stored = CellRows()
                 changes[key] = merged = stored and merge_rows(stored, rows)
                 if stored and merged:

@@ -21,6 +21,8 @@ from gradcode.calendars.timestamps import (
     get_resolution,
 )
 
+MAX_RECORDED_VALUE_COUNT = 1_000_000  # For each period. A value takes about 300 bytes of memory.
+
 
 class CellRows(Struct, frozen=True, array_like=True):
     """The values of one future column in one cell. Times are clock times."""
@@ -119,6 +121,30 @@ def select_periods(
         )
         for index, cells in records.items()
     }
+
+
+def limit_periods(
+    periods: dict[int, TrackedPeriod],
+    planned_counts: Iterable[dict[int, int]],
+    series_count: int,
+    column_count: int,
+    frequency: Frequency,
+) -> dict[int, TrackedPeriod]:
+    """Omit the periods whose stored or appended values exceed MAX_RECORDED_VALUE_COUNT.
+
+    planned_counts are as in SplitSummary. The rows with a target count once for each series.
+    """
+    items = [item for part in planned_counts for item in part.items()]
+    timestamps, counts = np.array(items, np.int64).reshape(-1, 2).T
+    indices = compute_time_indices(timestamps, frequency)
+
+    def estimate_value_count(index: int) -> int:
+        cells = filter(None, periods[index].records.values())
+        row_count = series_count + int(counts[indices == index].sum())
+        stored_count = sum(1 + len(cell.planned_rows) for cell in cells)
+        return max(stored_count, row_count * column_count)
+
+    return {i: periods[i] for i in periods if estimate_value_count(i) <= MAX_RECORDED_VALUE_COUNT}
 
 
 def merge_records(periods: dict[int, TrackedPeriod], changes: Iterable[CellRecords]) -> CellRecords:

@@ -83,7 +83,7 @@ from gradcode.ingest.overlap import (
     merge_target_ranges,
 )
 from gradcode.ingest.partial_revisions import find_partial_revisions
-from gradcode.ingest.planned_rows import CellRecords, merge_records, select_periods
+from gradcode.ingest.planned_rows import CellRecords, limit_periods, merge_records, select_periods
 from gradcode.ingest.row_sources import DatasetSource, TableSource
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
@@ -658,7 +658,7 @@ class Preparation:
         options = self.options
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
         is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
-        overlap = OverlapPlan()
+        overlap, split_count = OverlapPlan(), len(summary.splits)
         if config.duplicates == "sum":
             summary, overlap = self._plan_sums(summary, frequency)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
@@ -670,6 +670,8 @@ class Preparation:
                 self._read_base_times(self.base),
                 overlap.rule in REPLACING_RULES,
             )
+            if len(summary.splits) < split_count:  # The rows of skipped files are not written.
+                new_times = TableScanner(self.source, config, 0).scan_times(summary.splits)
             revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
         # A column of the dataset that is empty has been accepted before.
         settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
@@ -678,6 +680,11 @@ class Preparation:
             records = self._read_cell_records(frequency)
             stored_times = self._read_base_times(self.base) if self.base else None
             periods = select_periods(records, stored_times, times, frequency, config.frequency)
+            stored_count = self.base.manifest.series_count if self.base else 0
+            series_count = max([stored_count, *summary.daily_target_counts.values()])
+            counts = (split.planned_counts for split in summary.splits)
+            column_count = len(config.future_columns)
+            periods = limit_periods(periods, counts, series_count, column_count, frequency)
             plan = replace(plan, tracked_periods=periods)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
         return summary, replace(plan, records_replacements=records_replacements), times

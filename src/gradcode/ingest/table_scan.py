@@ -71,6 +71,7 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     target_range: TargetRange | None
     conventions: list[list[str]]
     chunk_digests: list[str]  # If another command reads the rows again.
+    planned_counts: dict[int, int] = {}  # Rows without a target by rounded timestamp, for means.
 
 
 class TableSummary(Struct, frozen=True):
@@ -107,6 +108,7 @@ class _SplitResult(Struct):
     times: list[TimeSummary] = []
     chunks: list[SortedChunk] = []
     daily_target_counts: list[dict[int, int]] = []
+    planned_counts: list[dict[int, int]] = []
     closing_times: list[ClosingTimes] = []
     day_bounds: list[int] = []
     weekly_profile: WeeklyProfile | None = None
@@ -155,11 +157,12 @@ def _match_target_timestamps(chunk: Chunk) -> np.ndarray:
     return np.ones(len(chunk.timestamps), bool)
 
 
-def _count_daily_targets(chunk: Chunk) -> dict[int, int]:
-    counts = np.bincount(chunk.time_codes[~np.isnan(chunk.values[0])], None, len(chunk.timestamps))
-    days, codes = np.unique(get_clock_times(chunk.timestamps) // DAY, return_inverse=True)
+def _count_rows(chunk: Chunk, is_counted: np.ndarray, time_keys: IntegerArray) -> dict[int, int]:
+    """Count the rows of is_counted by time_keys, which has a key for each of chunk.timestamps."""
+    counts = np.bincount(chunk.time_codes[is_counted], None, len(chunk.timestamps))
+    keys, codes = np.unique(time_keys, return_inverse=True)
     totals = np.bincount(codes, counts).astype(np.int64)
-    return dict(zip(days[totals > 0].tolist(), totals[totals > 0].tolist(), strict=True))
+    return dict(zip(keys[totals > 0].tolist(), totals[totals > 0].tolist(), strict=True))
 
 
 def _merge_counts(parts: Iterable[dict[int, int]]) -> dict[int, int]:
@@ -167,6 +170,11 @@ def _merge_counts(parts: Iterable[dict[int, int]]) -> dict[int, int]:
     for part in parts:
         counts.update(part)
     return dict(sorted(counts.items()))
+
+
+def _merge_times(results: Iterable[_SplitResult]) -> TimeSummary:
+    empty = TimeSummary(*[np.zeros(0, np.int64)] * 4)
+    return merge_time_summaries([empty, *(part for result in results for part in result.times)])
 
 
 def _merge_day_bounds(parts: Iterable[list[int]]) -> list[int]:
@@ -243,10 +251,14 @@ class TableScanner:
             counts = np.bincount(chunk.time_codes, np.abs(chunk.values[0]) > 0, len(has_target))
             profile = compute_weekly_profile(get_clock_times(chunk.timestamps), counts)
             result.weekly_profile = merge_weekly_profiles([result.weekly_profile, profile])
+            if self._config.future_columns:
+                rounded = round_timestamps(chunk.timestamps, name)
+                result.planned_counts.append(_count_rows(chunk, np.isnan(chunk.values[0]), rounded))
         if has_long_sums(self._config):
             result.day_bounds += find_day_bounds(chunk.timestamps[has_target]).tolist()
         if depends_on_last_date(self._config):
-            result.daily_target_counts.append(_count_daily_targets(chunk))
+            days = get_clock_times(chunk.timestamps) // DAY
+            result.daily_target_counts.append(_count_rows(chunk, ~np.isnan(chunk.values[0]), days))
         result.row_count += len(chunk.series_codes)
         result.memory_size += size
         result.ids += pc.min_max(chunk.ids).as_py().values()
@@ -268,6 +280,17 @@ class TableScanner:
             if batch.chunk is not None:
                 self._add_chunk(result, batch.chunk)
         return result
+
+    def scan_times(self, splits: Sequence[SplitSummary]) -> TimeSummary:
+        """Read splits again for their times. It must be the scanner's only scan."""
+        conventions = {split.key: split.conventions for split in splits}
+        results = map_splits(
+            self._source,
+            sorted({file_index for file_index, _ in conventions}),
+            conventions.__contains__,
+            lambda key, parse: self._scan_split(key, parse, conventions[key]),
+        )
+        return _merge_times(results)
 
     def scan_table(self, earlier: Sequence[EarlierColumn], part: Part) -> TableSummary:
         """Scan a part of the table. earlier describes the data that it continues, if any."""
@@ -305,10 +328,7 @@ class TableScanner:
             lambda key, parse: self._scan_split(key, parse, choices[key[0]]),
         )
         starts = merge_group_starts(part for result in results for part in result.group_starts)
-        empty = TimeSummary(*[np.zeros(0, np.int64)] * 4)
-        times = merge_time_summaries(
-            [empty, *(part for result in results for part in result.times)]
-        )
+        times = _merge_times(results)
         results = [result for result in {r.key: r for r in results}.values() if result.row_count]
         if self._memory_size.value <= self._memory_limit:
             self.chunks = {result.key: result.chunks for result in results}
@@ -323,6 +343,7 @@ class TableScanner:
                 merge_target_ranges(result.target_ranges),
                 choices[result.key[0]],
                 result.chunk_digests,
+                _merge_counts(result.planned_counts),
             )
             for result in results
         ]
