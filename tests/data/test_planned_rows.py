@@ -165,3 +165,13 @@ def test_plan_can_follow_a_history_that_ends_within_a_week(tmp_path):
     table = write_days(tmp_path / "plan.csv", "ab", [], range(72, 84), [74])
     assert main(["prepare", str(table), str(location), "--append"]) == 0
     assert count_promotion_days(location) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A large period has no records")
+def test_unchanged_plan_above_the_limit_of_the_records_can_be_appended(
+    location, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 10)
+    table = write_days(tmp_path / "1.csv", "ab", [71], range(72, 84), range(72, 75))
+    assert main(["prepare", str(table), str(location), "--append"]) == 0
+    assert count_promotion_days(location) == [3, 3]
