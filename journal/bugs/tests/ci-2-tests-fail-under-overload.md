@@ -23,6 +23,10 @@ link is a Python proxy, which needs a core to be three times as fast as the limi
 [rejoin after a power loss](../storage/rejoin-ends-the-term.md) was a bug of the product. In `.ci/run`, each of these tests has four
 cores of its own.
 
+**Repeated on 71e0feb,** 20 times at a load average of 70 to 240: the rejoin passed every time, and `hands_over_once` failed once, at a
+load near 200. Giving the proxy the highest priority did not help: with 24 further busy processes on its four cores, the test failed 3 of 3
+runs without that and 2 of 3 with it, so the followers themselves lack the CPU to answer a probe in time.
+
 **Test.** Those five.
 
 **Cost.** None measured.
