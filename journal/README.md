@@ -188,6 +188,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Measurements
 
+- [Suspicions about 0.4.0](design/suspicions-of-0.4.0.md)
 - [What the fixes of 0.4.1 cost a step](design/cost-of-0.4.1.md)
 - [Speed work that did not land](design/unlanded-speed-work.md)
 - [Baseline](design/baseline.md)
@@ -223,24 +224,26 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [V18: `storage.keep_versions = 250` left 11 versions exportable (open in part)](bugs/storage/v18-kept-versions-not-exportable.md)
 - [V21: with one coordinator down, a reboot of a second stops all saves (open)](bugs/storage/v21-reboot-with-one-down.md)
 - [X6: the faults that commit 47cc9fb left (open in part)](bugs/jobs/x6-open-faults.md)
-- [A window that starts inside a week's first day dropped that day's earlier rows (open in part)](bugs/data/rows-18-window-inside-first-day-of-week.md)
-- [The first night after an upgrade reverts corrections once (open in part)](bugs/operations/night-upgrade-reverts-corrections.md)
 - [Other NumPy kernels remove honest workers (open)](bugs/pytorch/numpy-kernels-remove-honest-workers.md)
 - [A masked or weighted term that the trial's samples lack is averaged over shards (open in part)](bugs/pytorch/rare-loss-terms-are-averaged-over-shards.md)
 - [A few settled series are off by over 5 times (open)](bugs/forecaster/settled-series-are-grossly-wrong.md)
 - [The level mask removed the season, and took temporary levels for changes (open in part)](bugs/forecaster/level-mask-hides-season.md)
 - [A slow restore of the authority withdrew its tokens for good (open in part)](bugs/security/restore-withdraws-live-tokens.md)
-- [A full disk blocked the commands that free it (open in part)](bugs/storage/full-disk-stops-the-cluster.md)
-- [With sums, standing corrections are lost after a rename or an upgrade (open)](bugs/operations/night-forgets-renamed-corrections-of-sums.md)
-- [Changed validation files pass a resume (open)](bugs/pytorch/changed-validation-files-pass-resume.md)
 - [A leader that lost 10 to 30% of its packets keeps the lease (open)](bugs/storage/lossy-leader-keeps-its-lease.md)
-- [A model that divides by its padded length is refused (open)](bugs/pytorch/padded-length-is-taken-for-loss-weight.md)
-- [A DIANA job with small groups is slow after a spike (open)](bugs/protocol/refinements-repeat-the-leaders-recomputation.md)
+- [An operator's old key stayed valid after a new enrollment (open in part)](bugs/security/operator-keeps-old-key.md)
+- [Open: a plan is refused after a history that ends within a week](bugs/data/plan-after-unplanned-week-is-refused.md)
+- [The records of planned rows took ten times the memory of an append (open: the refusal above their limit)](bugs/data/planned-rows-exceed-memory-limit.md)
+- [A monthly lane that rose or reopened was forecast at its former level (open in part)](bugs/forecaster/monthly-rise-or-reopening-is-missed.md)
+- [An hourly table misses a weekly peak of two hours (open)](bugs/forecaster/short-weekly-peak-is-missed.md)
+- [An hourly lane's single peak day is forecast again a week later (open)](bugs/forecaster/single-peak-day-is-repeated.md)
+- [After a spike, the leader computes the bundles of a DIANA job (open)](bugs/protocol/spike-stays-in-diana-reference.md)
+- [`jobs` lists a job as exportable whose inputs are lost (open)](bugs/storage/job-without-inputs-is-listed.md)
 
 ### Fixed or refuted
 
 #### Data
 
+- [A window that starts inside a week's first day dropped that day's earlier rows](bugs/data/rows-18-window-inside-first-day-of-week.md)
 - [A1: an append with a lower UTC offset moved the history](bugs/data/a1-new-utc-offset-moves-history.md)
 - [A2: a month-to-date file was summed again each night; partial copies under a new name](bugs/data/a2-grown-file-is-summed-again.md)
 - [A3: `--identical-files add` doubled a growing directory](bugs/data/a3-add-doubles-directory.md)
@@ -330,6 +333,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [1.7, 1.8, 1.10: any status below 400 confirmed a request](bugs/data/rows-7-responses-are-not-validated.md)
 - [1.5: behind a cache, an append erased the one before it](bugs/data/rows-8-etag-of-another-response.md)
 - [1.13: `--commit` over HTTP published its state and exited 1](bugs/data/rows-9-staged-commit-over-http.md)
+- [A day's rows were refused if a series with a plan had no row on Monday](bugs/data/late-first-target-blocks-planned-week.md)
+- [One planned row in a growing directory became the mean of its week](bugs/data/planned-row-beside-skipped-files.md)
 
 #### Forecaster
 
@@ -398,6 +403,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A column that was constant on the first night never got an effect](bugs/forecaster/warm-start-never-fits-new-effect.md)
 - [A lane that ships on Thursdays ignored holidays](bugs/forecaster/weekly-schedule-refutes-holiday.md)
 - [A small hourly table forecast volume on an idle weekend](bugs/forecaster/hourly-weekend-is-not-idle.md)
+- [A series with a recent change of level got the monthly peak of other series](bugs/forecaster/drop-gets-false-monthly-peak.md)
+- [The month after a declared closure got a factor of 1,000](bugs/forecaster/reopening-gets-factor-of-1000.md)
 
 #### Jobs
 
@@ -526,6 +533,8 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 
 #### Operations
 
+- [The first night after an upgrade reverts corrections once](bugs/operations/night-upgrade-reverts-corrections.md)
+- [With sums, standing corrections were lost after a rename or an upgrade](bugs/operations/night-forgets-renamed-corrections-of-sums.md)
 - [A new file of a `--data` directory replaces a row of an unchanged file](bugs/operations/night-new-file-replaces-row-of-skipped-file.md)
 - [An older waiting table overwrites a corrected first table](bugs/operations/night-older-table-overwrites-corrected-first-table.md)
 - [The weekly file of a small depot is rejected if it comes first](bugs/operations/night-rejects-week-of-small-depot.md)
@@ -581,9 +590,17 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [Adding `data.overlap` discarded or blocked a running night](bugs/operations/upgrade-step-discards-running-night.md)
 - [A `--data` URL with status 404 held back `incoming/`](bugs/operations/night-absent-url-holds-back-deliveries.md)
 - [A night refused to restore corrections of a week that spans two files](bugs/operations/night-refuses-week-in-two-files.md)
+- [With sums, one corrected file of a directory blocked all its later days](bugs/operations/night-corrected-day-blocks-directory.md)
+- [A night created its `--dataset` again while the volume was absent](bugs/operations/night-creates-absent-dataset-again.md)
+- [A night delivered a file again that `prepare` had just summed](bugs/operations/night-delivers-file-that-prepare-summed.md)
+- [A night published without a comparison if the previous model's code failed](bugs/operations/night-publishes-without-comparison.md)
+- [A refused restoration held back the new files of its directory](bugs/operations/night-refused-restoration-blocks-new-files.md)
+- [With sums, a `--data` file that returned to earlier bytes was skipped](bugs/operations/night-skips-reverted-file-of-sums.md)
+- [A transient error made a night drop its warm start](bugs/operations/transient-error-drops-warm-start.md)
 
 #### Protocol
 
+- [A fast minority made the leader recompute every shard of a DIANA job](bugs/protocol/refinements-repeat-the-leaders-recomputation.md)
 - [The last liar on a shard was not judged](bugs/protocol/last-liar-is-not-judged.md)
 - [H12a: an outage penalizes workers if the leader has cached their batch](bugs/protocol/h12a-outage-penalizes-workers.md)
 - [protocol4-2: a wide first message over its budget penalizes honest senders](bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md)
@@ -642,9 +659,13 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [7.2: probation for a wrong checksum kept a colluder from its exclusion](bugs/protocol/wrong-checksum-delays-exclusion.md)
 - [A relay whose trace was late stayed disqualified although the liar was excluded](bugs/protocol/exclusion-precedes-late-trace.md)
 - [8.4: two liars in every group forged a version once groups were merged, refilled or drawn again](bugs/protocol/regrouping-unites-liars.md)
+- [One crashed worker stalled a job for 10 s at each reduction of its rate](bugs/protocol/rate-reduction-waits-for-departed-workers.md)
+- [A resume renewed the bit budgets of the unsaved versions](bugs/protocol/resume-renews-bit-budgets.md)
 
 #### PyTorch
 
+- [Changed validation files passed a resume](bugs/pytorch/changed-validation-files-pass-resume.md)
+- [A model that divides by its padded length was refused](bugs/pytorch/padded-length-is-taken-for-loss-weight.md)
 - [recheck-torch-9: huge days in the holdout let any model pass](bugs/pytorch/recheck-torch-9-huge-day-in-holdout-disables-gate.md)
 - [A hook could change a weight through another library's function](bugs/pytorch/lightning-hook-changes-weights-in-another-library.md)
 - [A rewritten Parquet file with an equal footer went unnoticed](bugs/pytorch/rewritten-parquet-file-passes-resume.md)
@@ -764,6 +785,10 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A scheduler that reads a counter buffer kept its first rate](bugs/pytorch/scheduler-reads-frozen-state.md)
 - [A schedule of small factors, or with a `frequency`, was stored wrongly](bugs/pytorch/small-schedule-factors-exceed-tolerance.md)
 - [The first training batch after a forecast had `inference_input_size`](bugs/pytorch/training-batch-keeps-inference-length.md)
+- [A failed read in the scan of a resume was reported as changed data](bugs/pytorch/failed-scan-read-is-reported-as-change.md)
+- [An outage of the package index ended a night without a retry](bugs/pytorch/index-outage-is-bad-input.md)
+- [Padding inflated the estimate of a sample's activations](bugs/pytorch/padding-inflates-activation-estimate.md)
+- [A shard read a whole stream again at the end of its first epoch](bugs/pytorch/stream-is-read-again-at-its-end.md)
 
 #### Security
 
@@ -812,15 +837,18 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [X1: a secret in a file that the factory opened was shipped to every worker](bugs/security/x1-opened-files-leak-secrets.md)
 - [`status`, `jobs` and `submit` did not merge the authority's records](bugs/security/commands-do-not-merge-revocations.md)
 - [`enroll A B` that refused B left the old key of A valid](bugs/security/failed-enroll-leaves-old-key-valid.md)
-- [An operator's old key stayed valid after a new enrollment](bugs/security/operator-keeps-old-key.md)
 - [A restored authority forgot the role, the site and the token of a name](bugs/security/restored-authority-forgets-enrollments.md)
 - [A restore with `rsync -a` looked like a reboot](bugs/security/rsync-restore-lifts-revocation.md)
 - [5.1: a URL that is a key in `model.arguments` was not masked](bugs/security/url-as-argument-key-is-not-masked.md)
 - [`enroll-server` accepted no connection beyond its soft limit on open files](bugs/security/enroll-server-runs-out-of-files.md)
 - [`replace-coordinator` as root wrote keys that the services could not read](bugs/security/root-writes-unreadable-key.md)
+- [`enroll` accepted a name that was revoked before its first enrollment](bugs/security/enroll-accepts-revoked-name.md)
+- [`revoke` revoked nothing if the authority's disk was full](bugs/security/revoke-fails-on-full-disk.md)
+- [Each `revoke` of one client verified every stored record again](bugs/security/revoke-verifies-every-record.md)
 
 #### Storage
 
+- [A full disk blocked the commands that free it](bugs/storage/full-disk-stops-the-cluster.md)
 - [A coordinator that rejoined after a power loss ended the leader's term](bugs/storage/rejoin-ends-the-term.md)
 - [A backup from before the first term could not be restored](bugs/storage/restore-before-first-term.md)
 - [A burst of API reads made every coordinator unavailable](bugs/storage/read-burst-overloads-etcd.md)
@@ -870,6 +898,9 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [`--accept-data-loss` on a replica that could not recover failed a later job](bugs/storage/pending-option-accepts-a-second-loss.md)
 - [`train` waited ten minutes on a restored `replicas/`](bugs/storage/train-waits-on-restored-replicas.md)
 - [A cancelled write could log a traceback](bugs/storage/cancelled-write-logs-traceback.md)
+- [The space check omitted the best weights](bugs/storage/space-check-omits-best-weights.md)
+- [`stop` failed if both followers had no free inode](bugs/storage/stop-hangs-without-free-inodes.md)
+- [The trial export of a PyTorch job filled the coordinators' disks](bugs/storage/trial-export-fills-the-disk.md)
 
 #### Tests
 
