@@ -317,6 +317,21 @@ async def test_two_replicas_with_space_need_no_third_that_withholds_its_reserve(
     assert await cluster[1].read_head(STREAM) == cluster.saved[-1]
 
 
+@long
+async def test_replica_stops_withholding_its_reserve_for_a_rebooted_peer(cluster):
+    await cluster.bootstrap(1)
+    await cluster.wait_until_ready()
+    service, permissions = cluster[2]._service, []
+    service.store.space.is_reserve_withheld = lambda: not permissions
+    service.store.space.permit_release = partial(permissions.append, True)
+    await cluster[2]._bridge.run(service.membership._process.kill())
+    await cluster.stop(1)
+    assert not permissions
+    cluster.reboot_hosts(1)
+    await cluster.start(1)
+    await asyncio.wait_for(cluster[1].wait_until_ready(), 40)
+
+
 def test_reserve_repays_the_blocks_of_root_without_a_command(disk):
     disk.root_bytes = 60 << 20
     for _ in range(40):
