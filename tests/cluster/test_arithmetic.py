@@ -15,6 +15,7 @@ from cluster.cluster_fixtures import SMALL_CODE, count_events, count_refusals, l
 long = pytest.mark.long
 # At version 8, the sum of the last segment leaves the range of the prime.
 WRAPAROUND = {"version": 8, "value_count": 2048, "factor": 30}
+MIN_WRAPAROUND_BITS = 1.482  # Without that spike, version 8 takes 1.46 to 1.47 bits.
 DIANA = {"compression.reference": "diana"}
 LOW_BIT = {"compression.bit_budget": 4}
 TWO_LANES = {"coding.group_size": 8}  # On two sites, where the followers own slices too.
@@ -83,7 +84,7 @@ def test_sum_beyond_the_range_of_the_prime_is_exact(start_job, options):
     if options.get("settings") == DIANA:  # Its senders do not know the reference.
         assert count_events(records[7:8])["supplied_bundles"] > 0
     else:  # One segment has packed to more bytes.
-        assert records[7].metrics.bits_max > min(r.metrics.bits_max for r in records[:7]) + 0.01
+        assert records[7].metrics.bits_max > MIN_WRAPAROUND_BITS
         assert count_events(records)["corrections"] == count_refusals(records[:8]) == 0
         refusals = [event.message for event in events if event.kind == "refusal"]
         assert all("needs finer scales" in message for message in refusals)
