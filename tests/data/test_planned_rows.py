@@ -158,6 +158,46 @@ def test_period_with_too_many_values_has_no_records_and_keeps_the_refusal(
     assert count_promotion_days(location) == [0 if has_records else 1, 1]
 
 
+@pytest.mark.parametrize(
+    ("stored_days", "file_name", "new_days", "is_accepted"),
+    [
+        (range(70, 75), "plan-b.csv", range(70, 75), True),
+        (range(70, 75), "plan-b.csv", [73], False),
+        (range(70, 73), "more-b.csv", range(73, 76), False),
+    ],
+)
+def test_only_a_complete_plan_replaces_a_mean_beside_the_skipped_plan_of_another_series(
+    tmp_path, stored_days, file_name, new_days, is_accepted
+):
+    (tables := tmp_path / "tables").mkdir()
+    write_days(tables / "history.csv", "ab", range(70), [])
+    write_days(tables / "plan-a.csv", "a", [], range(70, 76), [71])
+    write_days(tables / "plan-b.csv", "b", [], stored_days)
+    prepare_table(tables, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    write_days(tables / file_name, "b", [], new_days, [73])
+    with nullcontext() if is_accepted else pytest.raises(InputError, match="only the mean"):
+        run_command("prepare", tables, location, "--append")
+    means = read_column(find_dataset(str(location)), 10, 11)[:, 0]
+    assert means == pytest.approx([1 / 6, 1 / 5 if is_accepted else 0])
+
+
+def test_rows_of_one_series_and_day_count_once_in_the_limit_of_the_records(tmp_path, monkeypatch):
+    monkeypatch.setattr(planned_rows, "MAX_RECORDED_VALUE_COUNT", 2000)
+    table = write_days(tmp_path / "0.csv", "ab", [*range(71), *[30] * 1500], range(71, 84), [74])
+    prepare_table(table, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    run_command("prepare", write_days(tmp_path / "1.csv", "ab", [71], []), location, "--append")
+    assert count_promotion_days(location) == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An idle series has no record")
+def test_plan_is_appended_while_a_series_has_no_target_in_the_current_week(tmp_path):
+    history = write_days(tmp_path / "history.csv", "ab", range(70), range(70, 84), [74])
+    prepare_table(history, location := tmp_path / "dataset", **WEEKLY_SUMS)
+    run_command("prepare", write_days(tmp_path / "today.csv", "a", [70], []), location, "--append")
+    plan = write_days(tmp_path / "plan.csv", "ab", [], range(71, 84), [74])
+    assert main(["prepare", str(plan), str(location), "--append"]) == 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unplanned week has no records")
 def test_plan_can_follow_a_history_that_ends_within_a_week(tmp_path):
     table = write_days(tmp_path / "history.csv", "ab", range(72), [])

@@ -13,6 +13,7 @@ from data.data_fixtures import (
     prepare_table,
     write_csv,
 )
+from data.test_planned_rows import write_days
 from mock_store import serve_directory
 from night import test_night_appends
 from night.test_night_appends import CORRECTION, index_rows, read_targets
@@ -524,3 +525,43 @@ def test_night_accepts_a_directory_after_each_advised_replacement(nights, tmp_pa
         assert main(["prepare", str(directory), str(dataset), "--append", "--replace"]) == 0
         assert nights.run_night(day + 1, f"--data={directory}") == 0
         assert read_targets(dataset) == index_rows(rows, correction)
+
+
+@pytest.mark.parametrize("is_summed_again", [False, True])
+def test_night_delivers_a_reverted_file_whose_correction_was_summed_from_a_copy(
+    nights, tmp_path, is_summed_again
+):
+    nights.job_file.write_text(SUMS)
+    table, dataset = tmp_path / "history.csv", nights.state / "dataset"
+    write_csv(table, rows := build_rows(days=range(40)))
+    assert nights.run_night(1, f"--data={table}") == 0
+    copy = write_csv(tmp_path / "copy.csv", corrected_rows := [*rows, ("a", get_date(35), 5)])
+    assert main(["prepare", copy, str(dataset), "--append"]) == 0
+    write_csv(table, corrected_rows)
+    assert nights.run_night(2, f"--data={table}") == 0
+    assert read_targets(dataset) != index_rows(rows)
+    write_csv(table, rows)
+    corrections = CORRECTION if is_summed_again else []
+    if is_summed_again:  # The night must then keep a later correction.
+        assert main(["prepare", str(table), str(dataset), "--append", "--replace"]) == 0
+        assert (
+            main(
+                ["prepare", write_csv(tmp_path / "fix.csv", corrections), str(dataset), "--append"]
+            )
+            == 0
+        )
+    assert nights.run_night(3, f"--data={table}") == 0
+    assert read_targets(dataset) == index_rows(rows, corrections)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A restoration has elapsed days")
+def test_unchanged_plan_is_accepted_after_an_actual_value_has_differed(nights, tmp_path):
+    nights.job_file.write_text(
+        '[data]\nfrequency = "week"\nduplicates = "sum"\nfuture_columns = ["x"]'
+    )
+    today = write_days(tmp_path / "today.csv", "ab", range(71), range(71, 84), [74])
+    plan = write_days(tmp_path / "plan.csv", "ab", [], range(71, 84), [74])
+    if nights.run_night(1, f"--data={today}", f"--data={plan}"):
+        pytest.fail("the first night failed")
+    write_days(tmp_path / "today.csv", "ab", [71], [], [71])
+    assert nights.run_night(2, f"--data={today}", f"--data={plan}") == 0

@@ -76,6 +76,9 @@ class WritePlan(Struct, frozen=True):
     allows_empty_columns: bool = False  # A forecast uses its model's encoding of the covariates.
     records_replacements: bool = False  # In PartSummary.replaced_spans.
     requires_targets: bool = True  # In each series.
+    # Those of revised_indices after the last target whose absent times are all in skipped files of
+    # other series. There, a plan replaces a mean that has no more values than it.
+    unshared_indices: list[int] = []
     tracked_periods: dict[int, TrackedPeriod] = {}  # By time index.
 
 
@@ -148,6 +151,7 @@ class PartWriter:
             plan.revised_indices,
             plan.records_replacements,
             plan.tracked_periods,
+            plan.unshared_indices,
         )
         pages = base.manifest.pages if base else ()
         self._base_entries = [entry for page in pages for entry in read_page(read_blob, page)]

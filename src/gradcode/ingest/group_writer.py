@@ -83,6 +83,7 @@ class WriteSettings(Struct, frozen=True):
     revised_indices: dict[int, int] = {}  # From find_partial_revisions.
     records_replacements: bool = False  # In GroupWriter.replaced_spans.
     tracked_periods: dict[int, TrackedPeriod] = {}
+    unshared_indices: list[int] = []  # As in WritePlan.
 
 
 def _list_distinct(indices: NDArray[Any], allows_superset: bool) -> IntegerArray:
@@ -251,7 +252,10 @@ class GroupWriter:
         limits = [self._settings.revised_indices[start + offset] for offset in offsets]
         # The first rows with a target replace the mean of a plan, on any day of the period.
         is_first = np.isnan(old_planes[0][:, offsets]) & ~np.isnan(planes[0][:, offsets])
-        is_revised = (np.abs(new - old) > 0) & (counts > limits) & ~is_first
+        is_unshared = np.isin(np.add(offsets, start), self._settings.unshared_indices)
+        new_counts = planes[self._layout.channel_count :][: len(old), :, offsets]
+        is_complete = is_unshared & (new_counts >= counts)
+        is_revised = (np.abs(new - old) > 0) & (counts > limits) & ~is_first & ~is_complete
         if offsets and len(cells := np.argwhere(is_revised)):
             column, row, position = cell = tuple(cells[0])
             name = self._settings.config.future_columns[column]

@@ -35,6 +35,7 @@ from gradcode.calendars.time_range import (
 )
 from gradcode.calendars.timestamps import (
     TimeSummary,
+    compute_time_indices,
     decode_time_summary,
     encode_time_summary,
     fill_utc_offsets,
@@ -51,7 +52,7 @@ from gradcode.calendars.weekly_profile import merge_weekly_profiles
 from gradcode.common.limits import get_available_memory
 from gradcode.common.parallel import get_core_count
 from gradcode.dataset.block_schedule import GroupStarts, merge_group_starts, select_earliest_starts
-from gradcode.dataset.groups import NO_START
+from gradcode.dataset.groups import NO_START, get_mean_group_size
 from gradcode.dataset.manifest import (
     COMPLETENESS_KEYS,
     DATASET_FORMAT_VERSION,
@@ -85,6 +86,7 @@ from gradcode.ingest.overlap import (
 from gradcode.ingest.partial_revisions import find_partial_revisions
 from gradcode.ingest.planned_rows import CellRecords, limit_periods, merge_records, select_periods
 from gradcode.ingest.row_sources import DatasetSource, TableSource
+from gradcode.ingest.shared_series import has_shared_series
 from gradcode.ingest.similar_ids import report_similar_ids
 from gradcode.ingest.sources import describe_incomplete_periods, is_key_set, merge_covariate_config
 from gradcode.ingest.summed_table import SummedTable, find_stored_times, find_widest_day_bounds
@@ -279,6 +281,7 @@ class Preparation:
         self.source = TableSource(self.files, config, () if is_summed else unchanged_indices)
         self._base_scan: tuple[DatasetSource, TableSummary] | None = None
         self._file_records: list[AddedFile] = []
+        self._summed_digests: dict[int, str] = {}  # AddedFile.digest by file index.
         self._static_spellings: tuple[tuple[str, ...], ...] = ()
         self._target_range: TargetRange | None = None
         self._closing_times = ClosingTimes()
@@ -658,32 +661,47 @@ class Preparation:
         options = self.options
         starts = self._find_group_starts(summary, frequency) if options.expects_appends else None
         is_exclusive = not (options.is_parallel_stage or is_remote_location(self.location))
-        overlap, split_count = OverlapPlan(), len(summary.splits)
+        overlap, table_splits = OverlapPlan(), summary.splits
         if config.duplicates == "sum":
             summary, overlap = self._plan_sums(summary, frequency)
         elif self.base and (config.overlap or "replace") != "replace":  # Release 0.4.0 stored it.
             overlap = OverlapPlan("error", file_name=self._table, advice=UNSUMMED_ADVICE)
         revised: dict[int, int] = {}
+        unshared: list[int] = []
         has_means = config.duplicates == "sum" and config.frequency and config.future_columns
         if self.base and has_means and not options.replaces_values:
             base_times, is_replacing = (
                 self._read_base_times(self.base),
                 overlap.rule in REPLACING_RULES,
             )
-            if len(summary.splits) < split_count:  # The rows of skipped files are not written.
-                new_times = TableScanner(self.source, config, 0).scan_times(summary.splits)
             revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
+            if len(summary.splits) < len(table_splits):  # The rows of skipped files aren't written.
+                new_times = TableScanner(self.source, config, 0).scan_times(summary.splits)
+                table_indices = set(revised)
+                revised = find_partial_revisions(base_times, new_times, frequency, is_replacing)
+                end = compute_time_indices(base_times.target_timestamps, frequency).max() + 1
+                indices = [
+                    index for index in revised if index >= end and index not in table_indices
+                ]
+                if indices and not has_shared_series(
+                    self.source, table_splits, summary.splits, indices, frequency
+                ):
+                    unshared = indices
         # A column of the dataset that is empty has been accepted before.
         settings = overlap, starts, is_exclusive, revised, bool(expected or self.base)
         plan = WritePlan(self.location, config, frequency, first, last, *settings)
+        plan = replace(plan, unshared_indices=unshared)
         if has_means and options.expects_appends and len(times.target_timestamps):
             records = self._read_cell_records(frequency)
             stored_times = self._read_base_times(self.base) if self.base else None
             periods = select_periods(records, stored_times, times, frequency, config.frequency)
             stored_count = self.base.manifest.series_count if self.base else 0
-            series_count = max([stored_count, *summary.daily_target_counts.values()])
-            counts = (split.planned_counts for split in summary.splits)
             column_count = len(config.future_columns)
+            # A series may have many rows a day. The group keys are a sample of the distinct ids.
+            id_count = (len(summary.group_starts) + 1) * get_mean_group_size(1 + column_count)
+            daily_row_count = max(summary.daily_target_counts.values(), default=0)
+            series_count = max(stored_count, min(daily_row_count, id_count))
+            counts = (split.planned_counts for split in summary.splits)
             periods = limit_periods(periods, counts, series_count, column_count, frequency)
             plan = replace(plan, tracked_periods=periods)
         records_replacements = len(options.night_table_keys) > 1 or self._may_revert_corrections()
@@ -703,7 +721,12 @@ class Preparation:
         rules = options.replaces_values, options.identical_files, rereads_files
         night_table = None if rereads_files else self._night_table
         changed_files = night_table.find_changed_files() if night_table else {}
-        table = SummedTable(self.source, self.files, self.config, *rules, changed_files)
+        previous_digests = night_table.find_previous_digests() if night_table else {}
+        table = SummedTable(
+            self.source, self.files, self.config, *rules, changed_files, previous_digests
+        )
+        files = added_files.list_added_files(summary, self.files)
+        self._summed_digests = {index: file.digest for index, file in files.items()}
         skipped, records = table.find_skipped_files(summary, self._stored_file_records)
         splits = [split for split in summary.splits if split.key[0] not in skipped]
         ranges = [stored.target_range if stored else None, *(s.target_range for s in splits)]
@@ -745,8 +768,9 @@ class Preparation:
         replaced_spans = merge_time_spans(spans for part in parts for spans in part.replaced_spans)
         self._check_unrecorded_table(summary, dataset, replaced_spans)
         if table := self._night_table:
+            digests = self._summed_digests
             record = TableRecord(
-                table.record.files if self.restores_sums else table.list_file_records(),
+                table.record.files if self.restores_sums else table.list_file_records(digests),
                 table.record.replaced_spans if self.options.skips_restoration else {},
             )
             records = table.update_records(record, replaced_spans)

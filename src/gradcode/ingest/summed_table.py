@@ -86,13 +86,14 @@ class SummedTable(Struct, frozen=True):
     identical_files: IdenticalFiles | None
     rereads_files: bool  # Also those that the dataset has recorded.
     changed_files: Mapping[int, bool] = {}  # From NightTable.find_changed_files.
+    previous_digests: Mapping[int, list[str]] = {}  # From NightTable.find_previous_digests.
 
     def _list_reverted_files(
         self, files: dict[int, AddedFile], records: list[AddedFile]
     ) -> set[int]:
         """Return the files that replace their sums again, having returned to earlier bytes.
 
-        Other bytes must have been summed from the path since, which the order of records shows.
+        Other bytes of the path must have been summed since, which the order of records shows.
         """
         if self.config.overlap not in REPLACING_RULES:
             return set()
@@ -100,12 +101,18 @@ class SummedTable(Struct, frozen=True):
         summed_files = {(record.path, record.digest) for record in records}
         path_positions = {record.path: position for position, record in enumerate(records)}
         digest_positions = {record.digest: position for position, record in enumerate(records)}
+
+        def find_last_position(index: int) -> int:
+            """The path's previous bytes may have been summed from a copy at another path."""
+            positions = [digest_positions.get(d, -1) for d in self.previous_digests.get(index, ())]
+            return max([path_positions.get(files[index].path, -1), *positions])
+
         return {
             index
             for index, file in files.items()
             if index in self.changed_files
             and (self.changed_files[index] or (file.path, file.digest) in summed_files)
-            and digest_positions.get(file.digest, -1) < path_positions.get(file.path, -1)
+            and digest_positions.get(file.digest, -1) < find_last_position(index)
         }
 
     def find_skipped_files(

@@ -42,6 +42,7 @@ class FileRecord(Struct, frozen=True, array_like=True):
     digest: str
     formats: Formats  # With which it was read.
     earlier_digests: tuple[str, ...] = ()  # With sums, those that this path had before.
+    summed_digest: str = ""  # With sums, its AddedFile.digest, also if the file was skipped.
 
 
 class TableRecord(Struct, frozen=True):
@@ -193,15 +194,25 @@ class NightTable:
             if item.path in self._path_digests and index not in self._known_formats
         }
 
-    def list_file_records(self) -> list[FileRecord]:
-        """Return record.files after an append of the table."""
+    def find_previous_digests(self) -> dict[int, list[str]]:
+        """Return, by file index, each FileRecord.summed_digest of its path's last append."""
+        digests = defaultdict[str, list[str]](list)
+        for item in self.record.files:
+            if item.summed_digest:
+                digests[item.path].append(item.summed_digest)
+        return {index: digests[item.path] for index, item in enumerate(self._file_records)}
+
+    def list_file_records(self, summed_digests: Mapping[int, str]) -> list[FileRecord]:
+        """Return record.files after an append of the table. summed_digests is by file index."""
         paths = {item.path for item in self._file_records}
         digests = self._path_digests if self._config.duplicates == "sum" else {}
         return [item for item in self.record.files if item.path not in paths] + [
             replace(
-                item, earlier_digests=tuple(sorted(digests.get(item.path, set()) - {item.digest}))
+                item,
+                earlier_digests=tuple(sorted(digests.get(item.path, set()) - {item.digest})),
+                summed_digest=summed_digests.get(index, ""),
             )
-            for item in self._file_records
+            for index, item in enumerate(self._file_records)
         ]
 
     def update_records(
