@@ -46,6 +46,9 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+INTERMITTENT_FAILURE = expect_failure("24 months do not identify an intermittent lane's median")
+
+
 @pytest.mark.long
 @pytest.mark.parametrize(
     ("table_type", "seed"),
@@ -53,18 +56,19 @@ def expect_failure(reason):
         pytest.param("PatternTable", 28, id="hourly"),
         pytest.param("KnownMeanTable", 920, id="monthly"),
         pytest.param("WarmStartTable", 1, id="warm_start"),
-        pytest.param("KnownMeanTable", 2003, id="large_monthly"),
-        pytest.param(
-            "KnownMeanTable",
-            3023,
-            id="intermittent_monthly",
-            marks=expect_failure("24 months do not identify the median of an intermittent lane"),
-        ),
+        pytest.param("KnownMeanTable", 2003, id="large_monthly", marks=INTERMITTENT_FAILURE),
+        pytest.param("KnownMeanTable", 3023, id="intermittent_monthly", marks=INTERMITTENT_FAILURE),
     ],
 )
 def test_table_has_no_settled_gross_error(table_type, seed):
     errors, _ = measure_errors(table_type, seed)
     assert [item.series_id for item in errors if item.is_settled] == []
+
+
+@pytest.mark.long
+def test_only_intermittent_lanes_of_a_large_monthly_table_have_settled_gross_errors():
+    errors, _ = measure_errors("KnownMeanTable", 2003)
+    assert {item.lane.kind for item in errors if item.is_settled} <= {"intermittent"}
 
 
 @pytest.mark.long

@@ -190,15 +190,25 @@ def test_small_hourly_table_forecasts_a_weekly_peak_of_two_hours(tmp_path):
     np.testing.assert_allclose(forecasts, targets[-24:], rtol=0.4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its busy hours are outliers")
-def test_hourly_context_loses_the_night_hours_of_a_single_peak_day(tmp_path):
-    """A network can rebuild the peak from them, and forecast it again a week later."""
-    hours = np.arange(24 * 63)
-    ordinary = np.where((hours % 24 >= 6) & (hours % 24 < 20), 100, 30)
-    table = write_series(tmp_path, ordinary * np.where(hours // 24 == 56, 6, 1), 60)
-    task = open_task(create_spec(tmp_path, table, horizon=24))
+def read_hourly_context(directory, targets):
+    task = open_task(create_spec(directory, write_series(directory, targets, 60), horizon=24))
     [windows] = WindowReader(task.dataset, 168, 24).iterate_forecast_windows()
     windows = add_earlier_evidence(task.features, task.dataset, windows)
-    np.testing.assert_allclose(
-        filter_windows(task.features, windows)[0].history[0], ordinary[-168:], rtol=0.1
-    )
+    return filter_windows(task.features, windows)[0].history[0]
+
+
+HOURS = np.arange(24 * 63)
+DAY_AND_NIGHT = np.where((HOURS % 24 >= 6) & (HOURS % 24 < 20), 100, 30)
+
+
+@pytest.mark.parametrize(("day", "factor"), [(56, 6), (59, 10), (62, 6)])
+def test_hourly_context_loses_the_night_hours_of_a_single_peak_day(tmp_path, day, factor):
+    """A network can rebuild the peak from them, and forecast it again a week later."""
+    context = read_hourly_context(tmp_path, DAY_AND_NIGHT * np.where(day == HOURS // 24, factor, 1))
+    np.testing.assert_allclose(context, DAY_AND_NIGHT[-168:], rtol=0.1)
+
+
+def test_hourly_context_keeps_a_weekly_night_shift_beside_a_single_peak_day(tmp_path):
+    ordinary = np.where(HOURS % 168 == 50, 100, DAY_AND_NIGHT)
+    context = read_hourly_context(tmp_path, ordinary * np.where(HOURS // 24 == 57, 6, 1))
+    np.testing.assert_allclose(context, ordinary[-168:], rtol=0.1)

@@ -7,7 +7,8 @@
 - **Test:** In `tests/data/`, as listed. `tests/benchmarks/test_known_mean.py::test_gross_errors_of_a_large_monthly_table_are_rare`
   is still an expected failure.
 - **Cost:** An unmarked monthly shutdown or peak of four months is forecast to continue; that took five. One steady lane of the
-  new seeds is [grossly wrong](settled-series-are-grossly-wrong.md#what-remains) for that reason.
+  new seeds is [grossly wrong](settled-series-are-grossly-wrong.md#what-remains) for that reason. The limit also made
+  [an off-season a stop](off-season-is-taken-for-a-stop.md), which is fixed.
 
 The counts are of forecasts from unchanged weights, with one change at a time. The first three rows use the 60 monthly tables of seeds
 900 to 1007 and 2000 to 2071, which have 255 gross errors in 68,344 series. No row made a right `forecast` grossly wrong.
@@ -17,7 +18,7 @@ The counts are of forecasts from unchanged weights, with one change at a time. T
 | A change needed 4.25 time steps, which was chosen for holidays, so four months were neither a burst nor a level. | Monthly data needs 3.5. | 53, measured with 3.25 | `test_four_months_are_a_new_level_and_three_are_not` |
 | The context started at a closure of 12 months, although the lane had shipped again: 0 for 548. | Two nonzero months end a level of zero. | 52, measured with the variant below | `test_reopened_monthly_series_has_the_level_since_its_stop` |
 | A burst's "other values" omitted five time steps, so three of five months of a rise were replaced: 4,100 for 27,700. | The least of the last four values counts among them. | 6 | `test_peaks_of_a_noisy_rise_that_outlasts_a_burst_are_no_outliers` |
-| A rise in the middle of a peak season was masked as that covariate's event. | Only the factors just before the rise are compared. | 3 of 37 daily and weekly ones, with the row above | `test_rise_in_the_middle_of_a_peak_season_is_no_event` |
+| A rise in the middle of a peak season was masked as that covariate's event. | Only the factors just before the rise were compared. This is [undone](peak-that-builds-up-is-continued.md). | 3 of 37 daily and weekly ones, with the row above | `test_rise_in_the_middle_of_a_peak_season_is_no_event` |
 
 The first three together leave 152 of the 255. With all changes, that of [monthly peaks](drop-gets-false-monthly-peak.md), and new training:
 

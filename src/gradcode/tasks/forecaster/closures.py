@@ -27,6 +27,7 @@ from gradcode.tasks.forecaster.levels import (
     is_daily,
     measure_monthly_peaks,
 )
+from gradcode.tasks.forecaster.outliers import MIN_BURST_LENGTH, replace_rare_values
 
 LOOKBACK_CONTEXT_COUNT = 8  # Over a year of daily data.
 ACTIVE_FACTOR_QUANTILE = 0.1  # A smaller share of the nonzero targets may lie in closures.
@@ -122,15 +123,32 @@ def _mask_single_peaks(
     return replace(windows, history=history)
 
 
+def _find_peak_days(is_burst: np.ndarray, day_length: int) -> np.ndarray:
+    """Return [sample, time]: the time steps less than day_length from every step in is_burst, for
+    samples with over MIN_BURST_LENGTH such steps."""
+    indices = np.arange(is_burst.shape[1])
+    firsts = is_burst.argmax(axis=1, keepdims=True)
+    lasts = (is_burst * indices).max(axis=1, keepdims=True)
+    is_long = is_burst.sum(axis=1, keepdims=True) > MIN_BURST_LENGTH
+    return np.asarray(is_long & (indices > lasts - day_length) & (indices < firsts + day_length))
+
+
 def _replace_single_bursts(
     features: FeatureSpec, windows: Windows, lookback: FloatArray
 ) -> Windows:
-    """Return windows without the outliers that filter_windows keeps, unless they recur weekly."""
+    """Return windows without the outliers that filter_windows keeps, unless they recur weekly.
+
+    The quiet hours of a peak day are below the outlier limit, and are replaced with it.
+    """
     effects, history = features.covariate_effects, windows.history
     adjusted = (remove_effects(effects, windows)[0] if effects else windows).history
     replaced = features.replace_outliers(adjusted)
-    is_single = np.abs(replaced) < np.abs(adjusted)
-    is_single &= ~find_weekly_peaks(lookback, history.shape[1], features.frequency.week_length)
+    is_unusual = ~find_weekly_peaks(lookback, history.shape[1], features.frequency.week_length)
+    is_single = is_unusual & (np.abs(replaced) < np.abs(adjusted))
+    is_peak_day = _find_peak_days(is_single, features.frequency.season_length)
+    phase_means = replace_rare_values(adjusted, is_peak_day, features.season_length)
+    is_raised = is_unusual & ~is_single & (2 * np.abs(phase_means) < np.abs(adjusted))
+    replaced, is_single = np.where(is_raised, phase_means, replaced), is_single | is_raised
     if effects and effects.form == "offset":
         values = history + replaced - adjusted
     else:

@@ -224,8 +224,6 @@ def _match_covariate_events(
     length = history.shape[1]
     masks = [(np.arange(length) >= starts) == flag for flag in (False, True)]
     earlier, later = (_average_values(history, mask) for mask in masks)
-    # An event starts with its level, so the factors of a longer span before it do not count.
-    masks[0] &= np.arange(length) >= 2 * starts - length
     # A mean would make the ordinary factor look like an event after a span with many promotions.
     old, new = (_compute_medians(factors[:, :length], mask & ~np.isnan(history)) for mask in masks)
     ratios = np.maximum(old / new, new / old)
@@ -234,6 +232,20 @@ def _match_covariate_events(
     )
     has_ended = _is_nearer(factors[:, length:], old, new).any(axis=1, keepdims=True)
     return np.asarray((ratios > MIN_EVENT_RATIO) & is_explained & has_ended)
+
+
+def _match_seasonal_drops(history: FloatArray, starts: IntegerArray, period: int) -> np.ndarray:
+    """Return [sample, 1]: whether the season before has the same drop at the phase of starts: to
+    the same level, or by the same factor, each within MIN_EVENT_RATIO."""
+    offsets, count = np.arange(history.shape[1]) - starts, ceil(MIN_MONTH_COUNT)
+    before, after, earlier_before, earlier_after = (
+        _average_values(history, (offsets >= first) & (offsets < first + count))
+        for first in (-count, 0, -period - count, -period)
+    )
+    is_drop = (earlier_before > MIN_LEVEL_RATIO * earlier_after) & (before > after)
+    is_new = _differ_by_ratio(after, earlier_after, MIN_EVENT_RATIO)
+    is_new &= _differ_by_ratio(after * earlier_before, earlier_after * before, MIN_EVENT_RATIO)
+    return np.asarray(is_drop & ~is_new)
 
 
 def _find_reopenings(history: FloatArray, starts: IntegerArray) -> IntegerArray:
@@ -281,6 +293,8 @@ def select_lasting_level(
     if is_monthly := frequency.unit == "month" and frequency.step == 1:
         min_step_count = MIN_MONTH_COUNT
     starts = find_level_starts(history, period, min_step_count)
+    if is_monthly:
+        starts *= ~_match_seasonal_drops(history, starts, period)
     if period + min_step_count <= length < 3 * period and period == season_length:
         starts = np.maximum(starts, _find_outage_ends(history, period))
     if not len(rows := np.flatnonzero(starts)):

@@ -118,12 +118,20 @@ def replace_outliers(
     up to min_ratio times the typical peak is an outlier. With keeps_last_level, a single burst must
     also exceed the least of the last burst_length + 1 values by SINGLE_BURST_RATIO.
     """
-    length = history.shape[1]
     if not burst_length:
         return history
     is_extreme = _find_extreme_values(
         np.fmax(np.abs(history), 0), season_length, burst_length, min_ratio, keeps_last_level
     )
+    return replace_rare_values(history, is_extreme, season_length)
+
+
+def replace_rare_values(
+    history: FloatArray, is_extreme: np.ndarray, season_length: int
+) -> FloatArray:
+    """Return history with the values in is_extreme replaced by the mean of their phase's other
+    values, unless they are in half of the phase's seasons, and in more than one."""
+    length = history.shape[1]
     if not len(rows := np.flatnonzero(is_extreme.any(axis=1))):
         return history
     padding, shape = ((0, 0), (-length % season_length, 0)), (len(rows), -1, season_length)
