@@ -379,3 +379,56 @@ No promise of `security.md` is weaker.
 The test of a lossy leader now checks the digests before it reports its expected failure. The pinned NumPy kernels were undone, which
 restored `cluster/join_test` and `pytorch/task_process`. `cluster/defaults` runs the default shards and audits, streamed parts and shared
 moments on real processes under faults, and `cluster/arithmetic` has a supplied bundle at a budget of 3 bits again.
+
+## Tests and promises changed since 6256b82
+
+An independent review read every changed test, fixture and guarantee up to f5aeb5f. It ran eight test files of 6256b82, cases of four
+more, and a few of its own against 57c7b17, without a cluster ("Run").
+
+### Weaker tests
+
+| Test | How | Smallest fix |
+| --- | --- | --- |
+| `night/night_tables`: first night after an upgrade | The dataset is now converted to 0.4.0, and the check applies only to such datasets. Run: two former cases that passed now fail, and the former expected failure still fails. With this release alone, `prepare` of a history, `prepare --append` of a correction and a first night with that `data.path` revert 777 to 5, with status 0. `night.md` now describes that, and the known issue is gone. | Apply the check to each dataset that `prepare` has appended to, until a night has recorded its tables. Otherwise keep the former case as an expected failure, with its known issue. |
+| `pytorch/task_process`: kernels of NumPy | The case `map` passed, and is an expected failure since its fix was undone. Run: it fails. The product and `OPENBLAS_CORETYPE` went, so the test no longer covers OpenBLAS. | Add that product as a second expected failure. |
+| `data/lasting_levels`: rise in a peak season; `benchmarks/known_mean`: seed 2003 | Both passed for some commits after 6256b82, and got a strict mark. Neither passed at 6256b82. | List the first in the README. |
+
+### Weaker promises
+
+| Promise | How | Smallest fix |
+| --- | --- | --- |
+| `forecaster.md`: the gate compares with the previous model | After a change of PyTorch code, the figure was only renamed to `initial_weights_wape`. The expected failure passes because it accepted an absent key, and the known issue is gone. Run: a model with 0.051 is compared with 0.051, where the previous model has 0.037. Only `night` compares the two. | Restore the known issue, with an expected failure on the gate's verdict. |
+| `covariates.md`: with sums, an appended row without a target replaces the stored value | Four valid plans exit 2: after a history that ends within a week, beside a series without a target in that week, after an actual value has differed, and above 1,000,000 values. 0.4.0 accepted the first three, two of them with a wrong mean. Each has an expected failure. | List the second and the third in the README. |
+| `retention.md`: a block is deleted once no kept job needs it | After an interrupted `submit`, `jobs --delete` frees no later job's blocks for a day. Only the text changed. | An expected failure and a known issue |
+| `guarantees.md`, P6 | "A process counts its own bytes": by reading, a restarted worker or relay can send a version's budget again. The behavior is as before. | Say so, with an expected failure and a known issue. |
+| `security.md`: only unrevoked operators use the API | A coordinator that lacks the revocation lets that operator release its disk reserve. | None: a quorum may need that space. |
+| `deployment.md`: an address has one name | Two addresses can exchange their names. The number of names stays that of the addresses. | None |
+| `protocol.md`: the leader recomputes a shard that too few workers can sign | While most workers are late, it waits for the stall timeout. | None: it costs only time, beyond `s` slow workers. |
+| `forecaster.md`: changes of level are followed | Not a return after a monthly peak, nor a drop that the year before had too. An unmarked monthly shutdown continues after four months, not five. The claim about weekly bursts now excludes those of up to three time steps. | None: the last is a known issue. |
+| `night.md`, `pytorch.md`, `retention.md`: more is refused | A deleted `--dataset`; publication if either model's code fails; an earlier table over sums that 0.4.0 stored; validation on a changed file; weights from a statistic of the batch; a job whose best weights do not fit. | None: each prevents a wrong result or a full disk. |
+| `CHANGELOG.md`, `pytorch.md`: costs | A step is 11 to 12% longer than in 0.4.0, not 6 to 7%. A checked shard takes up to 25 times as long, not 8. | None |
+
+### The arguments of the previous section
+
+| Argument | Verdict |
+| --- | --- |
+| Without a dataset, no error tells bad input from a missing setting | Unsound. Run: an empty file, a truncated gzip file and a Parquet file without a footer each stay, and hold back a valid table. No setting reads them, so they can move to `rejected/`. That 0.4.0 kept them shows only that it broke the promise too. |
+| Appending `--data` and keeping every row cannot both hold | Sound after an upgrade and for a part of a period. For a new format it shows a choice. Run: without sums, the night takes the same ambiguous input as a correction, and exits 0. The file's former formats are stored, so with no later delivery in its periods, its sums could be replaced too. |
+| The forecast cannot always be made with `current` | It holds only if publication precedes `predict`. A night could forecast with its candidate, and move both links only after that succeeds. That would hold back a good model after a failed `predict`, so it is a choice. |
+| An old `float32` job cannot keep both its digests and the bound | Sound for a step that exceeds the bound. Another step with a floor or a tie loses its digest because the test for that would cost a float64 gradient. |
+| A request for weights counts toward the next version | Sound |
+| The gross errors are restored | Sound on equal seeds, by the recorded figures |
+
+### As strict
+
+| Test | Change and reason |
+| --- | --- |
+| `cluster/arithmetic`: wraparound | The limit is 1.482 bits, against 1.479 or 1.481 on an idle machine. By the recorded figures, a run without the spike stays below 1.476. |
+| `cluster/partial_faults`: lossy leader | It waits 30 s for a handover, not 90 s. Neither form requires one, and the digests are now checked. |
+| `data/time_zones`, `data/data_fixtures` | The refusal is now required. Run: datasets that 0.4.0 itself wrote get this refusal and that of the first night, as converted ones do. |
+| `data/covariate_joins`: revision of a part of a week | Two cases use a dataset of 0.4.0. A new one accepts the revision, and `data/planned_rows` checks its values. |
+| `data/{covariate_joins,calendar_cycles}`, `night/night_tables` (renamed corrections), `pytorch/{large_datasets,loss_weights}`, `storage/disk_space` | An `xfail` went, with equal or further assertions. Run: the former cases of the joins, the night and PyTorch pass. The disk's mock now shows freed space. |
+| `transport/repeated_enrollment` | The newcomer must get another name, and no key may be replaced. |
+| `protocol/{node_decisions,budgets}`, `simulation/nodes` | The byte counts must also outlast a resume. |
+| `protocol/liars_in_every_group`, `simulation/adversary`, `Makefile` | Earlier seeds draw the same attacks. Seed 2000960 lost its temporary mark, under the same time limit. |
+| `cluster/join_test`, `night/{changed_code,night_model}`, `verification/check`, others | Further cases, signatures and mocks. All other new expected failures are strict, name their exception, and mark new cases. |
