@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import tempfile
+from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -18,8 +19,10 @@ from storage.test_retention_policy import create_job
 from gradcode.jobs.retention import estimate_payload_bytes, find_first_kept_index
 from gradcode.nodes.coordinator.retention import Retention
 from gradcode.schema.records import CONTROL_STREAM, ControlState
+from gradcode.storage.decisions import STUCK_MEMBER_TIMEOUT_S
 from gradcode.storage.files import sum_file_sizes
-from gradcode.storage.membership import Membership
+from gradcode.storage.membership import CYCLE_INTERVAL_S, Membership
+from gradcode.storage.raft_monitor import RaftMonitor
 from gradcode.storage.replica import LeadershipLost
 from gradcode.storage.rules import RetentionRules
 from gradcode.storage.service import FAILED_TASK_BACKOFF_S
@@ -289,6 +292,59 @@ def test_only_unexplained_exits_of_etcd_release_the_whole_reserve(disk, has_fill
     for _ in range(2):
         asyncio.run(Membership._restart_member(membership))
     assert (membership.start.await_args.args[0] == MIN_FREE_BYTES) != has_filled
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the withholding replica and its peers all wait"
+)
+def test_frozen_member_beside_a_withheld_reserve_is_recovered(disk):
+    """Replica 0 withholds its reserve. The etcd members of the others run, and have no quorum."""
+    disk.writes = True
+    for _ in range(10):
+        disk.space.resize_reserve(may_grow=True)
+    disk.writes = False
+    defaults = {"generation": "a", "is_complete": True, "has_quorum": False, "lost_position": None}
+    statuses = [
+        Mock(**defaults, history="a", incarnation=str(index), is_reserve_withheld=index == 0)
+        for index in ALL
+    ]
+    members = []
+    for status in statuses:
+        status.linked_names = ("first", "second")
+        member = AsyncMock(accept_data_loss=False, _stuck_s=0.0, _set_reason=Mock())
+        member.get_status, member._raft_monitor = Mock(return_value=status), RaftMonitor()
+        member._peers = [Mock(status=item) for item in statuses if item is not status]
+        member._process = Mock(is_running=not status.is_reserve_withheld)
+        space = disk.space if status.is_reserve_withheld else Mock()
+        member._store = Mock(is_damaged=False, space=space)
+        member._check_member_fits = partial(Membership._check_member_fits, member)
+        members.append(member)
+
+    async def run_cycles():
+        for _ in range(int(2 * STUCK_MEMBER_TIMEOUT_S / CYCLE_INTERVAL_S)):
+            for member in members:
+                with suppress(DiskFull):
+                    await Membership._run_cycle(member)
+
+    asyncio.run(run_cycles())
+    is_replaced = any(member._discard_member.called for member in members[1:])
+    assert is_replaced or not disk.space.is_reserve_withheld()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="etcd restarts while another program fills the disk"
+)
+def test_member_is_not_restarted_while_a_program_takes_each_freed_byte(disk):
+    """A start of etcd appears to free its preallocated log, which the program then takes too."""
+    disk.writes = True
+    membership = AsyncMock(_store=Mock(space=disk.space), _restart_count=0, _restarted_at=0.0)
+    membership._process = Mock()
+    membership._open_ledger = Mock()
+    membership.start = partial(Membership.start, membership)
+    with suppress(DiskFull):
+        asyncio.run(Membership._check_member_fits(membership))
+        asyncio.run(Membership._restart_member(membership))
+    membership._process.start.assert_not_called()
 
 
 def test_reads_leave_two_steps_of_the_reserve(disk):

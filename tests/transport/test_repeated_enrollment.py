@@ -160,3 +160,24 @@ async def test_address_outside_the_network_gives_no_further_name(
         connect_nodes(client, await enroll_machine("moved", "127.0.1.2"))
         with pytest.raises(InputError, match="connected already"):
             await enroll_machine("next", "127.0.0.2")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a revocation bars both addresses of an exchange"
+)
+@run_on_uvloop
+async def test_revocation_after_an_exchange_does_not_bar_the_other_address(
+    credentials, tmp_path, monkeypatch
+):
+    async with serve_enrollment(tmp_path, monkeypatch, count=2) as (enroll_machine, client):
+        await enroll_machine("moved", "127.0.0.2")
+        connect_nodes(client, moved := await enroll_machine("moved", "127.0.0.3"))
+        newcomer = await enroll_machine("next", "127.0.0.2")
+        connect_nodes(client)
+        client.get_ledger.return_value.revoked = [newcomer.name]
+        try:
+            identity = await enroll_machine("reinstalled", "127.0.0.3")
+        except InputError as error:
+            assert "excluded or revoked" not in str(error)
+            raise
+    assert identity.name == moved.name
