@@ -15,3 +15,7 @@ checks of free space, the forecaster's level mask, and for PyTorch the steps tha
 candidate adds the home groups, the budgets of each version, signed positions for workers, and the search for a loss's weights. Its runs
 vary by more than the two candidates differ. No large
 model or fleet was measured.
+
+Later fixes on the step's path are the signers' check against former groups and the scheduler's wait for late workers. Commits 71e0feb and
+20ff3c2 ran alternately, four times each, with the default forecaster and 16 workers. From version 20 to 200, a step took 123.4, 118.7, 117.6
+and 115.6 ms before them, and 121.6, 120.1, 118.5 and 118.0 ms after: 1.01 times in the median, which is within the spread.
