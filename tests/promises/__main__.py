@@ -18,6 +18,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
 
+from simulation.adversary.attack import FIRST_REGROUPING_SEED
+from simulation.schedule import FIRST_METADATA_SEED
+
 from promises.checker import check_record, print_verdicts, read_record
 from promises.planted import PLANTED_VIOLATIONS, is_detected
 from promises.scenarios import SCENARIOS
@@ -30,7 +33,9 @@ FORGERY = "forgery"
 def create_command(name, seed, seconds, directory):
     if name == FORGERY:
         count = SCHEDULES_PER_SECOND * seconds
-        return "simulation.adversary", seed * count, count
+        # Later seeds have only the attacks on regrouped fleets, which take much longer.
+        seed_count = FIRST_REGROUPING_SEED - FIRST_METADATA_SEED - count
+        return "simulation.adversary", FIRST_METADATA_SEED + seed * count % seed_count, count
     return "promises.scenario_process", name, seed, seconds, directory / name
 
 

@@ -216,3 +216,12 @@ def test_random_attack_on_moved_workers_breaks_no_promise(offset):
 @pytest.mark.long
 def test_diana_job_with_a_spike_and_fast_colluders_ends_in_time():
     assert run_attack(draw_attack(FIRST_REGROUPING_SEED + 960))[1] == []
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spike stays in the reference")
+def test_diana_job_with_a_spike_in_a_grown_fleet_ends_in_time():
+    violations = run_attack(draw_attack(947614816))[1]
+    if any(not violation.startswith("unfinished job") for violation in violations):
+        pytest.fail(str(violations))
+    assert violations == []
