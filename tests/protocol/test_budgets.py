@@ -316,6 +316,22 @@ def test_offer_of_a_new_leader_does_not_renew_the_budget_of_a_relay(is_resumed):
     assert sum(get_wire_size(message, len(payload)) for message, payload in frames) <= byte_budget
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="byte counts are only in memory")
+def test_restart_does_not_renew_the_budget_of_a_relay(tmp_path):
+    credentials, environment, byte_budget = Mock(directory=tmp_path), Mock(), 100_000
+    for step_id in (b"a", b"b", b"c", b"d"):  # Replies take at most 30% of a budget.
+        relay = Relay(credentials)
+        relay.environment = environment
+        relay._coordinators, relay._roots = Mock(has_leader=True), Mock()
+        relay._handle_coordinator_frame(LEADER, JobOffer(1, HOSTED.create_spec()), b"")
+        order = SumOrder(step_id, 1, (step_id,), byte_budget, 0, (), (), ())
+        relay._handle_coordinator_frame(LEADER, order, b"")
+        for _ in range(100):
+            relay._send_blob("worker-0", Blob("0" * 32), bytes(1000), is_joining=False)
+    frames = [call.args[1:] for call in environment.send.call_args_list]
+    assert sum(get_wire_size(message, len(payload)) for message, payload in frames) <= byte_budget
+
+
 def test_zero_gradient_takes_one_attempt():
     simulation = finish_simulation(Simulation(replace(ONE_GROUP, amplitudes={(2, 0): 0.0})))
     assert simulation.history.commits[1].record.metrics.refused_count == 0

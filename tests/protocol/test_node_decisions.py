@@ -42,6 +42,20 @@ def test_relays_do_not_keep_the_lease_with_a_leader_that_lacks_workers(worker_co
     assert bool(decide_handover("a", measure_health(worker_count, 3), followers)) is expected
 
 
+def create_worker(credentials):
+    worker = Worker(credentials)
+    worker._environment = Mock(executors={"gradient": None})
+    worker._inputs, worker.fetcher, worker.send_frame = Mock(), Mock(), Mock()
+    return worker
+
+
+async def load_job(worker, spec, simulation):
+    worker._handle_offer(JobOffer(1, None))
+    worker._handle_offer(JobOffer(1, spec, simulation.probe_scales.tobytes()))
+    await worker._job_task
+    return worker._core
+
+
 @pytest.mark.parametrize(
     ("changes", "is_kept"),
     [
@@ -56,18 +70,25 @@ def test_a_worker_keeps_the_byte_counts_of_each_job(changes, is_kept, monkeypatc
     simulation = Simulation(Schedule())
     monkeypatch.setattr("gradcode.nodes.worker.node.create_task", lambda *_: simulation.job.task)
 
-    async def load_job(worker, spec):
-        worker._handle_offer(JobOffer(1, None))
-        worker._handle_offer(JobOffer(1, spec, simulation.probe_scales.tobytes()))
-        await worker._job_task
-        return worker._core
-
     async def offer_specs():
-        worker = Worker(Mock(identity=create_identity("worker-0")))
-        worker._environment = Mock(executors={"gradient": None})
-        worker._inputs, worker.fetcher, worker.send_frame = Mock(), Mock(), Mock()
-        (await load_job(worker, simulation.spec)).version_bytes[6] = 100
-        cores = [await load_job(worker, replace(simulation.spec, **item)) for item in changes]
+        worker = create_worker(Mock(identity=create_identity("worker-0")))
+        (await load_job(worker, simulation.spec, simulation)).version_bytes[6] = 100
+        specs = [replace(simulation.spec, **item) for item in changes]
+        cores = [await load_job(worker, spec, simulation) for spec in specs]
         return cores[-1].version_bytes[6]
 
     assert asyncio.run(offer_specs()) == 100 * is_kept
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="byte counts are only in memory")
+def test_restart_does_not_renew_the_budget_of_a_worker(tmp_path, monkeypatch):
+    simulation = Simulation(Schedule())
+    monkeypatch.setattr("gradcode.nodes.worker.node.create_task", lambda *_: simulation.job.task)
+    credentials = Mock(identity=create_identity("worker-0"), directory=tmp_path)
+
+    async def restart_worker():
+        core = await load_job(create_worker(credentials), simulation.spec, simulation)
+        core.version_bytes[1] = simulation.spec.byte_budget
+        return await load_job(create_worker(credentials), simulation.spec, simulation)
+
+    assert asyncio.run(restart_worker()).version_bytes[1] == simulation.spec.byte_budget

@@ -1,4 +1,5 @@
 import asyncio
+import time
 from contextlib import nullcontext
 from unittest.mock import AsyncMock, Mock
 
@@ -14,6 +15,7 @@ from gradcode.jobs.retention import (
     estimate_required_bytes,
     plan_retention,
 )
+from gradcode.nodes.coordinator.retention import Retention
 from gradcode.nodes.coordinator.standby import LoadedJob, Standby
 from gradcode.schema.job import JobInputs, Region, create_job_spec
 from gradcode.schema.records import VALIDATION_SUFFIX, ControlState, JobRecord
@@ -246,3 +248,28 @@ def test_fast_job_with_keep_versions_gets_a_snapshot_for_each_interval(
     asyncio.run(asyncio.wait_for(save_versions(), 60))
     calls = standby._replica.write_snapshot.await_args_list
     assert [call.args[1] for call in calls] == list(range(1, 31))
+
+
+@pytest.mark.parametrize(
+    "is_interrupted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an open upload keeps all later blocks"
+            ),
+        ),
+    ],
+)
+def test_inputs_of_a_deleted_job_are_freed_after_an_earlier_submit(is_interrupted, tmp_path):
+    uploaded_at, replica = time.time() - 3600, Mock(apply_pin_policy=AsyncMock())
+    uploads = {"interrupted": uploaded_at - 12 * 3600} if is_interrupted else {}
+    retention = Retention(replica, tmp_path)
+    retention._index = index = Mock(jobs={})
+    index.control = ControlState(uploads=uploads, deleted_job_ids=("deleted",))
+    index.list_job_ids.return_value, index.list_undeleted_jobs.return_value = ["deleted"], []
+    index.get_last_submission_time.return_value = uploaded_at + 60
+    asyncio.run(retention._delete_inputs(set()))
+    (policy,) = replica.apply_pin_policy.await_args.args
+    assert policy.is_unused("block of the deleted job", uploaded_at)
