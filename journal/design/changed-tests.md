@@ -336,7 +336,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 
 | Promise | How | Smallest fix |
 | --- | --- | --- |
-| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | None. Run: 0.4.0 also left a bad first table in `incoming/`, and held back the later ones. Without a dataset, no error tells bad input from a missing setting, after which the same row promises that the table stays. Only its replacement by the next delivery of that name is gone: that deleted valid tables, which are promised to be appended. |
+| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | Move a file that no setting can read, such as an empty or truncated one. That is [open](../bugs/operations/night-unreadable-first-table-holds-back-others.md), with an expected failure. Run: 0.4.0 broke this promise too. Other errors of a first table may come from a missing setting, after which the same row promises that the table stays. Only its replacement by the next delivery of that name is gone: that deleted valid tables, which are promised to be appended. |
 | `night.md`: a night appends its `--data` | New exits with status 2: after an upgrade, for a new format with sums, and for a restored file with a part of a period. | None. In each case, one reading of the input changes or drops confirmed rows and no stored fact excludes it, so appending and keeping every row cannot both hold. Each message names the way out. |
 | `night.md`: the forecast is always made with `current` | Now with the model that was published at that time. Only the text changed: after a failed `predict` the two links disagree. | None; 0.4.0 behaved alike. Its page also said that `predict` uses `current`, that a failed one keeps the previous forecast, and that `current` never moves back, which together exclude "always". Such a night exits with that stage's status, and its report says that the forecast has not been updated. |
 | `night.md`: an unpublished night has status 3 | A failed or stopped job gives 1, and a night without a gate never publishes. Only the text changed. | None |
@@ -389,7 +389,7 @@ more, and a few of its own against 57c7b17, without a cluster ("Run").
 
 | Test | How | Smallest fix |
 | --- | --- | --- |
-| `night/night_tables`: first night after an upgrade | The dataset is now converted to 0.4.0, and the check applies only to such datasets. Run: two former cases that passed now fail, and the former expected failure still fails. With this release alone, `prepare` of a history, `prepare --append` of a correction and a first night with that `data.path` revert 777 to 5, with status 0. `night.md` now describes that, and the known issue is gone. | Apply the check to each dataset that `prepare` has appended to, until a night has recorded its tables. Otherwise keep the former case as an expected failure, with its known issue. |
+| `night/night_tables`: first night after an upgrade | The dataset is now converted to 0.4.0, and the check applies only to such datasets. Run: two former cases that passed now fail, and the former expected failure still fails. With this release alone, `prepare` of a history, `prepare --append` of a correction and a first night with that `data.path` revert 777 to 5, with status 0. `night.md` now describes that, and the known issue is gone. | Apply the check to each dataset that `prepare` has appended to, until a night has recorded its tables. That is done, and the former cases run beside the converted ones. |
 | `pytorch/task_process`: kernels of NumPy | The case `map` passed, and is an expected failure since its fix was undone. Run: it fails. The product and `OPENBLAS_CORETYPE` went, so the test no longer covers OpenBLAS. | Add that product as a second expected failure. |
 | `data/lasting_levels`: rise in a peak season; `benchmarks/known_mean`: seed 2003 | Both passed for some commits after 6256b82, and got a strict mark. Neither passed at 6256b82. | List the first in the README. |
 

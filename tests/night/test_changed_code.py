@@ -109,6 +109,19 @@ def test_job_has_a_previous_model_wape_only_with_that_models_code(tmp_path, prev
     assert judge_quality(spec.config.training, 1000, metrics).result == "failed"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only night runs the previous model's own code"
+)
+def test_gate_of_a_job_with_changed_code_compares_with_the_previous_model(tmp_path, previous_wape):
+    spec, wape = export_model(tmp_path, "new", 2, warm_start=str(tmp_path / "old"))
+    if wape <= previous_wape * (1 + spec.config.training.quality_margin):
+        pytest.fail(f"WAPE {wape} is within training.quality_margin of {previous_wape}")
+    job, task = create_job_record(spec, 16, None, None), open_task(spec)
+    metrics = compute_validation_metrics(job, task, task.create_weights())
+    metrics |= {"seasonal_naive_wape": wape}  # This baseline must not decide the verdict.
+    assert judge_quality(spec.config.training, 1000, metrics).result == "failed"
+
+
 @pytest.mark.usefixtures("previous_wape")
 @pytest.mark.parametrize("name", ["old", "new"])
 @pytest.mark.parametrize("statement", ["import torch", "return past"])

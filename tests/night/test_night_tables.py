@@ -1,5 +1,6 @@
 """The order in which the tables of nights take effect, with the real `prepare` in this process."""
 
+import gzip
 import json
 from itertools import cycle
 from unittest.mock import Mock
@@ -62,6 +63,19 @@ def test_first_table_that_a_setting_refuses_is_not_replaced_by_the_next_day(nigh
         nights.run_night(day)
     nights.run_night(3, "--set=data.missing=mask")
     assert read_targets(nights.state / "dataset") == index_rows(*tables)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without a dataset, no table moves to rejected/"
+)
+@pytest.mark.parametrize("name", ["empty.csv", "truncated.csv.gz"])
+def test_unreadable_first_table_does_not_hold_back_a_valid_one(nights, name):
+    write_csv(table := nights.incoming / "valid.csv", build_rows())
+    compressed = gzip.compress(table.read_bytes())
+    (nights.incoming / name).write_bytes(b"" if name == "empty.csv" else compressed[:-100])
+    nights.run_night(1)
+    assert (nights.state / "rejected/2030-01-01" / name).exists()
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows())
 
 
 def test_changed_sums_are_followed_by_the_unchanged_later_table(nights, tmp_path):
@@ -151,20 +165,24 @@ def test_absent_url_does_not_hold_back_the_deliveries(nights, tmp_path):
     assert f"Not in the dataset: {url}/absent.csv" in read_problems(nights, 1)
 
 
-def run_night_of_release_0_4_0(nights, table):
+def run_night_of_release_0_4_0(nights, table, converts_dataset=True):
     """It ran these two commands, and recorded no file."""
     prepare_table(table, dataset := nights.state / "dataset")
     (archive := nights.state / "appended/2030-01-01").mkdir(parents=True)
     correction = write_csv(archive / "correction.csv", CORRECTION)
     assert main(["prepare", correction, str(dataset), "--append"]) == 0
-    convert_to_release_0_4_0(dataset)
+    if converts_dataset:
+        convert_to_release_0_4_0(dataset)
 
 
+@pytest.mark.parametrize("converts_dataset", [False, True])
 @pytest.mark.parametrize("is_directory", [False, True])
-def test_first_night_after_an_upgrade_does_not_revert_a_correction(nights, tmp_path, is_directory):
+def test_first_night_after_an_upgrade_does_not_revert_a_correction(
+    nights, tmp_path, is_directory, converts_dataset
+):
     (tmp_path / "tables").mkdir()
     history, dataset = write_csv(tmp_path / "tables/1.csv", build_rows()), nights.state / "dataset"
-    run_night_of_release_0_4_0(nights, history)
+    run_night_of_release_0_4_0(nights, history, converts_dataset)
     write_csv(tmp_path / "tables/2.csv", new_rows := build_rows(days=[60]))
     option = f"--set=data.path={tmp_path / 'tables' if is_directory else history}"
     for day in (2, 3):
@@ -191,11 +209,36 @@ def test_first_night_after_an_upgrade_keeps_a_correction_that_prepare_appended(
     assert read_targets(dataset) == index_rows(build_rows(), CORRECTION)
 
 
+@pytest.mark.parametrize(
+    ("appended_rows", "delivered_rows", "expected_status"),
+    [
+        (CORRECTION, build_rows(), 2),
+        (CORRECTION, build_rows(days=[60]), 0),
+        (build_rows(days=[60]), build_rows(), 0),
+        ([], build_rows(), 0),
+        ([], CORRECTION, 0),
+    ],
+)
+def test_first_night_refuses_only_a_table_that_may_revert_an_append_of_prepare(
+    nights, tmp_path, appended_rows, delivered_rows, expected_status
+):
+    table, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
+    prepare_table(table, dataset)
+    if appended_rows:
+        appended_table = write_csv(tmp_path / "appended.csv", appended_rows)
+        assert main(["prepare", appended_table, str(dataset), "--append"]) == 0
+    write_csv(tmp_path / "history.csv", delivered_rows)
+    assert nights.run_night(1, f"--set=data.path={table}") == expected_status
+    assert read_targets(dataset) == index_rows(build_rows(), delivered_rows, appended_rows)
+
+
+@pytest.mark.parametrize("converts_dataset", [False, True])
 @pytest.mark.parametrize(("last_day", "expected_status"), [(60, 0), (59, 2)])
 def test_first_night_after_an_upgrade_appends_files_that_each_have_a_new_day(
-    nights, tmp_path, last_day, expected_status
+    nights, tmp_path, last_day, expected_status, converts_dataset
 ):
-    run_night_of_release_0_4_0(nights, write_csv(tmp_path / "history.csv", build_rows()))
+    history = write_csv(tmp_path / "history.csv", build_rows())
+    run_night_of_release_0_4_0(nights, history, converts_dataset)
     (directory := tmp_path / "window").mkdir()
     tables = build_rows("a", range(last_day + 1)), build_rows("b", range(61))
     for index, rows in enumerate(tables):
@@ -205,20 +248,28 @@ def test_first_night_after_an_upgrade_appends_files_that_each_have_a_new_day(
     assert read_targets(nights.state / "dataset") == index_rows(*expected)
 
 
-def test_first_night_after_an_upgrade_appends_a_table_with_new_rows(nights, tmp_path):
-    run_night_of_release_0_4_0(nights, write_csv(tmp_path / "history.csv", build_rows()))
+@pytest.mark.parametrize("converts_dataset", [False, True])
+def test_first_night_after_an_upgrade_appends_a_table_with_new_rows(
+    nights, tmp_path, converts_dataset
+):
+    history = write_csv(tmp_path / "history.csv", build_rows())
+    run_night_of_release_0_4_0(nights, history, converts_dataset)
     tables = [*build_rows(days=[60]), ("b", get_date(59), 888)], [("b", get_date(58), 999)]
     for day, rows in enumerate(tables, 2):
         assert nights.run_night(day, f"--data={write_csv(tmp_path / f'{day}.csv', rows)}") == 0
     assert read_targets(nights.state / "dataset") == index_rows(build_rows(), CORRECTION, *tables)
 
 
-def test_standing_corrections_follow_a_changed_history_after_an_upgrade(nights, tmp_path):
+@pytest.mark.parametrize("converts_dataset", [False, True])
+def test_standing_corrections_follow_a_changed_history_after_an_upgrade(
+    nights, tmp_path, converts_dataset
+):
     history, dataset = write_csv(tmp_path / "history.csv", build_rows()), nights.state / "dataset"
     corrections = write_csv(tmp_path / "corrections.csv", CORRECTION)
     prepare_table(history, dataset)  # Release 0.4.0 ran these two commands.
     assert main(["prepare", corrections, str(dataset), "--append"]) == 0
-    convert_to_release_0_4_0(dataset)
+    if converts_dataset:
+        convert_to_release_0_4_0(dataset)
     (nights.state / "appended/2030-01-01").mkdir(parents=True)
     write_csv(tmp_path / "history.csv", rows := build_rows(days=range(61)))
     nights.run_night(2, f"--data={history}", f"--data={corrections}")

@@ -11,3 +11,6 @@
 - **Regression of the first fix:** it refused standing corrections that a changed history had just replaced. `test_standing_corrections_follow_a_changed_history_after_an_upgrade`.
 - **The first fix** inferred an upgrade from `appended/`, and so missed a correction that `prepare` had appended:
   `test_first_night_after_an_upgrade_keeps_a_correction_that_prepare_appended`.
+- **The second fix** covered only datasets of earlier releases. An independent review ran `prepare`, `prepare --append` of a correction and a first night
+  with this release alone, which reverted 777 to 5 with status 0. Now every change that the night's records lack turns the check on:
+  `test_first_night_refuses_only_a_table_that_may_revert_an_append_of_prepare`. After such an append, a first night whose `--data` has only corrections needs that decision too.

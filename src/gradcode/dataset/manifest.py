@@ -107,7 +107,8 @@ class Pointer(Struct, frozen=True, omit_defaults=True):
     # False if release 0.2.0 or earlier began the dataset: conventions lacks its data.time_format.
     records_time_format: bool = False
     night_file_lists: tuple[str, ...] = ()  # The records of ingest/unchanged_files.py.
-    # False if release 0.4.0 or earlier has written the dataset: night_file_lists lacks its tables.
+    # False after a change that night_file_lists does not record, or a write by release 0.4.0 or
+    # earlier. An unrecorded table may then precede a correction.
     records_night_tables: bool = False
     daily_row_count: float = 0.0  # Of the first table, if calendars/trailing_dates.py counted it.
     closing_times: ClosingTimes | None = None  # With sums of a data.frequency, from release 0.4.1.

@@ -141,7 +141,7 @@ class PrepareOptions(Struct, frozen=True):
     night_table_keys: tuple[str, ...] = ()  # The table_keys of NightTable, for such a table.
     night_table_index: int = 0
     skips_restoration: bool = False  # Append only its changed files, and keep its replaced_spans.
-    # No run has appended all its tables yet, so that table may be one of an earlier release.
+    # No run has appended all its tables yet, so the dataset may have that table unrecorded.
     may_be_unrecorded: bool = False
     later_tables: tuple[str, ...] = ()  # Those that the night appends after this one.
     # For a job of release 0.4.0 or earlier: without the later rules for times and last periods.
@@ -390,8 +390,8 @@ class Preparation:
         [text] = frequency.format_indices(frequency.compute_indices(np.array([time])))
         raise InputError(
             f"{self.files[0].table_name} would change the stored row of series {series_id!r} for "
-            f"{text}, which may be a correction: release 0.4.0 did not record whether it has "
-            "appended this table. If it has, remove the table from --data or data.path. To append "
+            f"{text}, which may be a correction: no night has recorded whether the dataset already "
+            "has this table. If it has, remove the table from --data or data.path. To append "
             "it, run this night with --set data.overlap=replace, and with a copy of each later "
             "correction in incoming/"
         )
@@ -794,6 +794,9 @@ class Preparation:
         may_repeat_days = self.base and self.config.overlap in REPLACING_RULES
         if (profile := summary.weekly_profile) and summary.splits:
             profiles += [profile] if profile.get_row_counts().any() or not may_repeat_days else []
+        has_unrecorded_change = (
+            not self._night_table and self.old_pointer.manifest != dataset.digest
+        )
         pointer = Pointer(
             DATASET_FORMAT_VERSION,
             dataset.digest,
@@ -825,7 +828,8 @@ class Preparation:
             planned_rows=self._write_cell_records(plan, parts),
             weekly_profile=merge_weekly_profiles(profiles),
             night_file_lists=self._night_file_lists,
-            records_night_tables=self.base is None or self.old_pointer.records_night_tables,
+            records_night_tables=self.base is None
+            or (self.old_pointer.records_night_tables and not has_unrecorded_change),
             daily_row_count=self.old_pointer.daily_row_count
             if self.base
             else estimate_daily_row_count(summary.daily_target_counts),
