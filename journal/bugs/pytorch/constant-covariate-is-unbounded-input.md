@@ -1,4 +1,4 @@
-# A planned change of a constant covariate doubled a PyTorch forecast
+# A planned change of a constant covariate doubled a PyTorch forecast (open for small values)
 
 - **Found by:** an independent test of nights.
 - **How it showed:** the price was 2000 in the whole history, and 1900 on two planned days. The published total was 1.97 times the actual one.
@@ -8,8 +8,11 @@
   with which no warm start could learn the column once it varies.
 - **Regression of the fix:** an independent test found that every later warm start kept the deviation 1, so all discounts stayed equal.
   A warm start now refits a deviation that has more than tripled, as the built-in forecaster does, and scores the previous model with the old one.
-- **Small values:** another test found that a discount of 0.05 kept the deviation 1, and so an input 65 times too small. A warm start now also
-  takes the new spread around the old mean if that is below a third. The built-in forecaster shares the rule. A trained flag has
-  the deviation 1 too, so a column whose old mean is between 0 and 1 keeps it.
-- **Test:** `tests/pytorch/test_constant_covariates.py`.
+- **Small values (open):** another test found that a discount of 0.05 keeps the deviation 1, and so an input 65 times too small.
+  The built-in forecaster shares the rule.
+- **Failed attempt:** a warm start took a deviation of 1 with a mean outside (0, 1) for a constant column, and replaced it by the new spread
+  if that was below a third. An independent test found two worse results, so it was reverted. Snowfalls of 0.01 and 0.02 gave a deviation of 0.0014
+  without a clip, and a planned 2.0 then a published WAPE of 1.39 in place of 0.089. A trained price of 9 or 10 also has the deviation 1:
+  one day at 9.5 quadrupled its input, and the night failed its gate. A fix must record that a column was constant, and keep its clip after the refit.
+- **Test:** `tests/pytorch/test_constant_covariates.py`, with a strict xfail for small values.
 - **Cost:** none.

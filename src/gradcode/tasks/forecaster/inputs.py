@@ -1,7 +1,6 @@
 """The forecaster's job inputs: its dataset, architecture and warm start."""
 
 import logging
-from math import hypot
 from pathlib import Path
 
 import msgspec
@@ -117,16 +116,6 @@ def _list_settings(
     }
 
 
-def _refit_deviation(old: Covariate, new: Covariate) -> float:
-    if new.deviation > MAX_DEVIATION_RATIO * old.deviation:
-        return new.deviation
-    # A constant column has the deviation 1, which may also be far too large for its later values.
-    # So has a flag of 0 and 1, whose trained weights need that scale.
-    was_constant = old.deviation == 1 and not 0 < old.mean < 1
-    spread = hypot(new.deviation, new.mean - old.mean)
-    return spread if was_constant and MAX_DEVIATION_RATIO * spread < 1 else old.deviation
-
-
 def refit_deviations(
     trained: tuple[Covariate, ...], fitted: tuple[Covariate, ...]
 ) -> tuple[Covariate, ...]:
@@ -135,7 +124,9 @@ def refit_deviations(
     Its new values would otherwise all be clipped. The mean stays, and so does the usual input.
     """
     return tuple(
-        old if old.categories else replace(old, deviation=_refit_deviation(old, new))
+        replace(old, deviation=new.deviation)
+        if new.deviation > MAX_DEVIATION_RATIO * old.deviation and not old.categories
+        else old
         for old, new in zip(trained, fitted, strict=True)
     )
 
