@@ -235,6 +235,15 @@ def test_resume_compares_the_batches_that_a_validation_reads(tmp_path, validatio
     assert "validation dataset has other samples" in str(describe_change(spec))
 
 
+def test_validation_set_may_list_a_file_that_is_not_shipped(tmp_path):
+    (tmp_path / "README").touch()
+    names = "os.listdir(os.path.dirname(__file__))"
+    spec = prepare_datasets(
+        tmp_path, f"rows, [(torch.ones(2), torch.ones(1) * ('README' in {names}))]"
+    )
+    assert describe_change(spec) is None
+
+
 def test_failed_read_of_a_block_is_no_change_of_the_data(tmp_path, monkeypatch):
     def fail_read(*_):
         raise StoreUnavailable("status 503")

@@ -247,6 +247,7 @@ def test_uncalled_hook_that_changes_the_training_is_refused(hook, statement):
         "from sklearn.decomposition import PCA\nx = PCA(); x.fit_transform(self.layer.weight.data)",
         "from scipy.io import wavfile\nwavfile.write('bias.wav', 8000, self.bias.data.numpy())",
         "from scipy import stats\nself.log('kurtosis', stats.kurtosis(self.bias.data.numpy()))",
+        "from scipy import stats\nnp.array(self.outputs, copy=False); stats.skew(self.bias).item()",
         "values = np.asarray(self.outputs); values -= 1; np.random.shuffle(values)",
     ],
 )

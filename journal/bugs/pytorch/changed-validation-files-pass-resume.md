@@ -9,3 +9,5 @@
 - **Cost:** a submission and a resume read the validation set once, for up to 60 s at the submission. Jobs of 0.4.0 have no such record.
 - **Corrections:** an independent test found that samples of unequal sizes and streams had no digest. The scan now reads the batches of a
   validation. It also precedes the trial's read, which advanced a dataset's own generator and so made an unchanged resume exit 2.
+  That at first scanned the first model, which reads the job's own directory. A resume reads the shipped copy, whose listing can have
+  another order, so an unchanged resume exited 2. The scan now reads the second model, before its trial.

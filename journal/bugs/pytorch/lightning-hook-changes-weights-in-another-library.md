@@ -14,3 +14,4 @@
 - **Second fix:** SciPy, scikit-learn and OpenCV counted as libraries that only read, but `copy=False` or `output=` makes them write.
   They now follow NumPy's rule, and such an option is refused.
   That at first refused `wavfile.write` and an unused `fit_transform`, as an independent test found; both pass again.
+  So does a hook with NumPy's `astype(copy=False)` in another statement: only the options of calls into those three libraries count.

@@ -296,7 +296,7 @@ def prepare_torch_inputs(
             check_shipped_config(model.module, factory.modules, config.model.omit_frozen_parameters)
         if rules.runs_lightning_hooks:
             check_lightning_hooks(model.training)
-        batch_source, validation_source = open_batch_sources(model.training, revision)
+        batch_source = open_batch_sources(model.training, revision)[0]
         sample_count, dataset_files = batch_source.count_samples(), batch_source.describe_files()
         constant_digest: str | None = None
         if rules.has_model_layout:
@@ -328,20 +328,21 @@ def prepare_torch_inputs(
         digest_samples = partial(compute_sample_digests, policy=OperatorPolicy(revision))
         if selection.locates_files:  # Only then can the nodes lack a file that the factory reads.
             samples = digest_samples(batch_source, scan_timeout=scan_timeout)
-        # As in a resume, nothing has read this validation set, which may have a generator.
-        if validation_source is not None:
-            validation = identify_validation(
-                validation_source, OperatorPolicy(revision), scan_timeout
-            )
         selection.unload_local_modules()
         with report_model_errors(source, selection.describe_missing_files()):
             model = create_model(history, export, series_ids, config, revision, factory)
-            batch_source = open_batch_sources(model.training, revision)[0]
+            batch_source, validation_source = open_batch_sources(model.training, revision)
             package = factory.get_package_name()
             if compute_constant_digest(model, batch_source, package) != constant_digest:
                 constant_digest = None
             memory_digests = list_memory_digests(batch_source.dataset)
             is_memory_equal = compute_object_digest(memory_digests) == dataset_digest
+            # As in a resume, this set comes from the shipped files, and no read has advanced
+            # a generator that it may have.
+            if validation_source is not None:
+                validation = identify_validation(
+                    validation_source, OperatorPolicy(revision), scan_timeout
+                )
             runner = _run_second_trial(model, layout, weights, tensors, policy, trial_digest)
             first_samples, finder = samples, RareSampleFinder()
             samples = digest_samples(

@@ -52,6 +52,7 @@ MODULE_READERS = (
     *("ModelSummary", "add_graph", "deepcopy", "export", "grad_norm", "log_graph", "log_model"),
     *("save", "summarize", "summary", "watch"),
 )
+OVERWRITING_PACKAGES = ("cv2", "scipy", "sklearn")  # An option lets them write to an input.
 LOGGER_ATTRIBUTES = ("logger", "loggers")
 MODULE_TYPES = (torch.nn.Module, torch.optim.Optimizer)
 TRAINING_TYPES = (torch.Tensor, *MODULE_TYPES)
@@ -355,11 +356,15 @@ class _Scope:
             return False  # Only listed methods are allowed on it.
         package = self._find_package(receiver or node.func)
         has_weight = any(map(self._is_weight, _list_arguments(node)))
-        if has_weight and package in ("cv2", "scipy", "sklearn"):
+        if has_weight and package in OVERWRITING_PACKAGES:
             outputs = [item.value for item in node.keywords if item.arg in ("dst", "output")]
             # An earlier statement may have created an estimator with such an option.
-            nodes = ast.walk(find_definition(self._function) or node)
-            keywords = [item for item in nodes if isinstance(item, ast.keyword)]
+            keywords = [
+                keyword
+                for call in self._nodes
+                if isinstance(call, ast.Call) and self._find_package(call) in OVERWRITING_PACKAGES
+                for keyword in call.keywords
+            ]
             if any(map(self._is_weight, outputs)) or any(map(permits_overwrite, keywords)):
                 return True
         return bool(package) and has_weight and may_change_weight(package, name, is_result_used)
