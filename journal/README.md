@@ -188,6 +188,7 @@ the search for slow schedules has not run at 200M ([X6](bugs/jobs/x6-open-faults
 
 ### Measurements
 
+- [Records of clients' calls](design/promise-record-0.4.1.md)
 - [Suspicions about 0.4.0](design/suspicions-of-0.4.0.md)
 - [What the fixes of 0.4.1 cost a step](design/cost-of-0.4.1.md)
 - [Speed work that did not land](design/unlanded-speed-work.md)
