@@ -236,9 +236,19 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [The records of planned rows took ten times the memory of an append (open: the refusal above their limit)](bugs/data/planned-rows-exceed-memory-limit.md)
 - [A monthly lane that rose or reopened was forecast at its former level (open in part)](bugs/forecaster/monthly-rise-or-reopening-is-missed.md)
 - [An hourly table misses a weekly peak of two hours (open)](bugs/forecaster/short-weekly-peak-is-missed.md)
-- [An hourly lane's single peak day is forecast again a week later (open)](bugs/forecaster/single-peak-day-is-repeated.md)
 - [After a spike, the leader computes the bundles of a DIANA job (open)](bugs/protocol/spike-stays-in-diana-reference.md)
 - [`jobs` lists a job as exportable whose inputs are lost (open)](bugs/storage/job-without-inputs-is-listed.md)
+- [After a change of its code, a worse PyTorch model replaced `current` (open in part)](bugs/operations/night-scores-previous-model-with-new-code.md)
+- [A planned change of a constant covariate doubled a PyTorch forecast (open for small values)](bugs/pytorch/constant-covariate-is-unbounded-input.md)
+- [A plan is refused while one series has no target in the current week (open)](bugs/data/idle-series-blocks-plan-table.md)
+- [Demand that built up in a flagged peak season was forecast to last (open in part)](bugs/forecaster/peak-that-builds-up-is-continued.md)
+- [Nights refuse an unchanged plan after an actual value has differed from it (open)](bugs/operations/night-refuses-unchanged-plan.md)
+- [An unreadable first table holds back the valid ones (open)](bugs/operations/night-unreadable-first-table-holds-back-others.md)
+- [A restart of a worker or relay renews its bit budget (open)](bugs/protocol/restart-renews-bit-budgets.md)
+- [After an address exchange, one revocation bars both addresses (open)](bugs/security/revocation-bars-exchanged-address.md)
+- [etcd takes each released step of a withheld reserve (open)](bugs/storage/etcd-takes-released-reserve.md)
+- [Beside a withheld reserve, a frozen etcd member is never replaced (open)](bugs/storage/frozen-member-beside-withheld-reserve.md)
+- [An interrupted `submit` keeps the inputs of later jobs for a day (open)](bugs/storage/interrupted-submit-keeps-later-inputs.md)
 
 ### Fixed or refuted
 
@@ -336,9 +346,12 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [1.13: `--commit` over HTTP published its state and exited 1](bugs/data/rows-9-staged-commit-over-http.md)
 - [A day's rows were refused if a series with a plan had no row on Monday](bugs/data/late-first-target-blocks-planned-week.md)
 - [One planned row in a growing directory became the mean of its week](bugs/data/planned-row-beside-skipped-files.md)
+- [One depot's complete plan blocked a growing directory](bugs/data/complete-plan-blocks-directory.md)
+- [The limit of the planned rows counted a day's shipments as series](bugs/data/shipments-count-as-series-in-plan-limit.md)
 
 #### Forecaster
 
+- [An hourly lane's single peak day was forecast again a week later](bugs/forecaster/single-peak-day-is-repeated.md)
 - [A21: daily rows of two time zones got an interval of 3 hours](bugs/forecaster/a21-daily-rows-get-hours.md)
 - [A22: an incomplete quarter of fortnightly rows counted as whole](bugs/forecaster/a22-incomplete-quarter-is-kept.md)
 - [clients2-5: a table of shipments with a future column was forecast at 3 times its demand](bugs/forecaster/clients2-5-absent-covariate-reveals-zero-target.md)
@@ -406,6 +419,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A small hourly table forecast volume on an idle weekend](bugs/forecaster/hourly-weekend-is-not-idle.md)
 - [A series with a recent change of level got the monthly peak of other series](bugs/forecaster/drop-gets-false-monthly-peak.md)
 - [The month after a declared closure got a factor of 1,000](bugs/forecaster/reopening-gets-factor-of-1000.md)
+- [A seasonal monthly lane was forecast as 0 for its next season](bugs/forecaster/off-season-is-taken-for-a-stop.md)
 
 #### Jobs
 
@@ -583,7 +597,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A rerun exited 3 for a night that had published in time](bugs/operations/night-rerun-after-deadline-exits-3.md)
 - [A rerun without `--deadline` published after the deadline](bugs/operations/night-rerun-drops-deadline.md)
 - [Every night reverted the corrections of the night before](bugs/operations/night-reverts-corrections.md)
-- [After a change of its code, a worse PyTorch model replaced `current`](bugs/operations/night-scores-previous-model-with-new-code.md)
 - [An outage at the start ended the night without a retry](bugs/operations/night-skips-retries-in-outage.md)
 - [The skipping of unchanged tables skipped too much](bugs/operations/night-skips-too-many-tables.md)
 - [A stage outlived a killed night](bugs/operations/night-stage-outlives-sigkill.md)
@@ -598,6 +611,7 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [A refused restoration held back the new files of its directory](bugs/operations/night-refused-restoration-blocks-new-files.md)
 - [With sums, a `--data` file that returned to earlier bytes was skipped](bugs/operations/night-skips-reverted-file-of-sums.md)
 - [A transient error made a night drop its warm start](bugs/operations/transient-error-drops-warm-start.md)
+- [A night skipped a reverted file whose correction was summed from a copy](bugs/operations/night-skips-reverted-file-after-copy.md)
 
 #### Protocol
 
@@ -776,7 +790,6 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [uv's `output-file` emptied the lock](bugs/pytorch/uv-output-file-empties-lock.md)
 - [A float step counter above 65,536 is no longer a counter](bugs/pytorch/warm-start-loses-float-counter.md)
 - [A warm start trained the earlier job's quantiles under the new labels](bugs/pytorch/warm-start-mislabels-quantiles.md)
-- [A planned change of a constant covariate doubled a PyTorch forecast](bugs/pytorch/constant-covariate-is-unbounded-input.md)
 - [Each failed load of a standby left a model process](bugs/pytorch/failed-load-keeps-model-process.md)
 - [An outage of a `ParquetDataset`'s HTTP server failed the job](bugs/pytorch/http-outage-fails-parquet-job.md)
 - [An uncalled hook could change an attribute that the step reads indirectly](bugs/pytorch/lightning-hook-changes-indirectly-read-attribute.md)
@@ -927,3 +940,5 @@ only cost time. An inherent limit is on the page of the manual that it concerns.
 - [7.3: a test enrolled before `enroll-server` listened](bugs/tests/enrollment-precedes-its-server.md)
 - [7.1: the test of a silent site failed on a fast machine](bugs/tests/silent-site-test-counts-versions.md)
 - [The planted stale read stopped a replica](bugs/tests/planted-stale-read-stops-replica.md)
+- [The promise check drew only attacks on grown fleets](bugs/tests/promise-check-draws-only-regrouping-attacks.md)
+- [The wraparound test compared its bits with those of another version](bugs/tests/wraparound-test-compares-another-version.md)

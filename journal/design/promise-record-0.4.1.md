@@ -28,3 +28,13 @@ ST-16 (2), ST-17 (22), ST-19 (903), ST-20 (1), ST-21 (16,100), ST-22 (235), SE-1
 
 **No evidence:** BR-9, BR-10, CO-11, CO-25 to CO-27, ST-7, SE-3, SE-8 to SE-10, SE-12 to SE-15, SE-17, JO-17 and JO-20, and the 93 promises
 on upgrades, data, forecasts, nights and PyTorch, which this load does not exercise.
+
+## `make check-promises`, after 20ff3c2
+
+With seed 584947, on a machine that ran other tests too, the seven scenarios made 29,269 calls. 21 of the 22 verdicts were "held", and all 28
+planted violations were detected. The forgery search [did not end](../bugs/tests/promise-check-draws-only-regrouping-attacks.md).
+
+P4 was "broken" in 2 of 13,331 checks: in `colluders` and in `streams`, a wait for more versions exceeded its 90 s. Each wait included a `stop`
+and a resume of the workload's own, which took 42 and 22 s, after which the workers loaded the job again. The check does not pause its
+timeout for those. The two scenarios were run again with that seed and fewer other processes, and P4 held in 818 checks; the `colluders` of 71e0feb
+did likewise, with 227 versions against 238. That suggests a starved machine, but does not show it, and the check is unchanged.
