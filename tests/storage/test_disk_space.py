@@ -294,9 +294,6 @@ def test_only_unexplained_exits_of_etcd_release_the_whole_reserve(disk, has_fill
     assert (membership.start.await_args.args[0] == MIN_FREE_BYTES) != has_filled
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the withholding replica and its peers all wait"
-)
 def test_frozen_member_beside_a_withheld_reserve_is_recovered(disk):
     """Replica 0 withholds its reserve. The etcd members of the others run, and have no quorum."""
     disk.writes = True
@@ -312,6 +309,7 @@ def test_frozen_member_beside_a_withheld_reserve_is_recovered(disk):
     for status in statuses:
         status.linked_names = ("first", "second")
         member = AsyncMock(accept_data_loss=False, _stuck_s=0.0, _set_reason=Mock())
+        member._withheld_cycle_count = 0
         member.get_status, member._raft_monitor = Mock(return_value=status), RaftMonitor()
         member._peers = [Mock(status=item) for item in statuses if item is not status]
         member._process = Mock(is_running=not status.is_reserve_withheld)
@@ -329,6 +327,27 @@ def test_frozen_member_beside_a_withheld_reserve_is_recovered(disk):
     asyncio.run(run_cycles())
     is_replaced = any(member._discard_member.called for member in members[1:])
     assert is_replaced or not disk.space.is_reserve_withheld()
+
+
+def test_outage_of_the_peers_releases_one_step_to_a_program_that_keeps_writing(disk):
+    disk.writes = True
+    member = AsyncMock(accept_data_loss=False, _withheld_cycle_count=0)
+    member._process, member._store = Mock(), Mock(is_damaged=False, space=disk.space)
+    member.get_status = Mock(side_effect=DiskFull("the rest of the cycle is skipped"))
+
+    def measure_reserve_after_outage(cycle_count, peer_count=2, is_peer_withholding=False):
+        for has_quorum in [True] * 3 + [False] * cycle_count:
+            status = Mock(has_quorum=has_quorum, is_reserve_withheld=is_peer_withholding)
+            member._peers = [Mock(status=status)] * peer_count
+            with suppress(DiskFull):
+                asyncio.run(Membership._run_cycle(member))
+            disk.space.resize_reserve(may_grow=True)
+        return disk.space.get_unused_bytes() >> 20
+
+    assert [measure_reserve_after_outage(4) for _ in range(5)] == [64] * 5  # Raft elections.
+    assert measure_reserve_after_outage(50, peer_count=1) == 64
+    assert measure_reserve_after_outage(50, is_peer_withholding=True) == 64
+    assert [measure_reserve_after_outage(50) for _ in range(3)] == [48, 32, 32]
 
 
 @pytest.mark.xfail(

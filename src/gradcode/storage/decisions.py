@@ -80,6 +80,11 @@ def is_founding_needed(peers: Sequence[Status]) -> bool:
     return not all(peer.generation for peer in peers) and not any(peer.has_quorum for peer in peers)
 
 
+def is_quorum_expected(peers: Sequence[Status]) -> bool:
+    """Return whether both peers answer, and neither withholds its reserve."""
+    return len(peers) == MAJORITY and not any(peer.is_reserve_withheld for peer in peers)
+
+
 def decide_founding(statuses: Sequence[Status]) -> Decision:
     """Decide whether the three replicas together certainly hold every saved entry."""
     if len(list_histories(statuses)) > 1:

@@ -20,6 +20,7 @@ from gradcode.storage.decisions import (
     decide_recovery,
     has_intact_majority,
     is_founding_needed,
+    is_quorum_expected,
     list_histories,
 )
 from gradcode.storage.divergence import LogCopy, find_diverged_replica
@@ -63,6 +64,8 @@ FOUNDING_STAGGER_S = 0.2
 SUSPENSION_S = 5.0  # For the peers to elect a Raft leader, and then to take the lease.
 MAX_RESTART_COUNT = 3
 STABLE_UPTIME_S = 60.0
+# About 5 s, which exceeds a Raft election: a cycle with a withheld reserve ends in a backoff.
+WITHHELD_CYCLES_BEFORE_RELEASE = 10
 _LOOPBACK_ADDRESSES = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 _NO_GENERATION = Fence("")
 _RECOVERED_STATE = {"is_complete": True, "is_copy": False, "lost_position": None}
@@ -109,6 +112,7 @@ class Membership:
         self._has_seen_quorum = False  # Both peers have had one without this replica.
         self._unjoinable_generation = ""
         self._stuck_s = 0.0
+        self._withheld_cycle_count = 0  # Since a peer last had a quorum.
         self._restart_count = 0
         self._restarted_at = 0.0
         self._etcd_failure = ""  # Explains every reason until etcd has a quorum again.
@@ -235,8 +239,16 @@ class Membership:
             await self.stop_member()
             await self._store.reset_database()
             await self._discard_member()
-        if is_founding_needed([peer.status for peer in self._peers if peer.status]):
+        statuses = [peer.status for peer in self._peers if peer.status]
+        if is_founding_needed(statuses):
             self._store.space.permit_release()  # No founding can start without this replica.
+        if any(item.has_quorum for item in statuses):
+            self._withheld_cycle_count = 0
+        elif self._store.space.is_reserve_withheld() and is_quorum_expected(statuses):
+            self._withheld_cycle_count += 1
+            # Once in each outage, because the program that has filled the disk may still write.
+            if self._withheld_cycle_count == WITHHELD_CYCLES_BEFORE_RELEASE:
+                self._store.space.permit_release(is_for_read=True)
         if not self._process.is_running:
             await self._check_member_fits()
             if self._store.state.generation:
