@@ -3,20 +3,23 @@
 import asyncio
 import random
 import shutil
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from transport.endpoints import HOST, run_on_uvloop
 
 from gradcode.enrollment import server as server_module
-from gradcode.enrollment.issuer import Grant, create_token
+from gradcode.enrollment.issuer import Grant, create_token, redeem_token
+from gradcode.enrollment.messages import SHORT_DIGEST_LENGTH, EnrollmentRequest
 from gradcode.enrollment.request import request_credentials
 from gradcode.errors import InputError
 from gradcode.nodes.ports import reserve_ports
 from gradcode.pki.authority import Authority
-from gradcode.pki.credentials import Credentials
+from gradcode.pki.credentials import Credentials, parse_identity
 from gradcode.transport.http import serve_http
 
 
@@ -162,9 +165,6 @@ async def test_address_outside_the_network_gives_no_further_name(
             await enroll_machine("next", "127.0.0.2")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a revocation bars both addresses of an exchange"
-)
 @run_on_uvloop
 async def test_revocation_after_an_exchange_does_not_bar_the_other_address(
     credentials, tmp_path, monkeypatch
@@ -181,3 +181,32 @@ async def test_revocation_after_an_exchange_does_not_bar_the_other_address(
             assert "excluded or revoked" not in str(error)
             raise
     assert identity.name == moved.name
+
+
+@pytest.mark.parametrize("prefix", ["10.0.0.", "fd00::"])
+@pytest.mark.parametrize(
+    ("role", "nodes_per_address"), [("worker", 1), ("worker", 2), ("relay", 1)]
+)
+@pytest.mark.parametrize("revoked_machine", ["moved", "newcomer"])
+def test_revocation_after_an_exchange_bars_the_addresses_of_its_node_with_any_token(
+    credentials, tmp_path, prefix, role, nodes_per_address, revoked_machine
+):
+    authority, first, second = Authority.load(tmp_path / "cluster"), f"{prefix}2", f"{prefix}3"
+
+    def enroll_machine(grant, address, barred_names=(), locations=None):
+        token = create_token(authority, (HOST, 1), grant)
+        public_key = Ed25519PrivateKey.generate().public_key().public_bytes_raw()
+        digest = "a" * SHORT_DIGEST_LENGTH
+        request = EnrollmentRequest(token.secret, public_key, machine_id=digest, node_id=digest)
+        names = (barred_names, locations or (), locations)
+        response = redeem_token(authority, request, address, MagicMock(), *names)
+        return parse_identity(x509.load_pem_x509_certificate(response.certificate.encode())).name
+
+    names = {"moved": enroll_machine(grant := Grant("worker", "a", 1, 1e12), first)}
+    names["newcomer"] = enroll_machine(grant, first, locations={names["moved"]: second})
+    authority.update_records()
+    grant = Grant(role, "a", 1, 1e12, nodes_per_address=nodes_per_address)
+    for address in (first, second):
+        is_barred = revoked_machine == "moved" or address == first
+        with pytest.raises(InputError, match="excluded or revoked") if is_barred else nullcontext():
+            enroll_machine(grant, address, [names[revoked_machine]])

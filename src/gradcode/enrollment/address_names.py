@@ -28,6 +28,23 @@ def find_name_address(exchanges: Iterable[RevocationRecord], role: str, address:
     return name_addresses.get(address, address)
 
 
+def find_node_addresses(
+    exchanges: Iterable[RevocationRecord], role: str, name_address: str
+) -> set[str]:
+    """Return the source addresses of the node whose name contains name_address, after exchanges.
+
+    They include name_address, unless only newcomers at other addresses have received the name.
+    """
+    address, has_moved = name_address, False
+    for record in exchanges:
+        _, record_role, newcomer_address, moved_address = record.subject.split()
+        if record_role == role and address == newcomer_address:
+            address, has_moved = moved_address, True
+        elif record_role == role and address == moved_address:
+            address = newcomer_address
+    return {address, name_address} if has_moved else {address}
+
+
 def assign_name_address(
     records: RevocationSet, role: str, address: str, locate_node: Callable[[str], str | None]
 ) -> tuple[str, list[RevocationRecord]]:

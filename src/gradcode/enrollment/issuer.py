@@ -13,7 +13,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from gradcode.common.hashing import compute_digest
-from gradcode.enrollment.address_names import assign_name_address
+from gradcode.enrollment.address_names import (
+    assign_name_address,
+    find_node_addresses,
+    list_exchange_records,
+)
 from gradcode.enrollment.messages import (
     SHORT_DIGEST_LENGTH,
     TOKEN_FORMAT,
@@ -208,10 +212,17 @@ def redeem_token(
         prefix = f"{grant.role}-{address_label}-"
         issued_names = authority.list_issued_names(prefix) + authority.list_lost_names(prefix)
         used_votes.update(f"{address}/{item.rpartition('-')[2]}" for item in issued_names)
+    stored_exchanges = list_exchange_records(authority.read_records())
     for barred_name in (item.removesuffix(HOSTED_RELAY_SUFFIX) for item in barred_names):
         barred_host = get_issued_host(authority.directory, barred_name) or _derive_host(barred_name)
-        is_barred = barred_name == name or barred_host in (host, address)
-        if is_barred or authority.has_enrolled_host(barred_name, address):
+        barred_addresses = {barred_host}
+        if barred_host == _derive_host(barred_name):  # Only such a name can have been exchanged.
+            barred_role = barred_name.partition("-")[0]
+            barred_addresses = find_node_addresses(stored_exchanges, barred_role, barred_host)
+        has_barred_host = address != barred_host and (
+            host == barred_host or authority.has_enrolled_host(barred_name, address)
+        )
+        if barred_name == name or address in barred_addresses or has_barred_host:
             raise InputError(
                 f"host {host} was excluded or revoked as {barred_name}; if it is another machine "
                 "now, give it credentials from `gradcode enroll NAME`"
