@@ -10,7 +10,7 @@ class ExitStatus(IntEnum):
     FAILED = 1
     BAD_INPUT = 2
     MISSED = 3
-    BAD_TABLE = 4  # Only of `prepare --append --report-table-errors`, which `night` runs.
+    BAD_TABLE = 4  # Only of `prepare --report-table-errors`, which `night` runs.
     INTERRUPTED = 130
 
 
@@ -29,8 +29,12 @@ class UnsupportedTableError(InputError):
     """A well-formed table cannot be read correctly. An earlier release may have read it."""
 
 
+class MalformedTableError(InputError):
+    """The bytes of a table are empty, truncated or corrupt, so no setting can read its rows."""
+
+
 class TableError(InputError):
-    """An append has refused its table. The dataset, the stores and the settings are usable."""
+    """`prepare` has refused its table. The cause is not the dataset, a store or a setting."""
 
 
 class DatasetError(InputError):

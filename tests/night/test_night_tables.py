@@ -24,6 +24,7 @@ from gradcode.dataset.reader import find_dataset, read_pointer
 
 nights = test_night_appends.nights
 SUMS = '[data]\nfrequency = "day"\nduplicates = "sum"\noverlap = "replace"'
+COVARIATES = '[data]\nfuture_columns = ["x"]\ncovariate_paths = ["{}"]'
 
 
 def read_problems(nights, day):
@@ -65,9 +66,6 @@ def test_first_table_that_a_setting_refuses_is_not_replaced_by_the_next_day(nigh
     assert read_targets(nights.state / "dataset") == index_rows(*tables)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without a dataset, no table moves to rejected/"
-)
 @pytest.mark.parametrize("name", ["empty.csv", "truncated.csv.gz"])
 def test_unreadable_first_table_does_not_hold_back_a_valid_one(nights, name):
     write_csv(table := nights.incoming / "valid.csv", build_rows())
@@ -76,6 +74,57 @@ def test_unreadable_first_table_does_not_hold_back_a_valid_one(nights, name):
     nights.run_night(1)
     assert (nights.state / "rejected/2030-01-01" / name).exists()
     assert read_targets(nights.state / "dataset") == index_rows(build_rows())
+
+
+@pytest.mark.parametrize("has_covariates", [False, True])
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("header.csv", b"unique_id,ds,y\n"),
+        ("short-row.csv", b"unique_id,ds,y\na,2024-01-01,1\na,20"),
+        ("open-quote.csv", b'unique_id,ds,y\na,2024-01-01,1\n"a'),
+        ("truncated.parquet", b"PAR1" + bytes(100)),
+        ("truncated.zip", b"PK\x03\x04"),
+        ("truncated.csv.xz", b"\xfd7zXZ\0"),
+        ("table.xlsx", b"PK\x03\x04"),
+    ],
+)
+def test_malformed_first_table_is_rejected(nights, tmp_path, name, content, has_covariates):
+    if has_covariates:
+        calendar = write_csv(tmp_path / "calendar.csv", [(get_date(0), 1)], ("ds", "x"))
+        nights.job_file.write_text(COVARIATES.format(calendar))
+    (nights.incoming / name).write_bytes(content)
+    write_csv(nights.incoming / "valid.csv", build_rows())
+    assert nights.run_night(1) == 2
+    assert (nights.state / "rejected/2030-01-01" / name).read_bytes() == content
+    assert read_targets(nights.state / "dataset") == index_rows(build_rows())
+
+
+@pytest.mark.parametrize(
+    "fault", ["encoding", "column", "covariates", "link", "mount_point", "server", "data_option"]
+)
+def test_first_table_waits_after_a_fault_that_is_not_its_own(nights, tmp_path, fault):
+    table, options = nights.incoming / "history.csv", []
+    (volume := tmp_path / "volume").mkdir()
+    (malformed := tmp_path / "truncated.csv.gz").write_bytes(gzip.compress(b"ds,x\n")[:-12])
+    write_csv(nights.incoming / "today.csv", build_rows(days=range(60, 70)))
+    with serve_directory(tmp_path) as store:
+        if fault == "encoding":  # The second byte of the id in Shift JIS is the delimiter.
+            table.write_bytes("unique_id|ds|y\n\u30dd|2024-01-01|1\n".encode("shift_jis"))
+            options = ["--set=data.encoding=latin-1"]
+        elif fault in ("link", "mount_point"):
+            table.symlink_to(volume / "history.csv" if fault == "link" else volume)
+        elif fault == "server":
+            (table := table.with_suffix(".urls")).write_text(f"{store.url}/{malformed.name}")
+        else:
+            write_csv(table, build_rows())
+            nights.job_file.write_text(COVARIATES.format(malformed) * (fault == "covariates"))
+            options = ["--set=data.target_column=sales"] * (fault == "column")
+            options += [f"--data={malformed}"] * (fault == "data_option")
+        assert nights.run_night(1, *options) == 2
+    waiting_tables = (nights.incoming / ".appending/.batch-000001").iterdir()
+    assert {path.name for path in waiting_tables} == {table.name, "today.csv"}
+    assert find_dataset(str(nights.state / "dataset")) is None
 
 
 def test_changed_sums_are_followed_by_the_unchanged_later_table(nights, tmp_path):

@@ -64,6 +64,7 @@ from gradcode.dataset.reader import Dataset, read_pointer
 from gradcode.errors import (
     DatasetError,
     InputError,
+    MalformedTableError,
     SettingsError,
     TableError,
     UnsupportedTableError,
@@ -263,7 +264,13 @@ class Preparation:
         # A server may answer for a valid file with an error page, or with status 404, so such a
         # table of incoming/ must stay there. One of --data is read again in any case.
         may_be_bad = bool(options.night_table_keys) or not is_served_table(table)
-        with attribute_errors_to_table(options.appends and may_be_bad):
+        # Without a dataset, a setting may cause any other error, and no table may overtake --data.
+        self.table_error_types: tuple[type[InputError], ...] = ()
+        if options.appends:
+            self.table_error_types = (InputError,)
+        elif may_be_bad and not options.night_table_keys:
+            self.table_error_types = (MalformedTableError,)
+        with attribute_errors_to_table(self.table_error_types if may_be_bad else ()):
             self.files = self._list_files(table, Path(directory))
         if config.has_other_covariates:
             self.config = config = replace(config, future_columns=self._select_history_columns())
@@ -274,7 +281,7 @@ class Preparation:
         self._restoration_refusal = ""
         unchanged_indices = set[int]()
         if options.night_table_keys:
-            with attribute_errors_to_table(options.appends):
+            with attribute_errors_to_table(self.table_error_types):
                 unchanged_indices = self._list_unchanged_files()
         # An empty cell keeps the stored value. An append to sums skips known files itself.
         is_summed = config.duplicates == "sum"
@@ -405,13 +412,13 @@ class Preparation:
         )
 
     def _select_history_columns(self) -> tuple[str, ...]:
-        try:
+        with suppress(*self.table_error_types):
             return select_history_columns(self.config, self.files, self.base)
-        except InputError:
-            if self.base is None:
-                raise
         select_history_columns(self.config, [], self.base)  # Raises for a covariate table or a key.
-        with attribute_errors_to_table(True), self._attribute_errors_to_keys(["encoding"]):
+        with (
+            attribute_errors_to_table(self.table_error_types),
+            self._attribute_errors_to_keys(["encoding"]),
+        ):
             return select_history_columns(self.config, self.files, self.base)
 
     @contextmanager
@@ -624,7 +631,7 @@ class Preparation:
         """Return summary without repeated files, the plan, and the times of the new dataset."""
         config, expected = self.config, self.options.frequency
         if not summary.splits:
-            raise InputError(f"{self._table} has no data rows")
+            raise MalformedTableError(f"{self._table} has no data rows")
         self._static_spellings = self._merge_static_spellings(summary)
         times = new_times = summary.decode_times()
         try:
@@ -913,7 +920,7 @@ def prepare_dataset(
     try:
         with (
             start_preparation(table, location, config, options) as preparation,
-            attribute_errors_to_table(options.appends),
+            attribute_errors_to_table(preparation.table_error_types),
         ):
             restores_sums = preparation.restores_sums
             prepared = _run_stages(preparation)

@@ -1,4 +1,4 @@
-"""Attributes the errors of an append to its table, so that `night` rejects only a bad one."""
+"""Attributes the errors of `prepare` to its table, so that `night` rejects only a bad one."""
 
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -12,12 +12,12 @@ from gradcode.tables.table_files import TableFile
 
 
 @contextmanager
-def attribute_errors_to_table(is_enabled: bool) -> Iterator[None]:
-    """For a block whose only input that has not been validated is the appended table."""
+def attribute_errors_to_table(error_types: tuple[type[InputError], ...]) -> Iterator[None]:
+    """Convert error_types to TableError, in a block that reads no other table."""
     try:
         yield
-    except InputError as error:
-        if not is_enabled or isinstance(error, DatasetError | SettingsError | TableError):
+    except error_types as error:
+        if isinstance(error, DatasetError | SettingsError | TableError):
             raise
         raise TableError(str(error)) from error
 

@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 from msgspec import Struct
 
-from gradcode.errors import InputError, UnsupportedTableError
+from gradcode.errors import InputError, MalformedTableError, UnsupportedTableError
 from gradcode.schema.config import DataConfig
 from gradcode.tables.chunks import list_conventions
 from gradcode.tables.parsing import DECIMAL_MARKS, ValueAtIndexError, parse_numbers
@@ -123,7 +123,7 @@ def _check_multiline_record(record: bytes, layout: _Layout, line_number: int) ->
 
 
 def _create_quote_error(layout: _Layout, line_number: int) -> InputError:
-    return InputError(
+    return MalformedTableError(
         f"{layout.path}, line {line_number}: a value starts with a quotation mark that is not "
         'closed on that line, so it would hide the next rows; write a literal " as "" inside a '
         "quoted value"
@@ -189,6 +189,14 @@ def _locate_row(data: bytes, layout: _Layout, line_number: int, row_index: int) 
 def _parse_split(data: bytes, layout: _Layout, line_number: int) -> Iterator[TableBatch]:
     keys = [str(i) for i in layout.indices if i is not None and i < layout.field_count]
     locate_row = partial(_locate_row, data, layout, line_number)
+    invalid_rows: list[str] = []
+
+    def handle_invalid_row(row: pyarrow.csv.InvalidRow) -> str:
+        if not row.text.strip(_BLANK_CHARACTERS):
+            return "skip"
+        invalid_rows.append(row.text)
+        return "error"
+
     read_options = pyarrow.csv.ReadOptions(
         column_names=[str(index) for index in range(layout.field_count)],
         block_size=len(data) + 1,
@@ -197,7 +205,7 @@ def _parse_split(data: bytes, layout: _Layout, line_number: int) -> Iterator[Tab
     parse_options = pyarrow.csv.ParseOptions(
         delimiter=layout.delimiter,
         newlines_in_values=True,
-        invalid_row_handler=lambda row: "error" if row.text.strip(_BLANK_CHARACTERS) else "skip",
+        invalid_row_handler=handle_invalid_row,
     )
     convert_options = pyarrow.csv.ConvertOptions(
         check_utf8=False,
@@ -212,7 +220,10 @@ def _parse_split(data: bytes, layout: _Layout, line_number: int) -> Iterator[Tab
         )
     except pa.ArrowInvalid as error:
         reason = re.sub(r"^CSV parse error: (Row #\d+: )?", "", str(error))
-        raise InputError(f"{locate_row(-1)}: {reason[:300]}") from error
+        # With a wrong data.encoding, a byte of a multibyte character may be read as a delimiter.
+        is_malformed = bool(invalid_rows) and invalid_rows[0].isascii()
+        error_type = MalformedTableError if is_malformed else InputError
+        raise error_type(f"{locate_row(-1)}: {reason[:300]}") from error
 
     def get_column(index: int) -> pa.Array:
         if index < layout.field_count:
@@ -245,7 +256,7 @@ def iterate_csv_splits(
     text = io.TextIOWrapper(file, config.encoding)
     lines = _read_first_lines(text)
     if not lines:
-        raise InputError(f"{path} is empty")
+        raise MalformedTableError(f"{path} is empty")
     header_index, delimiter, cells = _find_header(lines, config)
     partitions = select_partitions(path, partitions, cells, config)
     header = [*cells, *partitions]

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from gradcode.errors import InputError
+from gradcode.errors import MalformedTableError
 
 logger = logging.getLogger("gradcode.data")
 SIGNATURE = b"crc\0"
@@ -26,7 +26,7 @@ def get_checksum_path(path: str) -> str:
 
 
 def verify_checksums(stream: Any, checksum_stream: Any, name: str) -> None:
-    """Raise InputError unless stream has exactly the chunks that checksum_stream describes."""
+    """Raise an error unless stream has exactly the chunks that checksum_stream describes."""
     header = checksum_stream.read(8)
     chunk_size = int.from_bytes(header[4:], "big", signed=True)
     if not header.startswith(SIGNATURE) or chunk_size <= 0:  # Hadoop ignores such a file too.
@@ -40,7 +40,7 @@ def verify_checksums(stream: Any, checksum_stream: Any, name: str) -> None:
         if actual != (expected := checksum_stream.read(4 * chunks_per_read)):
             pairs = enumerate(zip_longest(actual, expected))
             index = first_chunk + next(index for index, (a, b) in pairs if a != b) // 4
-            raise InputError(
+            raise MalformedTableError(
                 f"{name} does not match the checksum in {get_checksum_path(name)} of the chunk at "
                 f"byte {index * chunk_size}; copy the file again, or delete the checksum file if "
                 "the change is intended"

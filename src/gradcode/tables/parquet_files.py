@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet
 from msgspec import Struct
 
+from gradcode.errors import MalformedTableError
 from gradcode.schema.config import DataConfig
 from gradcode.tables.parquet_types import (
     convert_periods,
@@ -92,15 +93,22 @@ def _has_delta_encoding(metadata: pyarrow.parquet.FileMetaData, name: str) -> bo
     return any(encoding.startswith("DELTA") for chunk in chunks for encoding in chunk.encodings)
 
 
-def read_parquet_header(file: Any) -> list[str]:
-    return list(pyarrow.parquet.read_metadata(file).schema.to_arrow_schema().names)
+def _read_metadata(file: Any, path: str) -> pyarrow.parquet.FileMetaData:
+    try:
+        return pyarrow.parquet.read_metadata(file)
+    except pa.ArrowInvalid as error:
+        raise MalformedTableError(f"cannot read {path}: {error}") from error
+
+
+def read_parquet_header(file: Any, path: str) -> list[str]:
+    return list(_read_metadata(file, path).schema.to_arrow_schema().names)
 
 
 def iterate_parquet_splits(
     open_file: FileOpener, path: str, partitions: dict[str, str | None], config: DataConfig
 ) -> Iterator[SplitReader]:
     with open_file() as file:
-        metadata = pyarrow.parquet.read_metadata(file)
+        metadata = _read_metadata(file, path)
     schema = metadata.schema.to_arrow_schema()
     stored = schema.names
     partitions = select_partitions(path, partitions, stored, config)

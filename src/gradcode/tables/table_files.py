@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from gradcode.common.hashing import compute_joint_digest
 from gradcode.dataset.manifest import POINTER_FILE
-from gradcode.errors import InputError, StoreUnavailable
+from gradcode.errors import InputError, MalformedTableError, StoreUnavailable
 from gradcode.redaction import MASK, redact_text
 from gradcode.schema.config import DataConfig
 from gradcode.stores.blobs import (
@@ -134,9 +134,11 @@ def _convert_read_errors(name: str, config: DataConfig) -> Iterator[None]:
         # A decoder reports malformed content as an OSError without an errno.
         if isinstance(error, OSError) and error.errno and not is_path_error(error):
             raise StoreUnavailable(f"cannot read {name}: {error}") from error
-        raise InputError(f"cannot read {name}: {error}") from error
+        is_decoder_error = type(error) in (OSError, EOFError) and not getattr(error, "errno", None)
+        error_type = MalformedTableError if is_decoder_error else InputError
+        raise error_type(f"cannot read {name}: {error}") from error
     except (zipfile.BadZipFile, zlib.error, LZMAError, NotImplementedError) as error:
-        raise InputError(f"cannot decompress {name}: {error}") from error
+        raise MalformedTableError(f"cannot decompress {name}: {error}") from error
 
 
 def _discover_files(filesystem: Any, root: str) -> list[str]:
@@ -234,10 +236,17 @@ def _check_path_encodings(root: str, paths: list[str]) -> None:
             raise InputError(f"the path {path!a} is not UTF-8; rename it")
 
 
+def _open_archive(stream: Any) -> zipfile.ZipFile:
+    try:
+        return zipfile.ZipFile(stream)
+    except pa.ArrowInvalid as error:  # zipfile expects OSError from a seek to a negative offset.
+        raise zipfile.BadZipFile("the archive is empty or truncated") from error
+
+
 def _list_members(file: TableFile) -> list[TableFile]:
-    with _open_file(file) as stream, zipfile.ZipFile(stream) as archive:
+    with _open_file(file) as stream, _open_archive(stream) as archive:
         if any(item.flag_bits & _ZIP_ENCRYPTION_FLAG for item in archive.infolist()):
-            raise InputError(f"{file.name} is encrypted; extract it with its password")
+            raise MalformedTableError(f"{file.name} is encrypted; extract it with its password")
         # Some Windows tools separate directories by backslashes.
         pairs = [(member.replace("\\", "/"), member) for member in archive.namelist()]
         names, members = sorted(name for name, _ in pairs if not name.endswith("/")), dict(pairs)
@@ -413,7 +422,7 @@ def _read_signature(stream: Any, name: str) -> bytes:
     signature = bytes(stream.read(4))
     stream.seek(0)
     if signature in (b"PK\x03\x04", b"\xd0\xcf\x11\xe0"):
-        raise InputError(f"{name} is a workbook or archive; save it as CSV or Parquet")
+        raise MalformedTableError(f"{name} is a workbook or archive; save it as CSV or Parquet")
     return signature
 
 
@@ -421,7 +430,7 @@ def read_header(file: TableFile, config: DataConfig) -> list[str]:
     """Return the names of the columns and partitions of file; none if it is empty."""
     with _convert_read_errors(file.name, config), _open_file(file) as stream:
         if _read_signature(stream, file.name) == b"PAR1":
-            names = read_parquet_header(stream)
+            names = read_parquet_header(stream, file.name)
         else:
             text = _decompress_stream(stream, file.plain_name)
             names = read_csv_header(text, _select_encoding(file, config))
