@@ -23,19 +23,21 @@ DIGEST = compute_digest(b"data")
 
 
 @pytest.fixture
-def addresses(tmp_path):
+def addresses(tmp_path, request):
     with reserve_ports() as ports:
         addresses = [
             CoordinatorAddress(f"coordinator-{index}", "a", "127.0.0.1", *ports[6 * index :][:6])
-            for index in range(2)
+            for index in range(getattr(request, "param", 2))
         ]
         create_cluster(tmp_path, addresses)
         yield addresses
 
 
 @contextmanager
-def serve_blob(credentials_directory, port, on_request=lambda: None, ping_status=None):
-    first_ping = iter([HTTPStatus.OK])  # It precedes the client's first request.
+def serve_blob(
+    credentials_directory, port, on_request=lambda: None, ping_status=None, answers_ping=True
+):
+    first_ping = iter([HTTPStatus.OK] * answers_ping)  # It precedes the client's first request.
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
@@ -63,6 +65,22 @@ def test_long_request_fails_over_from_a_frozen_coordinator(addresses, tmp_path, 
     with (
         serve_blob(tmp_path / frozen.name, frozen.api_port, is_resumed.wait, ping_status),
         serve_blob(tmp_path / healthy.name, healthy.api_port),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        try:
+            assert executor.submit(Client(tmp_path).read_blob, DIGEST).result(45) == b"data"
+        finally:
+            is_resumed.set()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("addresses", [3], indirect=True)
+def test_request_fails_over_from_a_coordinator_that_answers_no_ping(addresses, tmp_path):
+    (frozen, *healthy), is_resumed = addresses, threading.Event()
+    with (
+        serve_blob(tmp_path / frozen.name, frozen.api_port, is_resumed.wait, answers_ping=False),
+        serve_blob(tmp_path / healthy[0].name, healthy[0].api_port),
+        serve_blob(tmp_path / healthy[1].name, healthy[1].api_port),
         ThreadPoolExecutor(1) as executor,
     ):
         try:

@@ -248,8 +248,8 @@ def create_percentage_model():
     return nn.Linear(1, 2), loss, TensorDataset(torch.zeros(1, 1), targets)
 
 class SkippingModel(nn.Sequential):
-    def forward(self, inputs):  # No trial batch has 32 samples.
-        return self[1](self[0](inputs) if len(inputs) == 32 else inputs)
+    def forward(self, inputs):  # No trial batch has 32 or 64 samples.
+        return self[1](self[0](inputs) if len(inputs) in (32, 64) else inputs)
 
 def create_skipping_model(momentum):
     model = SkippingModel(nn.BatchNorm1d(1, momentum=momentum or None), nn.Linear(1, 1))
@@ -296,8 +296,8 @@ class ExpertModel(nn.ModuleList):
 
 def create_experts(width, count):
     model, inputs = ExpertModel(width, count), torch.rand(500, 1)
-    # No trial batch has 33 or 32 samples, so only the job's shards skip the later experts.
-    model.register_forward_pre_hook(lambda _, x: x[0] / (2 if len(x[0]) in (32, 33) else 1))
+    # No trial batch has 32, 33 or 65 samples, so only shards and their halves skip later experts.
+    model.register_forward_pre_hook(lambda _, x: x[0] / (2 if len(x[0]) in (32, 33, 65) else 1))
     return model, lambda x, y: (x - y).square().mean(), TensorDataset(inputs, inputs)
 
 def create_augmenting_loader():
@@ -589,10 +589,13 @@ def test_absent_target_has_a_zero_gradient_under_a_percentage_loss(tmp_path):
 
 
 @pytest.mark.parametrize("momentum", [0.3, 0])
-def test_batch_normalization_that_the_trial_skips_has_trained_statistics(tmp_path, momentum):
-    arguments, training = {"momentum": momentum}, {"batch_size": 64, "steps": 20}
+@pytest.mark.parametrize(("batch_size", "reduction"), [(64, "shard_mean"), (128, None)])
+def test_batch_normalization_that_the_trial_skips_has_trained_statistics(
+    tmp_path, momentum, batch_size, reduction
+):
+    arguments, training = {"momentum": momentum}, {"batch_size": batch_size, "steps": 20}
     spec = prepare_model(
-        tmp_path, "create_skipping_model", arguments, training=training, loss_reduction="shard_mean"
+        tmp_path, "create_skipping_model", arguments, training=training, loss_reduction=reduction
     )
     train_job(spec, tmp_path / "export")
     state = load_file(tmp_path / "export/model.safetensors")
@@ -646,14 +649,17 @@ def test_optimizer_skips_a_parameter_without_a_gradient(tmp_path, condition, alg
         assert (state[name] - expected).norm() < 0.03 * (expected - initial[name]).norm()
 
 
-def test_optimizer_skips_a_module_that_every_large_trial_batch_uses(tmp_path):
-    training = {"steps": 5, "batch_size": 65, "weight_decay": 1, "warmup_steps": 0}
+@pytest.mark.parametrize(("batch_size", "reduction"), [(65, "shard_mean"), (130, None)])
+def test_optimizer_skips_a_module_that_every_large_trial_batch_uses(
+    tmp_path, batch_size, reduction
+):
+    training = {"steps": 5, "batch_size": batch_size, "weight_decay": 1, "warmup_steps": 0}
     spec = prepare_model(
         tmp_path,
         "create_experts",
         {"width": 8, "count": 2},
         training=training,
-        loss_reduction="shard_mean",
+        loss_reduction=reduction,
     )
     task, weights = train_job(spec, tmp_path / "export")
     is_changed = weights != task.create_weights()

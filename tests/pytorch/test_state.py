@@ -200,11 +200,14 @@ def test_periodic_update_is_carried_and_spares_other_state(tmp_path):
     assert tensors["mean"].tolist() == pytest.approx([1] * 8, rel=1e-3)
 
 
-def test_normalization_in_a_branch_that_the_trial_missed_is_carried(tmp_path):
+@pytest.mark.parametrize(("batch_size", "reduction"), [(64, "shard_mean"), (128, None)])
+def test_normalization_in_a_branch_that_the_trial_missed_is_carried(
+    tmp_path, batch_size, reduction
+):
     setup = "self.norm, self.unused = nn.BatchNorm1d(8), nn.BatchNorm1d(8)"
-    update = "if len(x) == 32: x = self.norm(x)"
-    training = {"steps": 20, "batch_size": 64}
-    spec = prepare_script(tmp_path, setup, update, training=training, loss_reduction="shard_mean")
+    update = "if len(x) in (32, 64): x = self.norm(x)"  # A shard, or half of one.
+    training = {"steps": 20, "batch_size": batch_size}
+    spec = prepare_script(tmp_path, setup, update, training=training, loss_reduction=reduction)
     train_job(spec, tmp_path / "model")
     tensors = load_file(tmp_path / "model" / "model.safetensors")
     assert tensors["norm.running_mean"].mean().item() == pytest.approx(2 * (1 - 0.9**20), rel=0.1)

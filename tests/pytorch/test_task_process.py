@@ -263,9 +263,11 @@ def test_recomputation_of_a_checked_version_has_a_longer_timeout(tmp_path):
 NUMPY_MODEL = """
 import numpy as np, torch
 
-def create():
+def create(uses_product=False):
     def collate_samples(samples):
-        inputs = torch.from_numpy(np.exp(np.random.rand(len(samples), 500)))
+        values = np.random.rand(len(samples), 500)
+        values = values @ np.random.rand(500, 500) if uses_product else np.exp(values)
+        inputs = torch.from_numpy(values)
         return (1e12 * inputs % 1).float(), torch.ones(len(samples), 1)
 
     loader = torch.utils.data.DataLoader(range(50), collate_fn=collate_samples)
@@ -284,6 +286,21 @@ def test_gradient_does_not_depend_on_the_kernels_of_numpy(tmp_path, monkeypatch)
     spec, gradients = prepare_job(tmp_path, "create", file=tmp_path / "model.py"), []
     for features in ("", target):
         monkeypatch.setenv("NPY_DISABLE_CPU_FEATURES", features)
+        with closing(create_task(spec, open_input_reader(spec.inputs))) as task:
+            gradients.append(compute_gradient(task, task.create_weights())[1])
+    assert np.array_equal(*gradients)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OpenBLAS selects kernels by CPU")
+def test_gradient_does_not_depend_on_the_kernels_of_openblas(tmp_path, monkeypatch):
+    if not np._core._multiarray_umath.__cpu_features__.get("AVX2"):
+        pytest.skip("the Haswell kernels need AVX2")
+    write_files(tmp_path, {"model.py": NUMPY_MODEL})
+    spec = prepare_job(tmp_path, "create", {"uses_product": True}, file=tmp_path / "model.py")
+    gradients = []
+    for core_type in ("Haswell", "Sandybridge"):  # Only Haswell has fused multiply-adds.
+        monkeypatch.setenv("OPENBLAS_CORETYPE", core_type)
         with closing(create_task(spec, open_input_reader(spec.inputs))) as task:
             gradients.append(compute_gradient(task, task.create_weights())[1])
     assert np.array_equal(*gradients)

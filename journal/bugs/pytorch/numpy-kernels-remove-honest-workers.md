@@ -10,6 +10,6 @@
   `tests/pytorch/test_factory_kernels.py` failed with the attempt, and passes without it.
 - **To try:** pin only if a pinned process gives the trial's digests of the samples. The variables must be set before that import, and only for new jobs. The trial, a resume,
   `replay` and the audit processes have imported NumPy before they read the job's revision.
-- **Test:** the expected failure `test_gradient_does_not_depend_on_the_kernels_of_numpy` in
+- **Test:** the expected failures `test_gradient_does_not_depend_on_the_kernels_of_numpy` and `..._of_openblas` in
   `tests/pytorch/test_task_process.py`.
 - **Cost:** none.
