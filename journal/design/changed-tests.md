@@ -140,7 +140,7 @@ seed, limit, timing or workload, and `.ci` and the `Makefile` are unchanged.
 
 The new tests were read for durations, races, ports and order. The only upper limits on a duration, in
 `protocol/host_placement` and `pytorch/dataset_scan`, use simulated time. Every new expected failure is strict and names
-its exception. Those of `protocol/bad_machines` and `protocol/budgets` are the open bugs
+its exception. Those of `protocol/bad_machines` and `protocol/budgets`, which pass now, showed
 [H12a](../bugs/protocol/h12a-outage-penalizes-workers.md) and [protocol4-2](../bugs/protocol/protocol4-2-wide-first-message-penalizes-senders.md),
 and those in `data/` and `pytorch/` each have a known issue.
 
@@ -157,17 +157,17 @@ The comparison covers `guarantees.md`, `security.md`, `storage.md` and `retentio
 | Delays within timeouts cost at most 1.35 times, or 1.8 at 4.5 bits; no known attack exceeds 1.5. | The first two figures are gone. The third holds only at the default budget (H8). | 47cc9fb; the third after it |
 | A relay that signs a wrong sum is excluded. | No relay is excluded. It costs each leader one correction every 10 minutes, and an honest root can be penalized for its child. | 47cc9fb |
 | A wrong statement that reaches a check excludes its signer, even after a refusal or failover. | Not a wrong part or false error report whose attempt ends before its check | 47cc9fb |
-| Up to `s` stragglers never stall a step. | More than `coding.spare_senders` (1) of a bundle, in mid-upload, cost one hedge. Spent budgets make the leader compute, and a budget below two messages can get honest senders probation (protocol4-2). | 47cc9fb; the probation stated after bf9d342 |
+| Up to `s` stragglers never stall a step. | More than `coding.spare_senders` (1) of a bundle, in mid-upload, cost one hedge. Spent budgets make the leader compute. | 47cc9fb |
 | A site's only relay can slow steps. | It can also get honest workers probation (H8). | After 47cc9fb |
 | A handover for steal time uses a window of 5 s. | 60 s | 47cc9fb |
 | The times in `storage.md` describe the release. | They describe builds before 47cc9fb. | After 47cc9fb |
 | Every session has certificates on both sides. | Not enrollment or the status page; a correction of the text | After 47cc9fb |
 | A bulk connection has a random single-use key, and a connection has one pending payload. | The key is derived from the session, and single use is not stated. Pending bytes are limited by identity. | 47cc9fb |
 | An empty replica recovers from both peers; `--accept-data-loss` is enough after a restore. | Recovery also waits on a lost blob or two contradicting logs. A restored cluster serves no operator until the authority has restored the revocations. | After 47cc9fb |
-| Coordinators enforce `revoke`. | A relay that is cut off still serves its cache to a revoked worker (H11); a correction of the text | After 978acaa |
+| Coordinators enforce `revoke`. | A relay that is cut off serves its cache to a revoked worker for up to 10 s (H11); a correction of the text | After 978acaa |
 | A revocation lasts for good, and a token admits its count. | A restore lifts a revocation of which every copy is lost (K3). A restored `authority/` lacks a withdrawal that no merge has followed (ops2-1). Corrections of the text | After 978acaa |
 | A worker needs only the leader. | It needs two coordinators to join (H11), or to exit for an earlier exclusion (ops2-7). | After 978acaa |
-| `jobs` lists the exportable versions. | A corrupt payload counts until its coordinator has read it (Z4); a correction of the text | After 978acaa |
+| `jobs` lists the exportable versions. | It can list a job whose inputs are lost; a correction of the text | After 978acaa |
 
 Since 978acaa, a lying relay loses its duty under every leader until the next submission.
 
@@ -230,7 +230,7 @@ No promise in `docs/guarantees.md`, `security.md`, `storage.md` or `retention.md
 new: after a founding on empty or copied disks, workers and relays also wait for the authority.
 
 Not reviewed: the new `test_follower_that_rejoins_after_a_power_loss_does_not_end_the_term` became a
-non-strict expected failure after it failed in 4 of 20 overloaded runs, and the sparse float32 products
+non-strict expected failure after it failed in 4 of 20 overloaded runs (it has no mark now), and the sparse float32 products
 extended `test_branches.py`, `test_sparse.py` and `print_kernel_digests.py`.
 
 ## The night and the mean
@@ -289,7 +289,7 @@ A leader that reaches 6 of 16 workers now keeps the lease and recomputes every s
 | `cluster/conftest`, `history/recorded_run` | They keep their former shards, so no test that uses them has the default of `choose_shards`. | One fault test with `create_job_spec` |
 
 Streaming and shared moments start at sizes that these fixtures do not reach, and a worker does not stream a step in which its
-fault file acts. Their tests are in-process: `protocol/streaming` and `numerics/shared_moments`.
+fault file acts. At d2d18e6 their only tests were in-process: `protocol/streaming` and `numerics/shared_moments`.
 
 ### As strict
 
@@ -316,8 +316,7 @@ the night and the backtest, and the timeouts of a starved replica.
 
 The three promises are repaired as proposed; `protocol/node_decisions` tests the first two. The tests
 `storage/partial_faults`, `protocol/bad_machines`, `protocol/owners` and `cluster/coordinators` have the proposed
-form. Those of `protocol/budgets`, `history/planted_bugs` and `cluster/arithmetic` are still weaker, and the fixtures
-still pin their shards.
+form. The [last section](#tests-changed-from-0dd5fb1-to-4197722) has the state of the others.
 
 ## Tests and promises changed since 12dcf56
 
@@ -344,9 +343,9 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 | `guarantees.md`, P2, and `storage.md`: three limits on what readers see | A fourth names undetected restores. Deleting `position-*.txt` is now the documented way to let `train` continue from restored replicas. | None |
 | `retention.md`: commands and a resume work on full disks | A program that keeps writing takes the reserve, and commands then fail (a known issue). A resume exits 2 while the last version's best weights do not fit. | None |
 | `data.md`: `replace` accepts whole days of a week | It now exits 2 if they lack the first or last stored hour, unless `data.first_complete` and `last_complete` are set. It prevents lost rows. | None |
-| `pytorch.md`: library models train with their own step | `FEDformer` is excluded. `Autoformer`, `TimesNet`, `xLSTMTime`, `RMSE` and `FreDF` need `shard_mean`, so their gradient is not the whole batch's. | List them as known issues. |
+| `pytorch.md`: library models train with their own step | `FEDformer` is excluded. `Autoformer`, `TimesNet`, `xLSTMTime`, `RMSE` and `FreDF` need `shard_mean`, so their gradient is not the whole batch's. | `pytorch.md` lists them as limits. |
 | `pytorch.md`: other hooks warn; any scheduler of the step; files over HTTP | More is refused: a hook that passes a weight to another library, a scheduler that reads `optimizer.state` or a buffer, `text/html`, and a new modification time of an unscanned file with equal bytes. Each prevents a wrong result. | None; the changelog names them. |
-| `pytorch.md`: a changed or new Parquet file stops a resume | Not a validation file (a known issue). The behavior is as before. | Record those files' footers too. |
+| `pytorch.md`: a changed or new Parquet file stops a resume | A validation file did not, as in 0.4.0. | [Fixed](../bugs/pytorch/changed-validation-files-pass-resume.md) |
 | `deployment.md`: an address whose node is connected cannot enroll | It can if that node has moved, whose key then becomes invalid. | Done: the newcomer gets another name, and that key stays valid. |
 | `upgrading.md`: an old `float32` job keeps its digests | Only until a floor or a tie applies. In return it meets the error bound. Saved versions keep their digests. | None exists: a digest determines the gradient, and the step of `data/branches -k resumed_float32` has 1.74 times the bound under the old rules. The brief's bound on every saved gradient and that digest cannot both hold. |
 | `forecaster.md`: 0.26% gross errors | 0.37 to 0.42% on new seeds, against 0.23 to 0.25% on the former ones; fewer are in settled series. The figures of `mean` were measured with a rule that has since been removed, which only the journal says. | Restored. On the unused seeds 3000 to 3071, 0.4.0 has 0.31% and this release 0.24%; `mean` has 0.41% and 0.24%. |
@@ -371,13 +370,13 @@ No promise of `security.md` is weaker.
 | `cli/report_of_faults`, `monitoring/server` | The pages' new scope and text, with further assertions |
 | `numerics/refinement`, `data/covariate_joins`, `pytorch/{lightning_hooks,large_datasets,task_process}`, `benchmarks/known_mean` | The former cases and seeds pass, or a further input is refused. |
 | New expected failures: `benchmarks/known_mean` (2), `night/night_tables`, `pytorch/{large_datasets,loss_weights,task_process}`, `storage/disk_space`, `transport/open_credentials` | All are strict, name their exception, and mark new cases. No test that passed at 12dcf56 got a mark. |
-| `storage/handover`: packet loss; `data/calendar_cycles`: weekly stop | Added and deleted since 12dcf56, with fixes that were undone. The weekly stop has no expected failure. |
+| `storage/handover`: packet loss; `data/calendar_cycles`: weekly stop | Added and deleted since 12dcf56, with fixes that were undone. The weekly stop is an expected failure now. |
 | Others | Further cases, signatures and mocks. No timeout or seed changed. |
 
 ### After this review
 
 The test of a lossy leader now checks the digests before it reports its expected failure. The pinned NumPy kernels were undone, which
-restored `cluster/join_test` and `pytorch/task_process`. `cluster/defaults` runs the default shards and audits, streamed parts and shared
+restored `cluster/join_test` and left `pytorch/task_process` an expected failure. `cluster/defaults` runs the default shards and audits, streamed parts and shared
 moments on real processes under faults, and `cluster/arithmetic` has a supplied bundle at a budget of 3 bits again.
 
 ## Tests and promises changed since 6256b82
@@ -390,17 +389,17 @@ more, and a few of its own against 57c7b17, without a cluster ("Run").
 | Test | How | Smallest fix |
 | --- | --- | --- |
 | `night/night_tables`: first night after an upgrade | The dataset is now converted to 0.4.0, and the check applies only to such datasets. Run: two former cases that passed now fail, and the former expected failure still fails. With this release alone, `prepare` of a history, `prepare --append` of a correction and a first night with that `data.path` revert 777 to 5, with status 0. `night.md` now describes that, and the known issue is gone. | Apply the check to each dataset that `prepare` has appended to, until a night has recorded its tables. That is done, and the former cases run beside the converted ones. |
-| `pytorch/task_process`: kernels of NumPy | The case `map` passed, and is an expected failure since its fix was undone. Run: it fails. The product and `OPENBLAS_CORETYPE` went, so the test no longer covers OpenBLAS. | Add that product as a second expected failure. |
-| `data/lasting_levels`: rise in a peak season; `benchmarks/known_mean`: seed 2003 | Both passed for some commits after 6256b82, and got a strict mark. Neither passed at 6256b82. | List the first in the README. |
+| `pytorch/task_process`: kernels of NumPy | The case `map` passed, and is an expected failure since its fix was undone. Run: it fails. The product and `OPENBLAS_CORETYPE` went, so the test no longer covers OpenBLAS. | Done: that product is a second expected failure. |
+| `data/lasting_levels`: rise in a peak season; `benchmarks/known_mean`: seed 2003 | Both passed for some commits after 6256b82, and got a strict mark. Neither passed at 6256b82. | Done: the README lists the first. |
 
 ### Weaker promises
 
 | Promise | How | Smallest fix |
 | --- | --- | --- |
-| `forecaster.md`: the gate compares with the previous model | After a change of PyTorch code, the figure was only renamed to `initial_weights_wape`. The expected failure passes because it accepted an absent key, and the known issue is gone. Run: a model with 0.051 is compared with 0.051, where the previous model has 0.037. Only `night` compares the two. | Restore the known issue, with an expected failure on the gate's verdict. |
-| `covariates.md`: with sums, an appended row without a target replaces the stored value | Four valid plans exit 2: after a history that ends within a week, beside a series without a target in that week, after an actual value has differed, and above 1,000,000 values. 0.4.0 accepted the first three, two of them with a wrong mean. Each has an expected failure. | List the second and the third in the README. |
-| `retention.md`: a block is deleted once no kept job needs it | After an interrupted `submit`, `jobs --delete` frees no later job's blocks for a day. Only the text changed. | An expected failure and a known issue |
-| `guarantees.md`, P6 | "A process counts its own bytes": by reading, a restarted worker or relay can send a version's budget again. The behavior is as before. | Say so, with an expected failure and a known issue. |
+| `forecaster.md`: the gate compares with the previous model | After a change of PyTorch code, the figure was only renamed to `initial_weights_wape`. The expected failure passes because it accepted an absent key, and the known issue is gone. Run: a model with 0.051 is compared with 0.051, where the previous model has 0.037. Only `night` compares the two. | Done: a known issue, with an expected failure on the gate's verdict |
+| `covariates.md`: with sums, an appended row without a target replaces the stored value | Four valid plans exit 2: after a history that ends within a week, beside a series without a target in that week, after an actual value has differed, and above 1,000,000 values. 0.4.0 accepted the first three, two of them with a wrong mean. Each has an expected failure. | Done: the README lists all four. |
+| `retention.md`: a block is deleted once no kept job needs it | After an interrupted `submit`, `jobs --delete` frees no later job's blocks for a day. Only the text changed. | Done: an expected failure and a known issue |
+| `guarantees.md`, P6 | "A process counts its own bytes": by reading, a restarted worker or relay can send a version's budget again. The behavior is as before. | Done: a known issue, with expected failures |
 | `security.md`: only unrevoked operators use the API | A coordinator that lacks the revocation lets that operator release its disk reserve. | None: a quorum may need that space. |
 | `deployment.md`: an address has one name | Two addresses can exchange their names. The number of names stays that of the addresses. | None |
 | `protocol.md`: the leader recomputes a shard that too few workers can sign | While most workers are late, it waits for the stall timeout. | None: it costs only time, beyond `s` slow workers. |
@@ -432,3 +431,49 @@ more, and a few of its own against 57c7b17, without a cluster ("Run").
 | `protocol/{node_decisions,budgets}`, `simulation/nodes` | The byte counts must also outlast a resume. |
 | `protocol/liars_in_every_group`, `simulation/adversary`, `Makefile` | Earlier seeds draw the same attacks. Seed 2000960 lost its temporary mark, under the same time limit. |
 | `cluster/join_test`, `night/{changed_code,night_model}`, `verification/check`, others | Further cases, signatures and mocks. All other new expected failures are strict, name their exception, and mark new cases. |
+
+## Tests changed from 0dd5fb1 to 4197722
+
+An independent review read the net change of every existing test and fixture, and the changes since f5aeb5f of the newer ones. "Run" marks
+a test of 0dd5fb1 on the code of 4197722. No test that passed at 0dd5fb1 got a mark, no seed changed, `.ci` is unchanged, and the
+`Makefile` only gained targets and seeds.
+
+### Weaker
+
+| Test | How | Now |
+| --- | --- | --- |
+| `pytorch/{state,batch_gradient}`: three branches that the trial misses | They ran only with `shard_mean`. Run: the default refuses them, since a shard takes the branch and its halves do not. | **Restored**: a second case has the default, and a branch that the halves take too. |
+| `cli/client_failover` | The frozen coordinator answers the first ping. Run: it fails, because a client now needs two coordinators and the test had two in all. | **Restored** with three, of which one never answers |
+| `pytorch/task_process`: OpenBLAS; `data/calendar_cycles`: weekly stop | Added and deleted with fixes that were undone | **Restored** as expected failures. The first passes with equal kernels. In the second, 50 of 200 stopped lanes have a `mean` of 1 to 84. |
+| `cluster/handover`: silent site | The checked version is the tenth or, if later, the first that is planned 2.5 s after the freeze (or the failover). | **Weaker** only where ten versions take less than that, where the former test was wrong. That version bounds the time to omit the site. Only the 90 s of each wait bound a stall, as before. On two cores it also passes with `UNREACHABLE_SECONDS = 60`, so it does not test that timeout. |
+| `pytorch/large_datasets`: changed files | The first read fails, not the load. | **Weaker**, because the product is: the load must succeed for an export. |
+| `cli/revoked_identities`: two restores | They delete the position files first. | Another workload with the same assertions. With those files, the restored cluster does not start. |
+| `history/planted_bugs`: stale head | The planted bug also disables the check of positions, and spares named jobs. | The checker must detect a narrower bug, with the same assertion. |
+| `pytorch/constant_covariates`: small values | It passed at f5aeb5f, with a fix that was undone. | An expected failure and a known issue |
+
+### As strict
+
+| Test | Change and reason |
+| --- | --- |
+| `night/night_stages`, `data/store_faults` | A taken table waits below `incoming/.appending/`. They find it there, and the two that keep it also compare its content. |
+| `data/appends` | No `overlap = "add"` without sums. That had no effect, and `data/overlap` tests its refusal. |
+| `pytorch/task_process`: validation batch | The batch blocks until the shard has returned, with the default timeout, and the metrics are compared. Run: the former expected failure, with a timeout of 1 s, still fails. |
+| `data/level_changes`: hourly context; `protocol/open_bugs`: single signer | These expected failures became a forecast with the default context, and three cases in `protocol/late_evidence`. |
+| `benchmarks/known_mean`, `compatibility/stored_state`, `numerics/bound_sweep`, `protocol/upgrade`, `gpu/backend`, `data/{commits,store_writes}` | More variants, releases or assertions, and no skip for HTTP |
+| `data/{covariate_effects,covariate_tables,level_changes}`, `storage/{retention_policy,snapshots}`, others | A format's number, a message, signatures and mocks. The earlier sections cover the rest. |
+
+### Tests that were weaker or unreliable at 0dd5fb1
+
+| State | Tests |
+| --- | --- |
+| As strict again | `bits_max` has 2%. The planted P6 bug exceeds the budget by at most one message. The rejoin after a power loss and the validation batch have no mark. `cluster/defaults` has the default shards, streamed parts and shared moments. |
+| In part | `cluster/arithmetic`: the leader supplies a bundle at 3 bits, but for stopped senders and not for a spike. Its margin is about 0.016, not 0.03, and a run without the spike fails. `cluster/defaults` adds two fault tests with `coding.trusted_audits`; the fixtures still disable it and pin the shards. |
+| Unchanged, still weaker | The series that was never open; `night_sequence`; the liveness timeout; the P5 and adversary checkers; floods; the unusable trace; the slow update; lying relays, withheld merges, unstored disputes, audits and coalitions; `host_placement` and the only relay; `merged_routing`; `random_faults`; the relay's download; the three lost limits on durations; `error_bound`, `int16`, the gate's bad model and the upgrade from 0.1.0; `job_isolation`, which CI skips |
+| Unchanged, can fail under overload | `hands_over_once`, `slow_disks`, `machine_dependent_function`, `replays_with_other_kernels`, `model_larger_than_the_frame_limit` and `three_nights` ([ci-2](../bugs/tests/ci-2-tests-fail-under-overload.md)) |
+
+### Known issues and expected failures
+
+Each line of the README's known issues has an expected failure, and each expected failure has a line there or in `docs/known-issues.md`,
+except that the weekly stop had none at 4197722. All name their exception and are strict, but for the lossy leader's conditional one.
+Four lines of `docs/known-issues.md` have no such test: the times on 480 machines, the 13 s without large packets, the save after 22 s,
+and the overloaded machine.

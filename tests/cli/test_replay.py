@@ -367,7 +367,9 @@ def test_proof_under_another_key_than_a_token_has_enrolled_fails(spec, tmp_path,
     assert "never enrolled for that name" in call_main("replay", tmp_path, expected_status=1).err
 
 
-@pytest.mark.xfail(strict=True, reason="a data directory records no public keys")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a data directory records no public keys"
+)
 def test_proof_under_a_key_that_was_never_enrolled_fails_in_a_data_directory(
     spec, tmp_path, call_main
 ):

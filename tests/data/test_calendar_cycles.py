@@ -155,6 +155,13 @@ def test_mean_of_a_discontinued_series_follows_its_quantiles():
     assert estimate_mean(history, [0, 0, 0.5]).max() < 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the context has only two seasons")
+def test_mean_of_a_discontinued_weekly_series_follows_its_quantiles():
+    history = 100 * (np.random.default_rng(0).random((200, 104)) < 0.6)
+    history[:, -18:] = 0
+    assert estimate_mean(history, [0, 0, 0.5], "week").max() < 1
+
+
 def test_weekend_is_no_stop_of_a_sparse_hourly_series():
     history = list_working_hours(7) * (np.random.default_rng(0).random((200, 168)) < 0.25)
     assert estimate_mean(history, [0], "hour", [0.5]).mean() > 10  # The true mean is 14.3.

@@ -10,7 +10,11 @@ from gradcode.protocol.evidence.machines import Machines
 from gradcode.testing.faults import Lie
 
 
-@pytest.mark.xfail(strict=True, reason="a worker's description of its machine is not verifiable")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a worker's description of its machine is not verifiable",
+)
 def test_a_liar_that_names_another_machine_is_excluded_as_a_liar():
     lie = Lie(step=1, workers=("worker-0",))
     simulation = Simulation(replace(ONE_GROUP, behaviors=(lie,)))
@@ -19,7 +23,9 @@ def test_a_liar_that_names_another_machine_is_excluded_as_a_liar():
     assert simulation.storage.control.exclusions["worker-0"].state == "excluded"
 
 
-@pytest.mark.xfail(strict=True, reason="hidden state on a worker looks like a lie")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="hidden state on a worker looks like a lie"
+)
 def test_rare_hidden_state_of_a_model_excludes_no_worker():
     simulation = Simulation(ONE_GROUP)
     simulation.job.machine = {"CPU model": "a"}

@@ -16,7 +16,7 @@ from gradcode.schema.config import CodingConfig
 from gradcode.storage.etcd_binary import PINNED_VERSION
 
 
-@pytest.mark.xfail(strict=True, reason="conda-forge has no later build")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="conda-forge has no later build")
 def test_etcd_that_a_coordinator_installs_is_not_past_its_end_of_life():
     assert not PINNED_VERSION.startswith("3.4.")
 

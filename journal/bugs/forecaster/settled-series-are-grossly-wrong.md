@@ -65,4 +65,5 @@ that is right for the likelier lane is wrong for these.
 - **Ignoring the phase in the mean's test for a stop,** under four seasons, removed one settled error of `mean`. An independent
   test found that each weekend then stopped a sparse hourly lane (74 for 350), so I removed it:
   `test_weekend_is_no_stop_of_a_sparse_hourly_series`. The figures of `mean` above were measured with that rule.
-  Without it, seeds 2000 to 2071 have 0.42%, and 8 settled series.
+  Without it, seeds 2000 to 2071 have 0.42%, and 8 settled series. Its test is an expected failure:
+  `test_mean_of_a_discontinued_weekly_series_follows_its_quantiles`.
