@@ -335,7 +335,7 @@ An independent review read every changed test, fixture and guarantee up to 6256b
 
 | Promise | How | Smallest fix |
 | --- | --- | --- |
-| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | Move a file that no setting can read, such as an empty or truncated one. That is [open](../bugs/operations/night-unreadable-first-table-holds-back-others.md), with an expected failure. Run: 0.4.0 broke this promise too. Other errors of a first table may come from a missing setting, after which the same row promises that the table stays. Only its replacement by the next delivery of that name is gone: that deleted valid tables, which are promised to be appended. |
+| `night.md`: bad input moves to `rejected/` | While no dataset exists, a bad table stays and holds back all later ones, until an operator corrects or deletes it. | Move a file that no setting can read, such as an empty or truncated one. That is [done](../bugs/operations/night-unreadable-first-table-holds-back-others.md). Run: 0.4.0 broke this promise too. Other errors of a first table may come from a missing setting, after which the same row promises that the table stays. Only its replacement by the next delivery of that name is gone: that deleted valid tables, which are promised to be appended. |
 | `night.md`: a night appends its `--data` | New exits with status 2: after an upgrade, for a new format with sums, and for a restored file with a part of a period. | None. In each case, one reading of the input changes or drops confirmed rows and no stored fact excludes it, so appending and keeping every row cannot both hold. Each message names the way out. |
 | `night.md`: the forecast is always made with `current` | Now with the model that was published at that time. Only the text changed: after a failed `predict` the two links disagree. | None; 0.4.0 behaved alike. Its page also said that `predict` uses `current`, that a failed one keeps the previous forecast, and that `current` never moves back, which together exclude "always". Such a night exits with that stage's status, and its report says that the forecast has not been updated. |
 | `night.md`: an unpublished night has status 3 | A failed or stopped job gives 1, and a night without a gate never publishes. Only the text changed. | None |
