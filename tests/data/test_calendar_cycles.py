@@ -149,6 +149,16 @@ def test_return_does_not_remove_the_mean_of_a_sparse_series(first_target):
     assert estimate_mean(history, [-0.2, -0.01, 0.1]).mean() == pytest.approx(8, rel=0.1)
 
 
+@pytest.mark.parametrize("levels", [(0.5,), (0.1, 0.5), (0.5, 0.9), (0.5, 0.8, 0.95)])
+@pytest.mark.parametrize("probability", [0.2, 0.4, 0.6, 1.0])
+def test_mean_of_an_intermittent_series_needs_no_level_on_each_side(levels, probability):
+    generator = np.random.default_rng(0)
+    history = generator.normal(100, 20, (2000, 56)) * (generator.random((2000, 56)) < probability)
+    quantiles = np.quantile(history, levels) + 0.5  # A network's median is never exactly 0.
+    means = estimate_mean(history, quantiles, levels=levels)
+    assert means.mean() == pytest.approx(100 * probability, rel=0.15)
+
+
 def test_mean_of_a_discontinued_series_follows_its_quantiles():
     history = 100 * (np.random.default_rng(0).random((200, 56)) < 0.7)
     history[:, -16:] = 0

@@ -116,8 +116,8 @@ def estimate_means(
     totals = integrals.sum(axis=1, keepdims=True)
     # 0 for a symmetric forecast, and 1 if the median is at most half of the integral.
     shares = (2 - 2 * _divide_or_zero(medians.sum(axis=1, keepdims=True), totals)).clip(0, 1)
-    if levels[-1] == 0.5:  # Such quantiles show no skew.
-        shares = np.maximum(shares, zero_fractions)
+    if 0.5 in (levels[0], levels[-1]):  # Only levels on both sides of the median show a skew.
+        shares = np.maximum(shares, np.minimum(2 * zero_fractions, 1))
     shares = shares * ~_find_stopped_series(seasons)
     context_means = _forecast_context_means(features, windows)
     context_totals = context_means.sum(axis=1, keepdims=True)
